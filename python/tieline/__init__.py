@@ -1,0 +1,1 @@
+"""Tieline: independent grid operators agree on one jointly cheapest schedule."""

@@ -1,0 +1,1 @@
+"""One area's private side of a run: its problem, its plans and its answers."""

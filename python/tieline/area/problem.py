@@ -1,0 +1,96 @@
+"""An area's unit commitment problem, in the form that solvers take it.
+
+It covers only the periods that a run may change, numbered from 0. Initial conditions, and in an
+intraday run the whole past, are already folded in. Numbers such as (15) are equations of
+pglib-uc's MODEL.pdf.
+"""
+
+from dataclasses import dataclass
+
+from tieline.arrays import Bools, Floats
+
+
+@dataclass(frozen=True)
+class Startup:
+    """One category of start-up cost. A start pays for the cheapest category open to it.
+
+    A category is open in period t if `always_open[t]`, or if `opened_by_stop[t]` and the unit
+    stopped (was first off) in a period s >= 0 with `min_lag <= t - s < max_lag`: (7) and (15).
+    The coldest category is always open.
+    """
+
+    cost: float
+    min_lag: int
+    max_lag: int
+    always_open: Bools
+    opened_by_stop: Bools
+
+
+@dataclass(frozen=True)
+class Unit:
+    """A thermal unit. Ramps apply to the output above the minimum, across starts and stops too."""
+
+    name: str
+    bus: int
+    minimum_mw: float
+    maximum_mw: float
+    ramp_up_mw: float  # bounds the rise plus the reserve
+    ramp_down_mw: float
+    startup_limit_mw: float  # bounds output plus reserve in the first period on
+    shutdown_limit_mw: float  # bounds output plus reserve in the last period on
+    min_up_periods: int  # at least 1
+    min_down_periods: int  # at least 1
+    curve_mw: Floats  # output above the minimum, rising from 0 to maximum_mw - minimum_mw
+    curve_cost: Floats  # the cost of a period at each of those outputs; convex
+    startups: tuple[Startup, ...]
+    initially_on: bool
+    initial_mw: float  # total output in the period before 0
+    # Must-run, minimum times left over from before period 0, and the shut-down limit then.
+    must_be_on: Bools
+    must_be_off: Bools
+
+
+@dataclass(frozen=True)
+class Renewable:
+    """A generator that costs nothing and holds no reserve."""
+
+    name: str
+    bus: int
+    minimum_mw: Floats
+    maximum_mw: Floats
+
+
+@dataclass(frozen=True)
+class Line:
+    """A line of the area's DC network."""
+
+    from_bus: int
+    to_bus: int
+    reactance: float
+    limit_mw: Floats
+
+
+@dataclass(frozen=True)
+class TieEnd:
+    """This area's end of a tie, signed as an export."""
+
+    name: str
+    bus: int
+    minimum_mw: Floats
+    maximum_mw: Floats
+    ramp_mw: Floats | None
+    initial_mw: float | None  # the export in the period before 0, if it is known
+
+
+@dataclass(frozen=True)
+class AreaProblem:
+    """Meet `demand_mw` plus net export, and hold `reserve_mw`, at least cost."""
+
+    periods: int
+    demand_mw: Floats
+    reserve_mw: Floats
+    load_share: Floats  # one a bus; an area without a network has one bus and no lines
+    lines: tuple[Line, ...]
+    units: tuple[Unit, ...]
+    renewables: tuple[Renewable, ...]
+    ties: tuple[TieEnd, ...]  # sorted by name

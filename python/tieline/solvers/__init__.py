@@ -1,0 +1,1 @@
+"""Solvers for one area's unit commitment problem."""

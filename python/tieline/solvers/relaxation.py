@@ -1,0 +1,72 @@
+"""The convex relaxation of an area's problem, which both built-in solvers are made from."""
+
+from dataclasses import dataclass
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tieline.arrays import Floats
+
+Fixings = NDArray[np.int8]
+"""[unit, period]: ON, OFF or FREE. They apply on top of the units' own must-be-on and -off."""
+
+FREE, OFF, ON = -1, 0, 1
+
+
+class ImpossibleFixingsError(Exception):
+    """Some unit has no schedule that obeys its fixings."""
+
+
+@dataclass(frozen=True)
+class Terms:
+    """What the coordinator adds to the area's cost. With exports x and d = x - targets_mw, it is
+
+        sum(multipliers * x) + sum(tie_weights * d**2) / 2 + sum(net_weights * d.sum(0)**2) / 2
+                             + pin_price * sum(abs(d))
+
+    Tables are [tie, period], and `net_weights` is [period]. Weights may be zero.
+    """
+
+    targets_mw: Floats
+    multipliers: Floats
+    tie_weights: Floats
+    net_weights: Floats
+    pin_price: float
+    # The price of a MW of imbalance at a bus, either way, or of missing reserve. Allowing these
+    # gives every call an answer; no plan that uses them is ever confirmed.
+    shortfall_price: float
+
+
+@dataclass(frozen=True)
+class Solution:
+    """An optimum of the relaxation. If every `on` is 0 or 1, it is a plan."""
+
+    objective: float  # cost, shortfall and terms together
+    cost: float  # production and start-ups alone
+    exports_mw: Floats  # [tie, period], within the ties' limits and ramps
+    # [tie, period]: what one more MW of export would cost: the price at the tie's bus plus the
+    # duals of the tie's ramp rows.
+    marginal_cost: Floats
+    # [tie, period]: the dual of the tie's own limit, positive at the maximum, so that
+    # marginal_cost + limit_rent + the slope of the terms is zero.
+    limit_rent: Floats
+    on: Floats  # [unit, period]
+    output_mw: Floats  # [unit, period], minimum included
+    reserve_mw: Floats  # [unit, period]
+    renewable_mw: Floats  # [renewable, period]
+    shortfall_mw: Floats  # [period]: all imbalance and missing reserve
+    bus_prices: Floats  # [bus, period]
+    reserve_prices: Floats  # [period]
+
+
+class Relaxation(Protocol):
+    """Built from one AreaProblem. It keeps warm state, but no answer depends on earlier calls."""
+
+    def solve(self, terms: Terms, fixings: Fixings) -> Solution:
+        """Minimise cost plus terms. The squares may be approximated piecewise linearly."""
+        ...
+
+    def bound(self, multipliers: Floats, shortfall_price: float) -> float:
+        """Return a proven lower bound on cost + sum(multipliers * x), with nothing fixed."""
+        ...
