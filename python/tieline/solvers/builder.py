@@ -1,0 +1,83 @@
+"""Assembly of a sparse linear programme from whole tables of variables and rows at a time."""
+
+from dataclasses import dataclass, field
+
+import highspy
+import numpy as np
+from numpy.typing import ArrayLike
+from scipy import sparse
+
+from tieline.arrays import Floats, Ints
+
+Shape = int | tuple[int, ...]
+
+
+@dataclass
+class _Ranges:
+    """The bounds of all variables, or of all rows."""
+
+    count: int = 0
+    lower: list[Floats] = field(default_factory=list)
+    upper: list[Floats] = field(default_factory=list)
+
+    def extend(self, shape: Shape, lower: ArrayLike, upper: ArrayLike) -> Ints:
+        self.lower.append(spread(lower, shape))
+        self.upper.append(spread(upper, shape))
+        first, self.count = self.count, self.count + len(self.lower[-1])
+        return np.arange(first, self.count).reshape(shape)
+
+
+class Builder:
+    """Hands out arrays of indices for variables and rows. Every argument broadcasts."""
+
+    def __init__(self) -> None:
+        self._variables = _Ranges()
+        self._rows = _Ranges()
+        self._costs: list[Floats] = []
+        self._entries: list[tuple[Ints, Ints, Floats]] = []
+
+    def variables(
+        self, shape: Shape, lower: ArrayLike = 0, upper: ArrayLike = np.inf, cost: ArrayLike = 0
+    ) -> Ints:
+        """Add a table of variables."""
+        self._costs.append(spread(cost, shape))
+        return self._variables.extend(shape, lower, upper)
+
+    def rows(self, shape: Shape, lower: ArrayLike = -np.inf, upper: ArrayLike = np.inf) -> Ints:
+        """Add a table of rows, empty until `add` fills them."""
+        return self._rows.extend(shape, lower, upper)
+
+    def add(self, rows: Ints, variables: Ints, coefficient: ArrayLike = 1) -> None:
+        """Add `coefficient * variables` to `rows`. Repeated entries are summed."""
+        shape = np.broadcast_shapes(rows.shape, variables.shape, np.shape(coefficient))
+        self._entries.append(
+            (
+                np.broadcast_to(rows, shape).ravel(),
+                np.broadcast_to(variables, shape).ravel(),
+                spread(coefficient, shape),
+            )
+        )
+
+    def assemble(self, money_unit: float) -> highspy.HighsLp:
+        """Return the programme as HiGHS takes it, with costs counted in `money_unit`."""
+        rows, variables, coefficients = map(np.concatenate, zip(*self._entries, strict=True))
+        shape = (self._rows.count, self._variables.count)
+        matrix = sparse.csc_array((coefficients, (rows, variables)), shape=shape)
+        matrix.eliminate_zeros()
+
+        lp = highspy.HighsLp()
+        lp.num_row_, lp.num_col_ = shape
+        lp.col_cost_ = np.concatenate(self._costs) / money_unit
+        lp.col_lower_ = np.concatenate(self._variables.lower)
+        lp.col_upper_ = np.concatenate(self._variables.upper)
+        lp.row_lower_ = np.concatenate(self._rows.lower)
+        lp.row_upper_ = np.concatenate(self._rows.upper)
+        lp.a_matrix_.start_ = matrix.indptr
+        lp.a_matrix_.index_ = matrix.indices
+        lp.a_matrix_.value_ = matrix.data
+        return lp
+
+
+def spread(values: ArrayLike, shape: Shape) -> Floats:
+    """Return a flat copy of `values`, broadcast to `shape`."""
+    return np.full(shape, values, dtype=np.float64).ravel()

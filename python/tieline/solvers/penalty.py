@@ -1,0 +1,92 @@
+"""The coordinator's terms and the price of shortfall, as part of a linear programme.
+
+The squares are interpolated between breakpoints that double away from the target: fine where
+agreement is decided, and at most an eighth too high beyond the first. New terms change only costs
+and right-hand sides, so the basis stays warm.
+"""
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from tieline.arrays import Floats, Ints
+from tieline.solvers.builder import Builder
+from tieline.solvers.money import money_unit, typical_price
+from tieline.solvers.program import Program
+from tieline.solvers.relaxation import Terms
+from tieline.solvers.system import System
+
+FIRST_BREAKPOINT_MW = 0.05
+_SHORTFALL_IN_TYPICAL_PRICES = 100  # roughly; it only picks a unit of money
+
+
+class Penalty:
+    """Adds to a System all that Terms put a price on. Call `apply` before the first solve."""
+
+    def __init__(self, builder: Builder, system: System) -> None:
+        self._exports = exports = system.exports
+        self._has_own_prices = typical_price(system.problem.units) is not None
+
+        ranges_mw = [tie.maximum_mw.max() - tie.minimum_mw.min() for tie in system.problem.ties]
+        self._ties = [
+            _Deviation(builder, exports[[index]], range_mw)
+            for index, range_mw in enumerate(ranges_mw)
+        ]
+        self._net = _Deviation(builder, exports, sum(ranges_mw))
+
+        missing, surplus = builder.variables((2, *system.balances.shape))
+        missing_reserve = builder.variables(system.reserves.shape)
+        builder.add(system.balances, missing)
+        builder.add(system.balances, surplus, -1)
+        builder.add(system.reserves, missing_reserve)
+        self._shortfalls = np.vstack([missing, surplus, missing_reserve])
+
+    def apply(self, program: Program, terms: Terms) -> None:
+        """Replace the terms in `program`."""
+        if not self._has_own_prices:
+            program.set_money_unit(money_unit(terms.shortfall_price / _SHORTFALL_IN_TYPICAL_PRICES))
+        program.set_costs(self._shortfalls, terms.shortfall_price)
+        program.set_costs(self._exports, terms.multipliers)
+        for index, tie in enumerate(self._ties):
+            tie.apply(program, terms.targets_mw[index], terms.tie_weights[index], terms.pin_price)
+        self._net.apply(program, terms.targets_mw.sum(axis=0), terms.net_weights, pin_price=0)
+
+    def shortfall_mw(self, values: Floats) -> Floats:
+        """Return all imbalance and missing reserve, [period]."""
+        return np.asarray(np.maximum(values[self._shortfalls], 0).sum(axis=0))
+
+
+class _Deviation:
+    """How far a sum of exports is from its target in each period, in segments either way."""
+
+    def __init__(self, builder: Builder, exports: Ints, range_mw: float) -> None:
+        doublings = np.ceil(np.log2(max(range_mw / FIRST_BREAKPOINT_MW, 1)))
+        breakpoints_mw = np.append(0, FIRST_BREAKPOINT_MW * 2 ** np.arange(doublings + 1))
+        self._midpoints_mw = (breakpoints_mw[:-1] + breakpoints_mw[1:])[:, None] / 2
+        widths_mw = np.diff(breakpoints_mw)[:, None]
+        widths_mw[-1] = np.inf  # so that no target, however far, makes the programme infeasible
+
+        periods = exports.shape[1]
+        self._segments = builder.variables((2, len(widths_mw), periods), upper=widths_mw)
+        above, below = self._segments
+        self._rows = builder.rows(periods, 0, 0)
+        builder.add(self._rows, exports)
+        builder.add(self._rows, above, -1)
+        builder.add(self._rows, below)
+
+    def apply(
+        self, program: Program, target_mw: ArrayLike, weights: Floats, pin_price: float
+    ) -> None:
+        program.set_row_bounds(self._rows, target_mw, target_mw)
+        program.set_costs(self._segments, weights * self._midpoints_mw + pin_price)
+
+
+def prices_only(multipliers: Floats, shortfall_price: float) -> Terms:
+    """Return the terms under which `Relaxation.bound` is taken: no targets and no weights."""
+    return Terms(
+        targets_mw=np.zeros_like(multipliers),
+        multipliers=multipliers,
+        tie_weights=np.zeros_like(multipliers),
+        net_weights=np.zeros(multipliers.shape[1]),
+        pin_price=0,
+        shortfall_price=shortfall_price,
+    )

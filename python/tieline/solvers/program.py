@@ -1,0 +1,112 @@
+"""A linear programme that stays in HiGHS between solves, so that each starts from the last basis.
+
+Callers speak in currency. HiGHS has absolute tolerances, so it is given costs in a unit of money
+chosen to suit them.
+"""
+
+from dataclasses import dataclass
+
+import highspy
+import numpy as np
+from highspy import HighsModelStatus as Status
+from numpy.typing import ArrayLike, NDArray
+
+from tieline.arrays import Floats, Ints
+from tieline.solvers.builder import Builder, spread
+
+# What to try from scratch, in turn, when the warm simplex ends without a verdict.
+_RETRIES: tuple[dict[str, str], ...] = (
+    {"presolve": "on", "solver": "simplex"},
+    {"presolve": "off", "solver": "simplex"},
+    {"presolve": "on", "solver": "ipm"},
+)
+# Every programme here is bounded below, so either status means infeasible.
+INFEASIBLE = (Status.kInfeasible, Status.kUnboundedOrInfeasible)
+
+
+class InfeasibleError(Exception):
+    """The programme has no solution."""
+
+
+class SolverError(Exception):
+    """HiGHS could neither solve the programme nor show that it has no solution."""
+
+
+@dataclass(frozen=True)
+class Optimum:
+    """A primal and dual solution. Index its arrays with what the Builder handed out."""
+
+    objective: float
+    values: Floats
+    reduced_costs: Floats
+    duals: Floats  # what raising a row's bounds by one would add to the objective
+
+
+class Program:
+    """Minimises what a Builder describes, on one thread and in silence."""
+
+    def __init__(self, builder: Builder, money_unit: float, *, presolve: bool = False) -> None:
+        """`presolve` matters only while there is no basis."""
+        self.money_unit = money_unit
+        self.highs = load_highs(builder.assemble(money_unit))
+        self._options = {"presolve": "on" if presolve else "off", "solver": "simplex"}
+
+    def set_costs(self, variables: Ints, costs: ArrayLike) -> None:
+        """Change the costs of a table of variables."""
+        scaled = spread(costs, variables.shape) / self.money_unit
+        self.highs.changeColsCost(variables.size, _flat(variables), scaled)
+
+    def set_bounds(self, variables: Ints, lower: ArrayLike, upper: ArrayLike) -> None:
+        """Change the bounds of a table of variables."""
+        bounds = spread(lower, variables.shape), spread(upper, variables.shape)
+        self.highs.changeColsBounds(variables.size, _flat(variables), *bounds)
+
+    def set_row_bounds(self, rows: Ints, lower: ArrayLike, upper: ArrayLike) -> None:
+        """Change the bounds of a table of rows."""
+        bounds = spread(lower, rows.shape), spread(upper, rows.shape)
+        self.highs.changeRowsBounds(rows.size, _flat(rows), *bounds)  # type: ignore[attr-defined]
+
+    def set_money_unit(self, money_unit: float) -> None:
+        """Restate every cost in another unit. The optimum stays the same."""
+        costs = np.asarray(self.highs.getLp().col_cost_) * self.money_unit
+        self.money_unit = money_unit
+        self.set_costs(np.arange(len(costs)), costs)
+
+    def solve(self) -> Optimum:
+        """Return an optimum, or raise InfeasibleError or SolverError."""
+        verdicts = []
+        for options in (self._options, *_RETRIES):
+            for name, value in options.items():
+                self.highs.setOptionValue(name, value)
+            self.highs.run()
+            verdicts.append(self.highs.getModelStatus())
+            if verdicts[-1] == Status.kOptimal:
+                return self._optimum()
+            # Under extreme costs one attempt can be wrong about this, so it takes two.
+            if sum(verdict in INFEASIBLE for verdict in verdicts) == 2:
+                raise InfeasibleError
+            self.highs.clearSolver()
+        raise SolverError(f"HiGHS ended with {', '.join(verdict.name for verdict in verdicts)}")
+
+    def _optimum(self) -> Optimum:
+        solution = self.highs.getSolution()
+        return Optimum(
+            objective=self.highs.getObjectiveValue() * self.money_unit,
+            values=np.array(solution.col_value),
+            reduced_costs=np.array(solution.col_dual) * self.money_unit,
+            duals=np.array(solution.row_dual) * self.money_unit,
+        )
+
+
+def load_highs(lp: highspy.HighsLp, threads: int = 1) -> highspy.Highs:
+    """Return a silent HiGHS that holds a copy of `lp`."""
+    highs = highspy.Highs()  # type: ignore[no-untyped-call]
+    highs.setOptionValue("output_flag", False)
+    highs.setOptionValue("threads", threads)
+    if highs.passModel(lp) == highspy.HighsStatus.kError:
+        raise SolverError("HiGHS rejected the model")
+    return highs
+
+
+def _flat(indices: Ints) -> NDArray[np.int32]:
+    return indices.ravel().astype(np.int32)

@@ -1,0 +1,86 @@
+"""Everything in an area's model but its thermal units: balances, reserve, renewables and ties."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from tieline.area.problem import AreaProblem, Renewable, TieEnd
+from tieline.arrays import Floats, Ints
+from tieline.solvers.builder import Builder
+from tieline.solvers.network import add_network
+from tieline.solvers.program import Optimum
+
+
+class System:
+    """The rows that units feed: their output goes into `balances`, their reserve into `reserves`.
+
+    balances  [bus, period]   supply - exports = bus_demand_mw     (2)
+    reserves  [period]        reserve >= problem.reserve_mw        (3)
+    exports   [tie, period]   variables, within the ties' limits and ramps
+    """
+
+    def __init__(self, builder: Builder, problem: AreaProblem) -> None:
+        self.problem = problem
+        self.bus_demand_mw = _bus_demand(problem)
+        demand_mw = self.bus_demand_mw
+        self.balances = builder.rows(demand_mw.shape, demand_mw, demand_mw)
+        self.reserves = builder.rows(problem.periods, lower=problem.reserve_mw)
+        add_network(builder, problem.lines, self.balances)
+
+        self._renewables = self._add_injections(builder, problem.renewables, sign=1)
+        self.exports = self._add_injections(builder, problem.ties, sign=-1)
+        self._ramps = {
+            index: _add_ramp(builder, self.exports[index], tie.ramp_mw, tie.initial_mw)
+            for index, tie in enumerate(problem.ties)
+            if tie.ramp_mw is not None
+        }
+
+    def renewable_mw(self, values: Floats) -> Floats:
+        """Return the output of the renewables, [renewable, period]."""
+        return values[self._renewables]
+
+    def marginal_cost(self, optimum: Optimum) -> Floats:
+        """Return what one more MW of export would cost, [tie, period]."""
+        cost = optimum.duals[self.balances[[tie.bus for tie in self.problem.ties]]]
+        for index, rows in self._ramps.items():
+            duals = optimum.duals[rows]
+            cost[index] -= duals
+            cost[index, :-1] += duals[1:]
+        return cost
+
+    def limit_rent(self, optimum: Optimum) -> Floats:
+        """Return the dual of each tie's own limit, [tie, period], positive at the maximum."""
+        return -optimum.reduced_costs[self.exports]
+
+    def _add_injections(
+        self, builder: Builder, items: Sequence[Renewable | TieEnd], sign: int
+    ) -> Ints:
+        shape = (len(items), self.problem.periods)
+        injections = builder.variables(
+            shape,
+            lower=np.reshape([item.minimum_mw for item in items], shape),
+            upper=np.reshape([item.maximum_mw for item in items], shape),
+        )
+        builder.add(self.balances[[item.bus for item in items]], injections, sign)
+        return injections
+
+
+def _bus_demand(problem: AreaProblem) -> Floats:
+    """Share out the demand. The first bus takes whatever rounding of the shares leaves over."""
+    demand_mw = np.outer(problem.load_share, problem.demand_mw)
+    demand_mw[0] += problem.demand_mw - demand_mw.sum(axis=0)
+    return demand_mw
+
+
+def _add_ramp(builder: Builder, exports: Ints, ramp_mw: Floats, initial_mw: float | None) -> Ints:
+    """Bound the change into each period. The first is unbounded if nothing is known before it."""
+    lower, upper = -1.0 * ramp_mw, 1.0 * ramp_mw
+    if initial_mw is None:
+        lower[0], upper[0] = -np.inf, np.inf
+    else:
+        lower[0] += initial_mw
+        upper[0] += initial_mw
+    rows = builder.rows(len(exports), lower, upper)
+    builder.add(rows, exports)
+    builder.add(rows[1:], exports[:-1], -1)
+    return rows
