@@ -209,9 +209,21 @@ class Task(_message.Message):
     MULTIPLIERS_FIELD_NUMBER: _builtins.int
     TIE_WEIGHTS_FIELD_NUMBER: _builtins.int
     NET_WEIGHTS_FIELD_NUMBER: _builtins.int
+    TYPICAL_PRICE_FIELD_NUMBER: _builtins.int
+    COMMIT_SHARE_FIELD_NUMBER: _builtins.int
+    RELEASE_FIELD_NUMBER: _builtins.int
+    VARIATION_FIELD_NUMBER: _builtins.int
     kind: Global___Task.Kind.ValueType
     from_state: _builtins.int
     """The `state` of the earlier Answer to continue from, or 0 to start afresh."""
+    typical_price: _builtins.float
+    """A typical multiplier's size. It is 0 in a run's first round, which has targets alone: the area
+    then chooses its own multipliers and penalty, so that no money scale need be configured.
+    """
+    commit_share: _builtins.float
+    """For KIND_COMMIT: the share of what is still fractional to fix in this call, from 0 to 1."""
+    variation: _builtins.int
+    """For KIND_COMMIT: unless 0, a seed with which to choose differently from before."""
     @_builtins.property
     def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables."""
@@ -224,6 +236,10 @@ class Task(_message.Message):
     def net_weights(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """The penalty's weight on net export, one a period."""
 
+    @_builtins.property
+    def release(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bool]:
+        """For KIND_COMMIT: the periods whose fixings to release first. One a period, or none."""
+
     def __init__(
         self,
         *,
@@ -233,10 +249,14 @@ class Task(_message.Message):
         multipliers: _abc.Iterable[_builtins.float] | None = ...,
         tie_weights: _abc.Iterable[_builtins.float] | None = ...,
         net_weights: _abc.Iterable[_builtins.float] | None = ...,
+        typical_price: _builtins.float = ...,
+        commit_share: _builtins.float = ...,
+        release: _abc.Iterable[_builtins.bool] | None = ...,
+        variation: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["from_state", b"from_state", "kind", b"kind", "multipliers", b"multipliers", "net_weights", b"net_weights", "targets_mw", b"targets_mw", "tie_weights", b"tie_weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["commit_share", b"commit_share", "from_state", b"from_state", "kind", b"kind", "multipliers", b"multipliers", "net_weights", b"net_weights", "release", b"release", "targets_mw", b"targets_mw", "tie_weights", b"tie_weights", "typical_price", b"typical_price", "variation", b"variation"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -282,17 +302,28 @@ class Answer(_message.Message):
     EXPORTS_MW_FIELD_NUMBER: _builtins.int
     MULTIPLIERS_FIELD_NUMBER: _builtins.int
     RESIDUAL_FIELD_NUMBER: _builtins.int
+    EXCESS_MW_FIELD_NUMBER: _builtins.int
+    WHOLE_FIELD_NUMBER: _builtins.int
+    SHORT_FIELD_NUMBER: _builtins.int
     status: Global___Answer.Status.ValueType
     state: _builtins.int
     """The gateway's random name for the private state that this call left behind."""
     residual: _builtins.float
     """The optimality residual, rounded up to two digits."""
+    excess_mw: _builtins.float
+    """For KIND_REACH: a lower bound on the sum of multipliers * (exports - targets)."""
+    whole: _builtins.bool
+    """Whether every commitment decision behind these exports is whole."""
     @_builtins.property
     def exports_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables: the area's exports, and the multipliers at which they are its best answer."""
 
     @_builtins.property
     def multipliers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    @_builtins.property
+    def short(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bool]:
+        """The periods in which these exports leave the area short. One a period, or none."""
+
     def __init__(
         self,
         *,
@@ -301,10 +332,13 @@ class Answer(_message.Message):
         exports_mw: _abc.Iterable[_builtins.float] | None = ...,
         multipliers: _abc.Iterable[_builtins.float] | None = ...,
         residual: _builtins.float = ...,
+        excess_mw: _builtins.float = ...,
+        whole: _builtins.bool = ...,
+        short: _abc.Iterable[_builtins.bool] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["exports_mw", b"exports_mw", "multipliers", b"multipliers", "residual", b"residual", "state", b"state", "status", b"status"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "residual", b"residual", "short", b"short", "state", b"state", "status", b"status", "whole", b"whole"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -470,7 +470,16 @@ type Task struct {
 	Multipliers []float64 `protobuf:"fixed64,4,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
 	TieWeights  []float64 `protobuf:"fixed64,5,rep,packed,name=tie_weights,json=tieWeights,proto3" json:"tie_weights,omitempty"`
 	// The penalty's weight on net export, one a period.
-	NetWeights    []float64 `protobuf:"fixed64,6,rep,packed,name=net_weights,json=netWeights,proto3" json:"net_weights,omitempty"`
+	NetWeights []float64 `protobuf:"fixed64,6,rep,packed,name=net_weights,json=netWeights,proto3" json:"net_weights,omitempty"`
+	// A typical multiplier's size. It is 0 in a run's first round, which has targets alone: the area
+	// then chooses its own multipliers and penalty, so that no money scale need be configured.
+	TypicalPrice float64 `protobuf:"fixed64,7,opt,name=typical_price,json=typicalPrice,proto3" json:"typical_price,omitempty"`
+	// For KIND_COMMIT: the share of what is still fractional to fix in this call, from 0 to 1.
+	CommitShare float64 `protobuf:"fixed64,8,opt,name=commit_share,json=commitShare,proto3" json:"commit_share,omitempty"`
+	// For KIND_COMMIT: the periods whose fixings to release first. One a period, or none.
+	Release []bool `protobuf:"varint,9,rep,packed,name=release,proto3" json:"release,omitempty"`
+	// For KIND_COMMIT: unless 0, a seed with which to choose differently from before.
+	Variation     uint32 `protobuf:"varint,10,opt,name=variation,proto3" json:"variation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +556,34 @@ func (x *Task) GetNetWeights() []float64 {
 	return nil
 }
 
+func (x *Task) GetTypicalPrice() float64 {
+	if x != nil {
+		return x.TypicalPrice
+	}
+	return 0
+}
+
+func (x *Task) GetCommitShare() float64 {
+	if x != nil {
+		return x.CommitShare
+	}
+	return 0
+}
+
+func (x *Task) GetRelease() []bool {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *Task) GetVariation() uint32 {
+	if x != nil {
+		return x.Variation
+	}
+	return 0
+}
+
 // Answer is an area's reply to a Task.
 type Answer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -557,7 +594,13 @@ type Answer struct {
 	ExportsMw   []float64 `protobuf:"fixed64,3,rep,packed,name=exports_mw,json=exportsMw,proto3" json:"exports_mw,omitempty"`
 	Multipliers []float64 `protobuf:"fixed64,4,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
 	// The optimality residual, rounded up to two digits.
-	Residual      float64 `protobuf:"fixed64,5,opt,name=residual,proto3" json:"residual,omitempty"`
+	Residual float64 `protobuf:"fixed64,5,opt,name=residual,proto3" json:"residual,omitempty"`
+	// For KIND_REACH: a lower bound on the sum of multipliers * (exports - targets).
+	ExcessMw float64 `protobuf:"fixed64,6,opt,name=excess_mw,json=excessMw,proto3" json:"excess_mw,omitempty"`
+	// Whether every commitment decision behind these exports is whole.
+	Whole bool `protobuf:"varint,7,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The periods in which these exports leave the area short. One a period, or none.
+	Short         []bool `protobuf:"varint,8,rep,packed,name=short,proto3" json:"short,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -627,6 +670,27 @@ func (x *Answer) GetResidual() float64 {
 	return 0
 }
 
+func (x *Answer) GetExcessMw() float64 {
+	if x != nil {
+		return x.ExcessMw
+	}
+	return 0
+}
+
+func (x *Answer) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *Answer) GetShort() []bool {
+	if x != nil {
+		return x.Short
+	}
+	return nil
+}
+
 var File_tieline_v1_border_proto protoreflect.FileDescriptor
 
 const file_tieline_v1_border_proto_rawDesc = "" +
@@ -659,7 +723,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"fromPeriod\x12!\n" +
 	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\x12#\n" +
 	"\x04ties\x18\x06 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\x17\n" +
-	"\awhat_if\x18\a \x01(\bR\x06whatIf\"\xd6\x02\n" +
+	"\awhat_if\x18\a \x01(\bR\x06whatIf\"\xd6\x03\n" +
 	"\x04Task\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.tieline.v1.Task.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -670,7 +734,12 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vtie_weights\x18\x05 \x03(\x01R\n" +
 	"tieWeights\x12\x1f\n" +
 	"\vnet_weights\x18\x06 \x03(\x01R\n" +
-	"netWeights\"\x80\x01\n" +
+	"netWeights\x12#\n" +
+	"\rtypical_price\x18\a \x01(\x01R\ftypicalPrice\x12!\n" +
+	"\fcommit_share\x18\b \x01(\x01R\vcommitShare\x12\x18\n" +
+	"\arelease\x18\t \x03(\bR\arelease\x12\x1c\n" +
+	"\tvariation\x18\n" +
+	" \x01(\rR\tvariation\"\x80\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -681,14 +750,17 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"KIND_REACH\x10\x03\x12\x0f\n" +
 	"\vKIND_COMMIT\x10\x04\x12\x0f\n" +
 	"\vKIND_SETTLE\x10\x05\x12\x10\n" +
-	"\fKIND_CONFIRM\x10\x06\"\xc5\x02\n" +
+	"\fKIND_CONFIRM\x10\x06\"\x8e\x03\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
 	"\n" +
 	"exports_mw\x18\x03 \x03(\x01R\texportsMw\x12 \n" +
 	"\vmultipliers\x18\x04 \x03(\x01R\vmultipliers\x12\x1a\n" +
-	"\bresidual\x18\x05 \x01(\x01R\bresidual\"\x94\x01\n" +
+	"\bresidual\x18\x05 \x01(\x01R\bresidual\x12\x1b\n" +
+	"\texcess_mw\x18\x06 \x01(\x01R\bexcessMw\x12\x14\n" +
+	"\x05whole\x18\a \x01(\bR\x05whole\x12\x14\n" +
+	"\x05short\x18\b \x03(\bR\x05short\"\x94\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATUS_SOLVED\x10\x01\x12\x14\n" +
