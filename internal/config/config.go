@@ -1,0 +1,117 @@
+// Package config reads the file that describes one replica. docs/nodes.md
+// explains each field.
+package config
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tieline/internal/identity"
+)
+
+// Node describes one replica of the coordinator or of an area's gateway.
+type Node struct {
+	Name        string        `json:"name"`
+	Role        identity.Role `json:"role"`
+	Area        string        `json:"area,omitempty"`
+	DataDir     string        `json:"data_dir"`
+	Listen      Listen        `json:"listen"`
+	Members     []Member      `json:"members"`
+	Coordinator []string      `json:"coordinator,omitempty"` // API addresses, for a gateway
+	TLS         TLS           `json:"tls"`
+
+	// Credentials are what the files under TLS hold. Load sets them.
+	Credentials *identity.Credentials `json:"-"`
+}
+
+// Listen holds the addresses that a replica binds.
+type Listen struct {
+	API  string `json:"api"`
+	Peer string `json:"peer"`
+}
+
+// Member is a replica of the group, at the addresses that others dial.
+type Member struct {
+	Name string `json:"name"`
+	API  string `json:"api"`
+	Peer string `json:"peer"`
+}
+
+// TLS names PEM files.
+type TLS struct {
+	Cert           string            `json:"cert"`
+	Key            string            `json:"key"`
+	CoordinationCA string            `json:"coordination_ca"`
+	AreaCAs        map[string]string `json:"area_cas"`
+}
+
+// Load reads and checks a node's file and the certificates that it names.
+// Relative paths start from the file's folder. Errors name the file and field.
+func Load(path string) (*Node, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	folder, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	node, err := parse(text, folder)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return node, nil
+}
+
+func parse(text []byte, folder string) (*Node, error) {
+	node := &Node{}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(node); err != nil {
+		if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+			return nil, fmt.Errorf("%s: must be a %s, not a %s", wrong.Field, wrong.Type.Kind(), wrong.Value)
+		}
+		return nil, err
+	}
+	if decoder.More() {
+		return nil, errors.New("text follows the closing brace")
+	}
+	if err := node.check(); err != nil {
+		return nil, err
+	}
+	node.resolvePaths(folder)
+	return node, node.loadCredentials()
+}
+
+func (n *Node) resolvePaths(folder string) {
+	resolve := func(path string) string {
+		if filepath.IsAbs(path) {
+			return path
+		}
+		return filepath.Join(folder, path)
+	}
+	for _, path := range []*string{&n.DataDir, &n.TLS.Cert, &n.TLS.Key, &n.TLS.CoordinationCA} {
+		*path = resolve(*path)
+	}
+	for area, path := range n.TLS.AreaCAs {
+		n.TLS.AreaCAs[area] = resolve(path)
+	}
+}
+
+// Self returns this replica's entry among the members.
+func (n *Node) Self() Member {
+	return n.Members[slices.IndexFunc(n.Members, func(m Member) bool { return m.Name == n.Name })]
+}
+
+// OwnCA returns the file of the authority that signs for this replica's group.
+func (n *Node) OwnCA() string {
+	if n.Role == identity.Gateway {
+		return n.TLS.AreaCAs[n.Area]
+	}
+	return n.TLS.CoordinationCA
+}
