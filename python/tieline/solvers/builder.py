@@ -58,6 +58,20 @@ class Builder:
             )
         )
 
+    def add_lagged(
+        self, rows: Ints, variables: Ints, lags: ArrayLike, coefficients: ArrayLike = 1
+    ) -> None:
+        """Add `coefficients[i] * variables[t - lags[i]]` to `rows[t]`, wherever that exists."""
+        earlier = np.arange(len(rows)) - np.reshape(lags, (-1, 1))
+        which, now = np.nonzero((earlier >= 0) & (earlier < len(variables)))
+        self.add(
+            rows[now], variables[earlier[which, now]], spread(coefficients, len(earlier))[which]
+        )
+
+    def costs(self) -> Floats:
+        """Return the cost of every variable."""
+        return np.concatenate(self._costs)
+
     def assemble(self, money_unit: float) -> highspy.HighsLp:
         """Return the programme as HiGHS takes it, with costs counted in `money_unit`."""
         rows, variables, coefficients = map(np.concatenate, zip(*self._entries, strict=True))
@@ -67,7 +81,7 @@ class Builder:
 
         lp = highspy.HighsLp()
         lp.num_row_, lp.num_col_ = shape
-        lp.col_cost_ = np.concatenate(self._costs) / money_unit
+        lp.col_cost_ = self.costs() / money_unit
         lp.col_lower_ = np.concatenate(self._variables.lower)
         lp.col_upper_ = np.concatenate(self._variables.upper)
         lp.row_lower_ = np.concatenate(self._rows.lower)

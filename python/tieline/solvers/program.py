@@ -54,17 +54,17 @@ class Program:
     def set_costs(self, variables: Ints, costs: ArrayLike) -> None:
         """Change the costs of a table of variables."""
         scaled = spread(costs, variables.shape) / self.money_unit
-        self.highs.changeColsCost(variables.size, _flat(variables), scaled)
+        self.highs.changeColsCost(variables.size, as_highs_indices(variables), scaled)
 
     def set_bounds(self, variables: Ints, lower: ArrayLike, upper: ArrayLike) -> None:
         """Change the bounds of a table of variables."""
         bounds = spread(lower, variables.shape), spread(upper, variables.shape)
-        self.highs.changeColsBounds(variables.size, _flat(variables), *bounds)
+        self.highs.changeColsBounds(variables.size, as_highs_indices(variables), *bounds)
 
     def set_row_bounds(self, rows: Ints, lower: ArrayLike, upper: ArrayLike) -> None:
         """Change the bounds of a table of rows."""
         bounds = spread(lower, rows.shape), spread(upper, rows.shape)
-        self.highs.changeRowsBounds(rows.size, _flat(rows), *bounds)  # type: ignore[attr-defined]
+        self.highs.changeRowsBounds(rows.size, as_highs_indices(rows), *bounds)  # type: ignore[attr-defined]
 
     def set_money_unit(self, money_unit: float) -> None:
         """Restate every cost in another unit. The optimum stays the same."""
@@ -108,5 +108,6 @@ def load_highs(lp: highspy.HighsLp, threads: int = 1) -> highspy.Highs:
     return highs
 
 
-def _flat(indices: Ints) -> NDArray[np.int32]:
+def as_highs_indices(indices: Ints) -> NDArray[np.int32]:
+    """Flatten a table of indices into the type that HiGHS takes."""
     return indices.ravel().astype(np.int32)

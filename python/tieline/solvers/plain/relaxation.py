@@ -1,0 +1,91 @@
+"""An area's plain model under the coordinator's terms."""
+
+import numpy as np
+
+from tieline.area.problem import AreaProblem
+from tieline.arrays import Bools, Floats
+from tieline.solvers.builder import Builder
+from tieline.solvers.money import money_unit, typical_price
+from tieline.solvers.penalty import Penalty, prices_only
+from tieline.solvers.plain.fleet import Fleet
+from tieline.solvers.plain.search import Commitment, Effort, search
+from tieline.solvers.program import InfeasibleError, Optimum, Program
+from tieline.solvers.relaxation import (
+    FREE,
+    OFF,
+    ON,
+    Fixings,
+    ImpossibleFixingsError,
+    Solution,
+    Terms,
+)
+from tieline.solvers.system import System
+
+
+class PlainRelaxation:
+    """The linear relaxation, kept warm between calls, and a search for whole commitments."""
+
+    def __init__(self, problem: AreaProblem) -> None:
+        builder = Builder()
+        self._system = System(builder, problem)
+        self._fleet = Fleet(builder, self._system)
+        self._penalty = Penalty(builder, self._system)
+        self._own_costs = builder.costs()  # the terms are priced only later
+        self._program = Program(builder, money_unit(typical_price(problem.units)), presolve=True)
+
+    def solve(self, terms: Terms, fixings: Fixings) -> Solution:
+        """Minimise cost plus terms, with `on` anywhere between 0 and 1."""
+        self._pose(terms, fixings)
+        try:
+            return self._read(self._program.solve())
+        except InfeasibleError:
+            raise ImpossibleFixingsError from None
+
+    def bound(self, multipliers: Floats, shortfall_price: float) -> float:
+        """Return a proven lower bound on cost + sum(multipliers * x), with nothing fixed."""
+        nothing_fixed = np.full(self._fleet.on.shape, FREE, np.int8)
+        return self.solve(prices_only(multipliers, shortfall_price), nothing_fixed).objective
+
+    def commit(
+        self,
+        terms: Terms,
+        fixings: Fixings,
+        time_limit_s: float,
+        gap: float,
+        start: Bools | None = None,
+    ) -> Commitment:
+        """Minimise cost plus terms, with every `on` 0 or 1, beginning from `start` if it fits.
+
+        For the plan that goes with the commitment, pass it to `solve` as fixings.
+        """
+        self._pose(terms, fixings)
+        fleet = self._fleet
+        found = search(self._program, fleet.on, fleet.switches, Effort(time_limit_s, gap), start)
+        if found.bound == np.inf:
+            raise ImpossibleFixingsError
+        return found
+
+    def _pose(self, terms: Terms, fixings: Fixings) -> None:
+        must_be_on = self._fleet.must_be_on | (fixings == ON)
+        must_be_off = self._fleet.must_be_off | (fixings == OFF)
+        if (must_be_on & must_be_off).any():
+            raise ImpossibleFixingsError
+        self._program.set_bounds(self._fleet.on, must_be_on, ~must_be_off)
+        self._penalty.apply(self._program, terms)
+
+    def _read(self, optimum: Optimum) -> Solution:
+        system, values = self._system, optimum.values
+        return Solution(
+            objective=optimum.objective,
+            cost=float(np.sum(self._own_costs * values)),
+            exports_mw=values[system.exports],
+            marginal_cost=system.marginal_cost(optimum),
+            limit_rent=system.limit_rent(optimum),
+            on=self._fleet.on_fractions(values),
+            output_mw=self._fleet.output_mw(values),
+            reserve_mw=self._fleet.reserve_mw(values),
+            renewable_mw=system.renewable_mw(values),
+            shortfall_mw=self._penalty.shortfall_mw(values),
+            bus_prices=optimum.duals[system.balances],
+            reserve_prices=optimum.duals[system.reserves],
+        )

@@ -1,0 +1,80 @@
+"""Branch and bound on a copy of a programme, which keeps its own basis for later solves."""
+
+from dataclasses import dataclass
+
+import highspy
+import numpy as np
+from highspy import HighsModelStatus as Status
+
+from tieline.arrays import Bools, Ints
+from tieline.solvers.program import (
+    INFEASIBLE,
+    InfeasibleError,
+    Program,
+    SolverError,
+    as_highs_indices,
+    load_highs,
+)
+
+
+@dataclass(frozen=True)
+class Effort:
+    """A search ends at the time limit, or once it is proven within `gap` of the optimum."""
+
+    time_limit_s: float
+    gap: float  # a fraction of the objective
+    threads: int = 1
+
+
+@dataclass(frozen=True)
+class Commitment:
+    """The best that a search found, and how much better any could be."""
+
+    on: Bools | None  # [unit, period]; None if it found none
+    objective: float  # infinite if it found none
+    bound: float  # proven; infinite if there is none to find
+
+
+def search(
+    program: Program, on: Ints, switches: Ints, effort: Effort, start: Bools | None = None
+) -> Commitment:
+    """Minimise with the variables `on` and `switches` whole. `start` suggests values for `on`."""
+    if on.size == 0:
+        return _without_integers(program, on)
+
+    highs = load_highs(program.highs.getLp(), effort.threads)
+    highs.setOptionValue("time_limit", max(float(effort.time_limit_s), 0.0))
+    highs.setOptionValue("mip_rel_gap", float(effort.gap))
+    integers = as_highs_indices(np.append(on, switches))
+    kinds = np.full(len(integers), highspy.HighsVarType.kInteger.value, np.uint8)
+    highs.changeColsIntegrality(len(integers), integers, kinds)
+    if start is not None:
+        highs.setSolution(on.size, as_highs_indices(on), start.ravel().astype(np.float64))
+
+    # HiGHS keeps the thread pool of its first solve, and refuses to run with another size.
+    highspy.Highs.resetGlobalScheduler(True)
+    highs.run()
+    highspy.Highs.resetGlobalScheduler(True)
+    return _read(highs, on, program.money_unit)
+
+
+def _read(highs: highspy.Highs, on: Ints, money_unit: float) -> Commitment:
+    status, info = highs.getModelStatus(), highs.getInfo()
+    if status in INFEASIBLE:
+        return Commitment(None, np.inf, np.inf)
+    if status not in (Status.kOptimal, Status.kTimeLimit):
+        raise SolverError(f"HiGHS ended its search with {status.name}")
+    bound = info.mip_dual_bound * money_unit
+    if info.primal_solution_status != highspy.SolutionStatus.kSolutionStatusFeasible:
+        return Commitment(None, np.inf, bound)
+    values = np.array(highs.getSolution().col_value)
+    return Commitment(values[on] > 0.5, info.objective_function_value * money_unit, bound)
+
+
+def _without_integers(program: Program, on: Ints) -> Commitment:
+    """HiGHS reports no bound for a linear programme, where the optimum is one."""
+    try:
+        objective = program.solve().objective
+    except InfeasibleError:
+        return Commitment(None, np.inf, np.inf)
+    return Commitment(np.zeros(on.shape, bool), objective, objective)
