@@ -1,0 +1,48 @@
+"""All that an area knows about one run."""
+
+from dataclasses import dataclass
+from typing import Self
+
+from tieline.area.plan import Plan
+from tieline.study import AreaFile, InputError, Study, parse_area
+from tieline.v1 import border_pb2, worker_pb2
+
+
+@dataclass(frozen=True)
+class AreaInputs:
+    """What an area's problem is built from, and what its plan is checked against."""
+
+    name: str
+    file: AreaFile  # with the scenario's patch applied
+    brief: border_pb2.Brief
+    base: Plan | None = None  # the plan of the version that the run starts from
+
+    def __post_init__(self) -> None:
+        if self.brief.from_period > 0 and self.base is None:
+            raise InputError("", "from_period", "there is no version to take the past from")
+
+    @classmethod
+    def from_message(cls, inputs: worker_pb2.GetInputsResponse) -> Self:
+        """Read what a worker gets from its gateway, or raise InputError."""
+        name, brief = inputs.area, inputs.brief
+        file = parse_area(name, brief, inputs.area_json, inputs.patch_json)
+        if not inputs.base_plan_json:
+            return cls(name, file, brief)
+        try:
+            base = Plan.from_json(name, brief.periods, inputs.base_plan_json)
+        except InputError:
+            if brief.from_period > 0:
+                raise
+            base = None  # a plan for another horizon must not stop a run that keeps none of it
+        return cls(name, file, brief, base)
+
+    @classmethod
+    def from_study(
+        cls, study: Study, name: str, from_period: int = 0, base: Plan | None = None
+    ) -> Self:
+        return cls(name, study.areas[name], study.brief(name, from_period), base)
+
+    @property
+    def past(self) -> Plan:
+        """The base plan, or an empty one. Only its periods before `from_period` bind the run."""
+        return self.base or Plan(self.name, {}, {}, {})

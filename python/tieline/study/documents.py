@@ -1,0 +1,138 @@
+"""JSON documents: strict reading, merge patches, and laying the blame on the right file."""
+
+import json
+import math
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self, TypeVar
+
+from pydantic import ValidationError
+
+from tieline.study.errors import FieldError, InputError
+
+Parsed = TypeVar("Parsed")
+
+_REPEATED = object()  # stands in for the value of a key that its object has twice
+
+
+@dataclass(frozen=True)
+class Source:
+    """A file's bytes, with the name by which errors call it."""
+
+    name: str
+    content: bytes
+
+    @classmethod
+    def read(cls, path: Path) -> Self:
+        try:
+            return cls(str(path), path.read_bytes())
+        except OSError as error:
+            raise InputError(str(path), "", f"cannot be read: {error.strerror}") from None
+
+    def decode(self) -> dict[str, Any]:
+        """Decode one JSON object, refusing the repeated keys, NaN and Infinity that json takes."""
+        suspect = False
+
+        def constant(token: str) -> float:
+            nonlocal suspect
+            suspect = True
+            return float(token)
+
+        def members(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+            nonlocal suspect
+            found = dict(pairs)
+            if len(found) < len(pairs):
+                suspect, found = True, {}
+                for key, value in pairs:
+                    found[key] = _REPEATED if key in found else value
+            return found
+
+        try:
+            text = self.content.decode()
+            document = json.loads(text, parse_constant=constant, object_pairs_hook=members)
+            if suspect:
+                _raise_at_fault(document)
+        except FieldError as error:
+            raise InputError(self.name, _dotted(error.path), str(error)) from None
+        except (ValueError, RecursionError) as error:
+            raise InputError(self.name, "", f"is not valid JSON: {error}") from None
+        if not isinstance(document, dict):
+            raise InputError(self.name, "", "must hold a JSON object")
+        return document
+
+
+def merge_patch(target: Any, patch: Any) -> Any:
+    """Apply a JSON Merge Patch (RFC 7386), changing neither argument."""
+    if not isinstance(patch, dict):
+        return patch
+    old = target if isinstance(target, dict) else {}
+    merged = old | {key: merge_patch(old.get(key), value) for key, value in patch.items()}
+    return {key: value for key, value in merged.items() if value is not None or key not in patch}
+
+
+def parse(
+    validate: Callable[[dict[str, Any]], Parsed], source: Source, patch: Source | None = None
+) -> Parsed:
+    """Validate a patched document. A fault is the patch's unless the file alone has it too."""
+    document = source.decode()
+    if patch is None:
+        return _validated(validate, document, source.name)
+    try:
+        return _validated(validate, merge_patch(document, patch.decode()), patch.name)
+    except RecursionError:
+        raise InputError(patch.name, "", "is nested too deeply") from None
+    except InputError as patched:
+        try:
+            _validated(validate, document, source.name)
+        except InputError as alone:
+            if (alone.field, alone.reason) == (patched.field, patched.reason):
+                raise alone from None
+        raise
+
+
+def write_json(path: Path, document: object) -> None:
+    """Write a document so that a reader finds the old file or the new one, never a part."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    partial = path.with_name(f".{path.name}.partial")
+    partial.write_text(json.dumps(document, allow_nan=False) + "\n", encoding="utf-8")
+    partial.replace(path)
+
+
+def _validated(
+    validate: Callable[[dict[str, Any]], Parsed], document: dict[str, Any], file: str
+) -> Parsed:
+    try:
+        return validate(document)
+    except FieldError as error:
+        raise InputError(file, _dotted(error.path), str(error)) from None
+    except ValidationError as errors:
+        first = errors.errors(include_url=False, include_input=False)[0]
+        cause = first.get("ctx", {}).get("error")
+        if isinstance(cause, FieldError):
+            raise InputError(file, _dotted(first["loc"] + cause.path), str(cause)) from None
+        reason = _REASONS.get(first["type"], first["msg"].replace("Input should", "must"))
+        raise InputError(file, _dotted(first["loc"]), reason) from None
+
+
+_REASONS = {
+    "missing": "is missing",
+    "model_type": "must be an object",
+    "dict_type": "must be an object",
+    "too_short": "must not be empty",
+}
+
+
+def _raise_at_fault(value: object, *path: str | int) -> None:
+    if value is _REPEATED:
+        raise FieldError("appears twice", *path)
+    if isinstance(value, float) and not math.isfinite(value):
+        raise FieldError("must be a finite number", *path)
+    if isinstance(value, dict | list):
+        for step, child in value.items() if isinstance(value, dict) else enumerate(value):
+            _raise_at_fault(child, *path, step)
+
+
+def _dotted(path: Iterable[str | int]) -> str:
+    steps = (f"[{step}]" if isinstance(step, int) else f".{step}" for step in path)
+    return "".join(steps).removeprefix(".").encode(errors="backslashreplace").decode()

@@ -1,0 +1,91 @@
+"""The kinds of value that study files hold."""
+
+from typing import Annotated, Any
+
+import numpy as np
+from pydantic import (
+    AfterValidator,
+    BaseModel,
+    BeforeValidator,
+    ConfigDict,
+    Field,
+    PlainValidator,
+    ValidationInfo,
+)
+
+from tieline.arrays import Bools, Floats
+from tieline.study.errors import FieldError
+
+LARGEST_NUMBER = 1e15  # solvers refuse coefficients beyond this
+LONGEST_NAME_BYTES = 200  # leaves room for a suffix within the usual 255
+
+
+class Model(BaseModel):
+    """Part of a file. No string or boolean passes for a number, and unknown fields are ignored."""
+
+    model_config = ConfigDict(strict=True, frozen=True, allow_inf_nan=False)
+
+
+def forbid(faulty: Bools, reason: str, *path: str | int) -> None:
+    """Raise a FieldError that names the first faulty period, if there is one."""
+    if faulty.any():
+        raise FieldError(f"{reason} in period {faulty.argmax()}", *path)
+
+
+def check_file_name(name: str) -> str:
+    """Areas and scenarios give their names to files and folders."""
+    safe = (
+        name.isprintable()
+        and 0 < len(name.encode()) <= LONGEST_NAME_BYTES
+        and not name.startswith(".")
+        and not {"/", "\\"} & set(name)
+    )
+    if not safe:
+        raise FieldError(f"{name!r} is not safe as a file name")
+    return name
+
+
+def _check_number(value: object, *path: int) -> None:
+    if not isinstance(value, int | float) or isinstance(value, bool):
+        raise FieldError("must be a number", *path)
+    if not abs(value) <= LARGEST_NUMBER:
+        raise FieldError(f"must be a finite number no larger than {LARGEST_NUMBER:g}", *path)
+
+
+def _series(value: Any, info: ValidationInfo) -> Floats:
+    assert info.context is not None, "a series needs the number of periods as context"
+    periods = info.context["periods"]
+    if not isinstance(value, list):
+        _check_number(value)
+        return np.full(periods, float(value))
+    if len(value) != periods:
+        raise FieldError(f"must have one number for each of {periods} periods, not {len(value)}")
+    for period, item in enumerate(value):
+        _check_number(item, period)
+    return np.array(value, dtype=float)
+
+
+def _not_negative(series: Floats) -> Floats:
+    forbid(series < 0, "is negative")
+    return series
+
+
+def _whole(value: object) -> object:
+    return int(value) if isinstance(value, float) and value.is_integer() else value
+
+
+def _flag(value: object) -> bool:
+    if value not in (0, 1):
+        raise FieldError("must be 0 or 1")
+    return bool(value)
+
+
+Number = Annotated[float, Field(ge=-LARGEST_NUMBER, le=LARGEST_NUMBER)]
+Amount = Annotated[float, Field(ge=0, le=LARGEST_NUMBER)]
+Count = Annotated[int, Field(ge=0, lt=2**31), BeforeValidator(_whole)]
+Flag = Annotated[bool, PlainValidator(_flag)]
+FileName = Annotated[str, AfterValidator(check_file_name)]
+Name = Annotated[str, Field(min_length=1)]
+# One number, or one a period, in the file; always one a period once read.
+Series = Annotated[Floats, PlainValidator(_series)]
+AmountSeries = Annotated[Series, AfterValidator(_not_negative)]

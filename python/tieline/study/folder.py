@@ -1,0 +1,68 @@
+"""A study: every operator's files side by side in one folder."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from tieline.study.area_file import AreaFile, parse_area_sources
+from tieline.study.documents import Source
+from tieline.study.errors import FieldError, InputError
+from tieline.study.fields import check_file_name
+from tieline.study.grid_file import GridFile, parse_grid
+from tieline.v1 import border_pb2
+
+
+@dataclass(frozen=True)
+class Study:
+    """A checked study, with one scenario's patches applied or none."""
+
+    scenario: str  # empty for none
+    grid: GridFile
+    areas: dict[str, AreaFile]
+    # The bytes that were checked, by area, as its gateway takes them. No patch is an empty one.
+    area_json: dict[str, bytes]
+    patch_json: dict[str, bytes]
+
+    def brief(self, area: str, from_period: int = 0) -> border_pb2.Brief:
+        """What the coordinator would tell an area about a run, less the run's own identifiers."""
+        self.grid.check_period(from_period)
+        return border_pb2.Brief(
+            scenario=self.scenario,
+            periods=self.grid.periods,
+            from_period=from_period,
+            ties=self.grid.ties_of(area),
+        )
+
+
+def scenario_names(folder: Path) -> list[str]:
+    """The study's scenarios, sorted. Hidden folders are not scenarios."""
+    return sorted(path.name for path in folder.glob("scenarios/[!.]*") if path.is_dir())
+
+
+def load_study(folder: Path, scenario: str | None = None) -> Study:
+    """Read and check a study, or raise InputError."""
+    patches = _read_patches(folder, scenario) if scenario else {}
+    grid = parse_grid(Source.read(folder / "grid.json"), patches.pop("grid.json", None))
+    areas, area_json, patch_json = {}, {}, {}
+    for name in grid.areas:
+        file = f"areas/{name}.json"
+        source, patch = Source.read(folder / file), patches.pop(file, None)
+        areas[name] = parse_area_sources(grid.periods, grid.ties_of(name), source, patch)
+        area_json[name] = source.content
+        patch_json[name] = patch.content if patch else b""
+    for stray in patches.values():
+        raise InputError(stray.name, "", "patches an area that is not among grid.json's areas")
+    return Study(scenario or "", grid, areas, area_json, patch_json)
+
+
+def _read_patches(folder: Path, scenario: str) -> dict[str, Source]:
+    """A scenario's patches, by the file that each applies to."""
+    try:
+        check_file_name(scenario)
+    except FieldError as error:
+        raise InputError(str(folder / "scenarios"), "scenario", str(error)) from None
+    root = folder / "scenarios" / scenario
+    if not root.is_dir():
+        known = ", ".join(scenario_names(folder)) or "none"
+        raise InputError(str(root), "", f"unknown scenario {scenario!r}; the study has {known}")
+    paths = [*root.glob("grid.json"), *sorted(root.glob("areas/[!.]*.json"))]
+    return {path.relative_to(root).as_posix(): Source.read(path) for path in paths}

@@ -1,0 +1,109 @@
+"""grid.json: the public part of a study."""
+
+from typing import Annotated, Any, Literal, Self
+
+from pydantic import Field, model_validator
+
+from tieline.study.documents import Source, parse
+from tieline.study.errors import FieldError, InputError
+from tieline.study.fields import AmountSeries, Count, FileName, Model, Name, Number, Series, forbid
+from tieline.v1 import border_pb2, coordinator_pb2
+
+MOST_PERIODS = 100_000  # so that a slip of the finger cannot exhaust memory
+
+
+class Tie(Model):
+    """A tie-line. Its flow is positive from `from_area` to `to_area`."""
+
+    from_area: str = Field(alias="from")
+    to_area: str = Field(alias="to")
+    kind: Literal["ac", "hvdc"] = "ac"
+    limit_mw: Series
+    reverse_limit_mw: Series
+    ramp_mw: AmountSeries | None = None
+    flow_t0_mw: Number | None = None
+
+    @model_validator(mode="before")
+    @classmethod
+    def _default_to_symmetric_limits(cls, tie: Any) -> Any:
+        if isinstance(tie, dict) and "limit_mw" in tie:
+            return {"reverse_limit_mw": tie["limit_mw"]} | tie
+        return tie
+
+    @model_validator(mode="after")
+    def _check(self) -> Self:
+        if self.from_area == self.to_area:
+            raise FieldError("is the same area as `from`", "to")
+        # One limit may be negative: it forces a flow the other way.
+        empty = self.limit_mw < -self.reverse_limit_mw
+        forbid(empty, "and reverse_limit_mw leave no possible flow", "limit_mw")
+        return self
+
+    def message(self, name: str) -> border_pb2.Tie:
+        return border_pb2.Tie(
+            name=name,
+            from_area=self.from_area,
+            to_area=self.to_area,
+            kind=border_pb2.Tie.KIND_HVDC if self.kind == "hvdc" else border_pb2.Tie.KIND_AC,
+            limit_mw=self.limit_mw.tolist(),
+            reverse_limit_mw=self.reverse_limit_mw.tolist(),
+            ramp_mw=None if self.ramp_mw is None else self.ramp_mw.tolist(),
+            flow_t0_mw=self.flow_t0_mw,
+        )
+
+
+class Frame(Model):
+    """The fields of grid.json that no scenario may change."""
+
+    periods: Annotated[Count, Field(ge=1, le=MOST_PERIODS)]
+    period_minutes: Annotated[Number, Field(gt=0)] = 60.0
+    areas: list[FileName] = Field(min_length=1)
+
+
+class GridFile(Frame):
+    """The areas, and the ties between them."""
+
+    ties: dict[Name, Tie]
+
+    @model_validator(mode="after")
+    def _check(self) -> Self:
+        for index, area in enumerate(self.areas):
+            if area in self.areas[:index]:
+                raise FieldError(f"{area!r} appears twice", "areas", index)
+        for name, tie in self.ties.items():
+            for end, area in (("from", tie.from_area), ("to", tie.to_area)):
+                if area not in self.areas:
+                    raise FieldError(f"{area!r} is not one of the grid's areas", "ties", name, end)
+        return self
+
+    def message(self) -> coordinator_pb2.Grid:
+        return coordinator_pb2.Grid(
+            periods=self.periods,
+            period_minutes=self.period_minutes,
+            areas=self.areas,
+            ties=[self.ties[name].message(name) for name in sorted(self.ties)],
+        )
+
+    def ties_of(self, area: str) -> list[border_pb2.Tie]:
+        """The ties that end in an area, sorted by name."""
+        own = [name for name, tie in self.ties.items() if area in (tie.from_area, tie.to_area)]
+        return [self.ties[name].message(name) for name in sorted(own)]
+
+    def check_period(self, from_period: int) -> None:
+        """Raise InputError unless a run can start at this period."""
+        if not 0 <= from_period < self.periods:
+            reason = f"from_period {from_period} is outside 0 to {self.periods - 1}"
+            raise InputError("grid.json", "periods", reason)
+
+
+def parse_grid(source: Source, patch: Source | None = None) -> GridFile:
+    """Read grid.json, with a scenario's public patch if there is one."""
+    frame = parse(Frame.model_validate, source)
+
+    def validate(document: dict[str, Any]) -> GridFile:
+        for field, value in Frame.model_validate(document):
+            if value != getattr(frame, field):
+                raise FieldError("cannot be changed by a scenario", field)
+        return GridFile.model_validate(document, context={"periods": frame.periods})
+
+    return parse(validate, source, patch)

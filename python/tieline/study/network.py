@@ -1,0 +1,96 @@
+"""An area's optional DC network."""
+
+import math
+from collections.abc import Iterable
+from typing import Literal, Self
+
+import numpy as np
+from pydantic import Field, model_validator
+
+from tieline.arrays import Floats
+from tieline.study.errors import FieldError
+from tieline.study.fields import AmountSeries, Model, Number
+
+# Shares written with a few digits miss 1 slightly. The first bus takes up the difference.
+SHARE_TOLERANCE = 1e-3
+SMALLEST_REACTANCE = 1e-12
+
+
+class Line(Model):
+    """A line. A negative reactance is a series capacitor."""
+
+    from_bus: str = Field(alias="from")
+    to_bus: str = Field(alias="to")
+    reactance: Number
+    limit_mw: AmountSeries
+
+    @model_validator(mode="after")
+    def _check(self) -> Self:
+        if abs(self.reactance) < SMALLEST_REACTANCE:
+            raise FieldError("must not be zero", "reactance")
+        if self.from_bus == self.to_bus:
+            raise FieldError("is the same bus as `from`", "to")
+        return self
+
+
+class Network(Model):
+    """Buses and lines. Entries for generators or ties that no longer exist are ignored."""
+
+    load_share: dict[str, Number]
+    lines: dict[str, Line]
+    generator_bus: dict[str, str] = {}
+    tie_bus: dict[str, str] = {}
+
+    @model_validator(mode="after")
+    def _check(self) -> Self:
+        total = math.fsum(self.load_share.values())
+        if abs(total - 1) > SHARE_TOLERANCE:
+            raise FieldError(f"must sum to 1, not {total:g}", "load_share")
+        for name, line in self.lines.items():
+            self._check_bus(line.from_bus, "lines", name, "from")
+            self._check_bus(line.to_bus, "lines", name, "to")
+        self._check_connected()
+        if any(line.reactance < 0 for line in self.lines.values()):
+            self._check_solvable()
+        return self
+
+    def check_placed(
+        self, table: Literal["generator_bus", "tie_bus"], names: Iterable[str]
+    ) -> None:
+        """Raise FieldError unless `table` puts each of `names` at one of the buses."""
+        buses: dict[str, str] = getattr(self, table)
+        for name in names:
+            if name not in buses:
+                raise FieldError("is missing", "network", table, name)
+            self._check_bus(buses[name], "network", table, name)
+
+    def incidence(self) -> Floats:
+        """[line, bus]: 1 where the line starts and -1 where it ends."""
+        column = {bus: index for index, bus in enumerate(self.load_share)}
+        matrix = np.zeros((len(self.lines), len(column)))
+        for row, line in zip(matrix, self.lines.values(), strict=True):
+            row[column[line.from_bus]], row[column[line.to_bus]] = 1, -1
+        return matrix
+
+    def _check_bus(self, bus: str, *path: str) -> None:
+        if bus not in self.load_share:
+            raise FieldError(f"{bus!r} is not a bus of load_share", *path)
+
+    def _check_connected(self) -> None:
+        neighbours: dict[str, set[str]] = {bus: set() for bus in self.load_share}
+        for line in self.lines.values():
+            neighbours[line.from_bus].add(line.to_bus)
+            neighbours[line.to_bus].add(line.from_bus)
+        first = next(iter(neighbours))
+        frontier = [first]
+        while frontier:
+            frontier.extend(neighbours.pop(frontier.pop(), ()))
+        if neighbours:
+            island = next(iter(neighbours))
+            raise FieldError(f"are not connected: no path from {first!r} to {island!r}", "lines")
+
+    def _check_solvable(self) -> None:
+        incidence = self.incidence()
+        reactances = np.array([line.reactance for line in self.lines.values()])
+        if np.linalg.matrix_rank((incidence.T / reactances) @ incidence) < len(self.load_share) - 1:
+            raise FieldError("have reactances that cancel, so no power flow exists", "lines")

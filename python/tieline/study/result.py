@@ -1,0 +1,50 @@
+"""A result folder: the public schedule, and each area's private plan for the same version."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+from tieline.study.documents import Source, parse, write_json
+from tieline.study.errors import InputError
+from tieline.study.fields import Count, Model, Number
+
+
+@dataclass(frozen=True)
+class Result:
+    """One version, or with `version` None a what-if."""
+
+    version: int | None
+    flows_mw: Mapping[str, Iterable[float]]  # by tie
+    plan_json: Mapping[str, bytes]  # by area, as its gateway serves it
+
+
+class _Versioned(Model):
+    version: Count | None
+
+
+class _Schedule(_Versioned):
+    flows: dict[str, list[Number]]
+
+
+def write_result(folder: Path, result: Result) -> None:
+    """Write schedule.json and dispatch/, replacing any result that the folder held."""
+    plans = [Source(f"dispatch/{area}.json", plan) for area, plan in result.plan_json.items()]
+    documents = {plan.name: plan.decode() for plan in plans}
+    # The schedule goes first and comes back last, so a folder that has one is whole.
+    for old in [folder / "schedule.json", *folder.glob("dispatch/*.json")]:
+        old.unlink(missing_ok=True)
+    for file, document in documents.items():
+        document.pop("version", None)
+        write_json(folder / file, {"version": result.version} | document)
+    flows = {tie: [float(mw) for mw in flow] for tie, flow in result.flows_mw.items()}
+    write_json(folder / "schedule.json", {"version": result.version, "flows": flows})
+
+
+def read_result(folder: Path) -> Result:
+    """Read a result whose files are all of one version, or raise InputError."""
+    schedule = parse(_Schedule.model_validate, Source.read(folder / "schedule.json"))
+    plans = {path.stem: Source.read(path) for path in sorted(folder.glob("dispatch/*.json"))}
+    for plan in plans.values():
+        if parse(_Versioned.model_validate, plan).version != schedule.version:
+            raise InputError(plan.name, "version", "differs from the version of schedule.json")
+    return Result(schedule.version, schedule.flows, {a: plan.content for a, plan in plans.items()})
