@@ -114,6 +114,8 @@ def _obligations(generator: ThermalGenerator, state: _State, periods: int) -> tu
     """The periods in which the past keeps a unit on, and those in which it keeps it off."""
     never = np.zeros(periods, dtype=bool)
     if not state.on:  # (5)
+        if generator.ramp_startup_limit < generator.power_output_minimum - NOISE_MW:
+            return never, ~never
         return never, np.arange(periods) < generator.time_down_minimum - state.held_periods
     kept_on = np.arange(periods) < generator.time_up_minimum - state.held_periods  # (4)
     kept_on[0] |= (  # (9), (10)

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Any, Self
 
 import numpy as np
+from pydantic import Field
 
 from tieline.arrays import Bools, Floats
 from tieline.study.documents import Source, parse
@@ -51,18 +52,18 @@ class Plan:
         }
         return json.dumps(document, allow_nan=False, separators=(",", ":")).encode()
 
-    @classmethod
-    def from_json(cls, area: str, periods: int, plan_json: bytes) -> Self:
+    @staticmethod
+    def from_json(area: str, periods: int, plan_json: bytes) -> "Plan":
         """Read an area's dispatch document, or raise InputError."""
 
-        def validate(document: dict[str, Any]) -> Self:
+        def validate(document: dict[str, Any]) -> Plan:
             read = _Dispatch.model_validate(document, context={"periods": periods})
             thermal = {}
             for name, unit in read.thermal.items():
                 on = unit.on == 1
                 forbid(~on & (unit.on != 0), "is neither 0 nor 1", "thermal", name, "on")
                 thermal[name] = UnitPlan(on, unit.mw, unit.reserve_mw)
-            return cls(read.area, read.flows, thermal, read.renewable)
+            return Plan(read.area, read.flows, thermal, read.renewable)
 
         return parse(validate, Source(f"dispatch/{area}.json", plan_json))
 
@@ -75,6 +76,6 @@ class _UnitDispatch(Model):
 
 class _Dispatch(Model):
     area: str
-    flows: dict[str, Series] = {}
-    thermal: dict[str, _UnitDispatch] = {}
-    renewable: dict[str, Series] = {}
+    flows: dict[str, Series] = Field(default_factory=dict)
+    thermal: dict[str, _UnitDispatch] = Field(default_factory=dict)
+    renewable: dict[str, Series] = Field(default_factory=dict)

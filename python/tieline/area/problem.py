@@ -10,6 +10,10 @@ from dataclasses import dataclass
 from tieline.arrays import Bools, Floats
 
 
+class InfeasibleAreaError(Exception):
+    """The area's data are well formed, but some unit or tie has no schedule at all."""
+
+
 @dataclass(frozen=True)
 class Startup:
     """One category of start-up cost. A start pays for the cheapest category open to it.
@@ -44,7 +48,7 @@ class Unit:
     curve_cost: Floats  # the cost of a period at each of those outputs; convex
     startups: tuple[Startup, ...]
     initially_on: bool
-    initial_mw: float  # total output in the period before 0
+    initial_mw: float  # total output in the period before 0; after a derating, above the maximum
     # Must-run, minimum times left over from before period 0, and the shut-down limit then.
     must_be_on: Bools
     must_be_off: Bools

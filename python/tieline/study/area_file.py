@@ -73,7 +73,7 @@ class AreaFile(Model):
     demand: Series
     reserves: Series
     thermal_generators: dict[Name, ThermalGenerator]
-    renewable_generators: dict[Name, RenewableGenerator] = {}
+    renewable_generators: dict[Name, RenewableGenerator] = Field(default_factory=dict)
     network: Network | None = None
 
     @field_validator("time_periods")

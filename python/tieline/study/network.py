@@ -38,8 +38,8 @@ class Network(Model):
 
     load_share: dict[str, Number]
     lines: dict[str, Line]
-    generator_bus: dict[str, str] = {}
-    tie_bus: dict[str, str] = {}
+    generator_bus: dict[str, str] = Field(default_factory=dict)
+    tie_bus: dict[str, str] = Field(default_factory=dict)
 
     @model_validator(mode="after")
     def _check(self) -> Self:
