@@ -23,6 +23,32 @@ else:
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class _Vote:
+    ValueType = _typing.NewType("ValueType", _builtins.int)
+    V: _TypeAlias = ValueType  # noqa: Y015
+
+class _VoteEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[_Vote.ValueType], _builtins.type):
+    DESCRIPTOR: _descriptor.EnumDescriptor
+    VOTE_UNSPECIFIED: _Vote.ValueType  # 0
+    VOTE_PREPARED: _Vote.ValueType  # 1
+    """A majority of the area's replicas has the plan on disk."""
+    VOTE_PLAN_LOST: _Vote.ValueType  # 2
+    """The area no longer has the plan, and must confirm another."""
+    VOTE_PLAN_DIFFERS: _Vote.ValueType  # 3
+    """The plan's flows are not the agreed flows."""
+
+class Vote(_Vote, metaclass=_VoteEnumTypeWrapper):
+    """Vote replies to a Prepare."""
+
+VOTE_UNSPECIFIED: Vote.ValueType  # 0
+VOTE_PREPARED: Vote.ValueType  # 1
+"""A majority of the area's replicas has the plan on disk."""
+VOTE_PLAN_LOST: Vote.ValueType  # 2
+"""The area no longer has the plan, and must confirm another."""
+VOTE_PLAN_DIFFERS: Vote.ValueType  # 3
+"""The plan's flows are not the agreed flows."""
+Global___Vote: _TypeAlias = Vote  # noqa: Y015
+
 @_typing.final
 class Tie(_message.Message):
     """Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public."""
@@ -343,3 +369,450 @@ class Answer(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Answer: _TypeAlias = Answer  # noqa: Y015
+
+@_typing.final
+class PlanKey(_message.Message):
+    """PlanKey names the plans that the areas prepare for one set of agreed flows."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    RUN_FIELD_NUMBER: _builtins.int
+    EPOCH_FIELD_NUMBER: _builtins.int
+    DIGEST_FIELD_NUMBER: _builtins.int
+    BASE_VERSION_FIELD_NUMBER: _builtins.int
+    run: _builtins.str
+    epoch: _builtins.int
+    digest: _builtins.int
+    """A digest of the agreed flows on all ties."""
+    base_version: _builtins.int
+    """The version that the plans would follow."""
+    def __init__(
+        self,
+        *,
+        run: _builtins.str = ...,
+        epoch: _builtins.int = ...,
+        digest: _builtins.int = ...,
+        base_version: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_version", b"base_version", "digest", b"digest", "epoch", b"epoch", "run", b"run"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___PlanKey: _TypeAlias = PlanKey  # noqa: Y015
+
+@_typing.final
+class Instruction(_message.Message):
+    """Instruction is a message from the coordinator's leader."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    EPOCH_FIELD_NUMBER: _builtins.int
+    SEQUENCE_FIELD_NUMBER: _builtins.int
+    AGENDA_FIELD_NUMBER: _builtins.int
+    ORDER_FIELD_NUMBER: _builtins.int
+    DECISIONS_FIELD_NUMBER: _builtins.int
+    RECALL_FIELD_NUMBER: _builtins.int
+    epoch: _builtins.int
+    """A gateway ignores any epoch lower than the highest that it has seen."""
+    sequence: _builtins.int
+    """Rises within an epoch. An order that is sent again keeps its number."""
+    @_builtins.property
+    def agenda(self) -> Global___Agenda: ...
+    @_builtins.property
+    def order(self) -> Global___Order: ...
+    @_builtins.property
+    def decisions(self) -> Global___Decisions:
+        """News of a decision, which saves the gateway from having to inquire."""
+
+    @_builtins.property
+    def recall(self) -> Global___Recall: ...
+    def __init__(
+        self,
+        *,
+        epoch: _builtins.int = ...,
+        sequence: _builtins.int = ...,
+        agenda: Global___Agenda | None = ...,
+        order: Global___Order | None = ...,
+        decisions: Global___Decisions | None = ...,
+        recall: Global___Recall | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["agenda", b"agenda", "body", b"body", "decisions", b"decisions", "order", b"order", "recall", b"recall"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["agenda", b"agenda", "body", b"body", "decisions", b"decisions", "epoch", b"epoch", "order", b"order", "recall", b"recall", "sequence", b"sequence"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["agenda", "order", "decisions", "recall"]  # noqa: Y015
+    _WhichOneofArgType_body: _TypeAlias = _typing.Literal["body", b"body"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType_body) -> _WhichOneofReturnType_body | None: ...
+
+Global___Instruction: _TypeAlias = Instruction  # noqa: Y015
+
+@_typing.final
+class Agenda(_message.Message):
+    """Agenda is the leader's heartbeat. The gateway replies with a Receipt."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    LATEST_VERSION_FIELD_NUMBER: _builtins.int
+    OPEN_RUNS_FIELD_NUMBER: _builtins.int
+    latest_version: _builtins.int
+    @_builtins.property
+    def open_runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
+    def __init__(
+        self,
+        *,
+        latest_version: _builtins.int = ...,
+        open_runs: _abc.Iterable[_builtins.str] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["latest_version", b"latest_version", "open_runs", b"open_runs"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Agenda: _TypeAlias = Agenda  # noqa: Y015
+
+@_typing.final
+class Order(_message.Message):
+    """Order is all that the coordinator wants from the area in one run. It replaces earlier ones."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    BRIEF_FIELD_NUMBER: _builtins.int
+    DEADLINE_UNIX_MS_FIELD_NUMBER: _builtins.int
+    ROUND_FIELD_NUMBER: _builtins.int
+    TASK_FIELD_NUMBER: _builtins.int
+    PREPARE_FIELD_NUMBER: _builtins.int
+    deadline_unix_ms: _builtins.int
+    round: _builtins.int
+    """With the run and the epoch, this names a task. One name never has two contents."""
+    @_builtins.property
+    def brief(self) -> Global___Brief: ...
+    @_builtins.property
+    def task(self) -> Global___Task: ...
+    @_builtins.property
+    def prepare(self) -> Global___Prepare: ...
+    def __init__(
+        self,
+        *,
+        brief: Global___Brief | None = ...,
+        deadline_unix_ms: _builtins.int = ...,
+        round: _builtins.int = ...,
+        task: Global___Task | None = ...,
+        prepare: Global___Prepare | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["brief", b"brief", "prepare", b"prepare", "task", b"task", "want", b"want"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["brief", b"brief", "deadline_unix_ms", b"deadline_unix_ms", "prepare", b"prepare", "round", b"round", "task", b"task", "want", b"want"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    _WhichOneofReturnType_want: _TypeAlias = _typing.Literal["task", "prepare"]  # noqa: Y015
+    _WhichOneofArgType_want: _TypeAlias = _typing.Literal["want", b"want"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType_want) -> _WhichOneofReturnType_want | None: ...
+
+Global___Order: _TypeAlias = Order  # noqa: Y015
+
+@_typing.final
+class Prepare(_message.Message):
+    """Prepare asks the area to store the plan that it confirmed, until the run is decided."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    KEY_FIELD_NUMBER: _builtins.int
+    STATE_FIELD_NUMBER: _builtins.int
+    FLOWS_FIELD_NUMBER: _builtins.int
+    state: _builtins.int
+    """The `state` of the Answer that confirmed the plan."""
+    @_builtins.property
+    def key(self) -> Global___PlanKey: ...
+    @_builtins.property
+    def flows(self) -> _containers.RepeatedCompositeFieldContainer[Global___Flow]:
+        """The agreed flows on the area's own ties."""
+
+    def __init__(
+        self,
+        *,
+        key: Global___PlanKey | None = ...,
+        state: _builtins.int = ...,
+        flows: _abc.Iterable[Global___Flow] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "key", b"key", "state", b"state"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Prepare: _TypeAlias = Prepare  # noqa: Y015
+
+@_typing.final
+class Report(_message.Message):
+    """Report is a message from a gateway's leader."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    EPOCH_FIELD_NUMBER: _builtins.int
+    SEQUENCE_FIELD_NUMBER: _builtins.int
+    RECEIPT_FIELD_NUMBER: _builtins.int
+    ANSWER_FIELD_NUMBER: _builtins.int
+    VOTE_FIELD_NUMBER: _builtins.int
+    RECOLLECTION_FIELD_NUMBER: _builtins.int
+    epoch: _builtins.int
+    """The epoch of the Instruction that this replies to, and its sequence."""
+    sequence: _builtins.int
+    vote: Global___Vote.ValueType
+    @_builtins.property
+    def receipt(self) -> Global___Receipt: ...
+    @_builtins.property
+    def answer(self) -> Global___Answer: ...
+    @_builtins.property
+    def recollection(self) -> Global___Recollection: ...
+    def __init__(
+        self,
+        *,
+        epoch: _builtins.int = ...,
+        sequence: _builtins.int = ...,
+        receipt: Global___Receipt | None = ...,
+        answer: Global___Answer | None = ...,
+        vote: Global___Vote.ValueType = ...,
+        recollection: Global___Recollection | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "receipt", b"receipt", "recollection", b"recollection", "vote", b"vote"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "epoch", b"epoch", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "vote", b"vote"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["receipt", "answer", "vote", "recollection"]  # noqa: Y015
+    _WhichOneofArgType_body: _TypeAlias = _typing.Literal["body", b"body"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType_body) -> _WhichOneofReturnType_body | None: ...
+
+Global___Report: _TypeAlias = Report  # noqa: Y015
+
+@_typing.final
+class Receipt(_message.Message):
+    """Receipt replies to an Agenda. The coordinator repeats each unanswered order that is not listed."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    ORDERS_IN_HAND_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def orders_in_hand(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
+    def __init__(
+        self,
+        *,
+        orders_in_hand: _abc.Iterable[_builtins.int] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["orders_in_hand", b"orders_in_hand"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Receipt: _TypeAlias = Receipt  # noqa: Y015
+
+@_typing.final
+class Inquiry(_message.Message):
+    """Inquiry asks for the versions after the area's own latest, and for the fate of some runs."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    INSTALLED_VERSION_FIELD_NUMBER: _builtins.int
+    RUNS_FIELD_NUMBER: _builtins.int
+    installed_version: _builtins.int
+    @_builtins.property
+    def runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
+    def __init__(
+        self,
+        *,
+        installed_version: _builtins.int = ...,
+        runs: _abc.Iterable[_builtins.str] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["installed_version", b"installed_version", "runs", b"runs"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Inquiry: _TypeAlias = Inquiry  # noqa: Y015
+
+@_typing.final
+class Decisions(_message.Message):
+    """Decisions are facts: once true they stay true, whoever sent them and whenever they arrive."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    @_typing.final
+    class Ending(_message.Message):
+        """Ending says that a run is over. If it committed, its version is at most `latest_version`."""
+
+        DESCRIPTOR: _descriptor.Descriptor
+
+        RUN_FIELD_NUMBER: _builtins.int
+        EVALUATED_FIELD_NUMBER: _builtins.int
+        run: _builtins.str
+        @_builtins.property
+        def evaluated(self) -> Global___PlanKey:
+            """The plans of an evaluated what-if."""
+
+        def __init__(
+            self,
+            *,
+            run: _builtins.str = ...,
+            evaluated: Global___PlanKey | None = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _typing.Literal["evaluated", b"evaluated"]  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["evaluated", b"evaluated", "run", b"run"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+    LATEST_VERSION_FIELD_NUMBER: _builtins.int
+    VERSIONS_FIELD_NUMBER: _builtins.int
+    ENDINGS_FIELD_NUMBER: _builtins.int
+    OPEN_RUNS_FIELD_NUMBER: _builtins.int
+    latest_version: _builtins.int
+    @_builtins.property
+    def versions(self) -> _containers.RepeatedCompositeFieldContainer[Global___Version]:
+        """Consecutive versions, with the area's own ties only. A long gap takes several inquiries."""
+
+    @_builtins.property
+    def endings(self) -> _containers.RepeatedCompositeFieldContainer[Global___Decisions.Ending]: ...
+    @_builtins.property
+    def open_runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The publishing runs that were undecided when an Inquiry was answered."""
+
+    def __init__(
+        self,
+        *,
+        latest_version: _builtins.int = ...,
+        versions: _abc.Iterable[Global___Version] | None = ...,
+        endings: _abc.Iterable[Global___Decisions.Ending] | None = ...,
+        open_runs: _abc.Iterable[_builtins.str] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["endings", b"endings", "latest_version", b"latest_version", "open_runs", b"open_runs", "versions", b"versions"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Decisions: _TypeAlias = Decisions  # noqa: Y015
+
+@_typing.final
+class Version(_message.Message):
+    """Version is a committed schedule."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    NUMBER_FIELD_NUMBER: _builtins.int
+    KEY_FIELD_NUMBER: _builtins.int
+    FLOWS_FIELD_NUMBER: _builtins.int
+    VOID_FIELD_NUMBER: _builtins.int
+    REPEATS_FIELD_NUMBER: _builtins.int
+    number: _builtins.int
+    void: _builtins.bool
+    """The number may have been used before the coordinator was restored. It has no content."""
+    repeats: _builtins.int
+    """The earlier version whose flows and plans this one has, after a void one."""
+    @_builtins.property
+    def key(self) -> Global___PlanKey: ...
+    @_builtins.property
+    def flows(self) -> _containers.RepeatedCompositeFieldContainer[Global___Flow]: ...
+    def __init__(
+        self,
+        *,
+        number: _builtins.int = ...,
+        key: Global___PlanKey | None = ...,
+        flows: _abc.Iterable[Global___Flow] | None = ...,
+        void: _builtins.bool = ...,
+        repeats: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "key", b"key", "number", b"number", "repeats", b"repeats", "void", b"void"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Version: _TypeAlias = Version  # noqa: Y015
+
+@_typing.final
+class Recall(_message.Message):
+    """Recall asks, for a coordinator restored from a backup, what the area has after a version.
+    It changes nothing, so it is answered in any epoch.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    AFTER_VERSION_FIELD_NUMBER: _builtins.int
+    after_version: _builtins.int
+    def __init__(
+        self,
+        *,
+        after_version: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["after_version", b"after_version"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Recall: _TypeAlias = Recall  # noqa: Y015
+
+@_typing.final
+class Recollection(_message.Message):
+    """Recollection replies to a Recall, with values that crossed the border before."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    HIGHEST_EPOCH_FIELD_NUMBER: _builtins.int
+    INSTALLED_VERSION_FIELD_NUMBER: _builtins.int
+    INSTALLED_FIELD_NUMBER: _builtins.int
+    PREPARED_FIELD_NUMBER: _builtins.int
+    highest_epoch: _builtins.int
+    installed_version: _builtins.int
+    @_builtins.property
+    def installed(self) -> _containers.RepeatedCompositeFieldContainer[Global___Holding]:
+        """The first few versions after the one asked for."""
+
+    @_builtins.property
+    def prepared(self) -> _containers.RepeatedCompositeFieldContainer[Global___Holding]:
+        """The undecided plans, which would all follow `installed_version`."""
+
+    def __init__(
+        self,
+        *,
+        highest_epoch: _builtins.int = ...,
+        installed_version: _builtins.int = ...,
+        installed: _abc.Iterable[Global___Holding] | None = ...,
+        prepared: _abc.Iterable[Global___Holding] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "prepared", b"prepared"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Recollection: _TypeAlias = Recollection  # noqa: Y015
+
+@_typing.final
+class Holding(_message.Message):
+    """Holding is the public side of a plan that an area has stored."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    VERSION_FIELD_NUMBER: _builtins.int
+    TIES_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def version(self) -> Global___Version: ...
+    @_builtins.property
+    def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]: ...
+    def __init__(
+        self,
+        *,
+        version: Global___Version | None = ...,
+        ties: _abc.Iterable[Global___Tie] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["version", b"version"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ties", b"ties", "version", b"version"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Holding: _TypeAlias = Holding  # noqa: Y015

@@ -3,6 +3,7 @@
 import grpc
 import warnings
 
+from tieline.v1 import border_pb2 as tieline_dot_v1_dot_border__pb2
 
 GRPC_GENERATED_VERSION = '1.86.1'
 GRPC_VERSION = grpc.__version__
@@ -22,3 +23,127 @@ if _version_not_supported:
         + f' Please upgrade your grpc module to grpcio>={GRPC_GENERATED_VERSION}'
         + f' or downgrade your generated code using grpcio-tools<={GRPC_VERSION}.'
     )
+
+
+class BorderServiceStub:
+    """BorderService is the coordinator's API for gateways, and the only one open to them. The area
+    always dials out. The caller's certificate says which area speaks, so no message names it.
+    """
+
+    def __init__(self, channel):
+        """Constructor.
+
+        Args:
+            channel: A grpc.Channel.
+        """
+        self.Attend = channel.stream_stream(
+                '/tieline.v1.BorderService/Attend',
+                request_serializer=tieline_dot_v1_dot_border__pb2.Report.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_border__pb2.Instruction.FromString,
+                _registered_method=True)
+        self.Inquire = channel.unary_unary(
+                '/tieline.v1.BorderService/Inquire',
+                request_serializer=tieline_dot_v1_dot_border__pb2.Inquiry.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_border__pb2.Decisions.FromString,
+                _registered_method=True)
+
+
+class BorderServiceServicer:
+    """BorderService is the coordinator's API for gateways, and the only one open to them. The area
+    always dials out. The caller's certificate says which area speaks, so no message names it.
+    """
+
+    def Attend(self, request_iterator, context):
+        """Attend stays open from a gateway's leader to every replica of the coordinator, and whichever
+        leads gives instructions on it. Messages may be lost, repeated or reordered without harm.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def Inquire(self, request, context):
+        """Inquire is a linearizable read, at any replica, of what has been decided.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+
+def add_BorderServiceServicer_to_server(servicer, server):
+    rpc_method_handlers = {
+            'Attend': grpc.stream_stream_rpc_method_handler(
+                    servicer.Attend,
+                    request_deserializer=tieline_dot_v1_dot_border__pb2.Report.FromString,
+                    response_serializer=tieline_dot_v1_dot_border__pb2.Instruction.SerializeToString,
+            ),
+            'Inquire': grpc.unary_unary_rpc_method_handler(
+                    servicer.Inquire,
+                    request_deserializer=tieline_dot_v1_dot_border__pb2.Inquiry.FromString,
+                    response_serializer=tieline_dot_v1_dot_border__pb2.Decisions.SerializeToString,
+            ),
+    }
+    generic_handler = grpc.method_handlers_generic_handler(
+            'tieline.v1.BorderService', rpc_method_handlers)
+    server.add_generic_rpc_handlers((generic_handler,))
+    server.add_registered_method_handlers('tieline.v1.BorderService', rpc_method_handlers)
+
+
+ # This class is part of an EXPERIMENTAL API.
+class BorderService:
+    """BorderService is the coordinator's API for gateways, and the only one open to them. The area
+    always dials out. The caller's certificate says which area speaks, so no message names it.
+    """
+
+    @staticmethod
+    def Attend(request_iterator,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.stream_stream(
+            request_iterator,
+            target,
+            '/tieline.v1.BorderService/Attend',
+            tieline_dot_v1_dot_border__pb2.Report.SerializeToString,
+            tieline_dot_v1_dot_border__pb2.Instruction.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def Inquire(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.BorderService/Inquire',
+            tieline_dot_v1_dot_border__pb2.Inquiry.SerializeToString,
+            tieline_dot_v1_dot_border__pb2.Decisions.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)

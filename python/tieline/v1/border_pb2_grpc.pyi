@@ -9,9 +9,16 @@ bytes, because a solver's error message can leak a model. No cost or objective v
 
 from collections import abc as _abc
 from grpc import aio as _aio
+from tieline.v1 import border_pb2 as _border_pb2
 import abc as _abc_1
 import grpc as _grpc
+import sys
 import typing as _typing
+
+if sys.version_info >= (3, 11):
+    from typing import Self as _Self
+else:
+    from typing_extensions import Self as _Self
 
 _T = _typing.TypeVar("_T")
 
@@ -22,3 +29,58 @@ class _ServicerContext(_grpc.ServicerContext, _aio.ServicerContext):  # type: ig
 
 GRPC_GENERATED_VERSION: str
 GRPC_VERSION: str
+
+class BorderServiceStub:
+    """BorderService is the coordinator's API for gateways, and the only one open to them. The area
+    always dials out. The caller's certificate says which area speaks, so no message names it.
+    """
+
+    @_typing.overload
+    def __new__(cls, channel: _grpc.Channel) -> _Self: ...
+    @_typing.overload
+    def __new__(cls, channel: _aio.Channel) -> BorderServiceAsyncStub: ...
+    Attend: _grpc.StreamStreamMultiCallable[_border_pb2.Report, _border_pb2.Instruction]
+    """Attend stays open from a gateway's leader to every replica of the coordinator, and whichever
+    leads gives instructions on it. Messages may be lost, repeated or reordered without harm.
+    """
+    Inquire: _grpc.UnaryUnaryMultiCallable[_border_pb2.Inquiry, _border_pb2.Decisions]
+    """Inquire is a linearizable read, at any replica, of what has been decided."""
+
+@_typing.type_check_only
+class BorderServiceAsyncStub(BorderServiceStub):
+    """BorderService is the coordinator's API for gateways, and the only one open to them. The area
+    always dials out. The caller's certificate says which area speaks, so no message names it.
+    """
+
+    def __init__(self, channel: _aio.Channel) -> None: ...
+    Attend: _aio.StreamStreamMultiCallable[_border_pb2.Report, _border_pb2.Instruction]  # type: ignore[assignment]
+    """Attend stays open from a gateway's leader to every replica of the coordinator, and whichever
+    leads gives instructions on it. Messages may be lost, repeated or reordered without harm.
+    """
+    Inquire: _aio.UnaryUnaryMultiCallable[_border_pb2.Inquiry, _border_pb2.Decisions]  # type: ignore[assignment]
+    """Inquire is a linearizable read, at any replica, of what has been decided."""
+
+class BorderServiceServicer(metaclass=_abc_1.ABCMeta):
+    """BorderService is the coordinator's API for gateways, and the only one open to them. The area
+    always dials out. The caller's certificate says which area speaks, so no message names it.
+    """
+
+    @_abc_1.abstractmethod
+    def Attend(
+        self,
+        request_iterator: _MaybeAsyncIterator[_border_pb2.Report],
+        context: _ServicerContext,
+    ) -> _typing.Union[_abc.Iterator[_border_pb2.Instruction], _abc.AsyncIterator[_border_pb2.Instruction]]:
+        """Attend stays open from a gateway's leader to every replica of the coordinator, and whichever
+        leads gives instructions on it. Messages may be lost, repeated or reordered without harm.
+        """
+
+    @_abc_1.abstractmethod
+    def Inquire(
+        self,
+        request: _border_pb2.Inquiry,
+        context: _ServicerContext,
+    ) -> _typing.Union[_border_pb2.Decisions, _abc.Awaitable[_border_pb2.Decisions]]:
+        """Inquire is a linearizable read, at any replica, of what has been decided."""
+
+def add_BorderServiceServicer_to_server(servicer: BorderServiceServicer, server: _typing.Union[_grpc.Server, _aio.Server]) -> None: ...

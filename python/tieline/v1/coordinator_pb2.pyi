@@ -200,6 +200,8 @@ class Run(_message.Message):
         REFUSAL_BAD_INPUT: Run._Refusal.ValueType  # 4
         """The private files of `areas_at_fault` are unusable. Their own gateways have the text."""
         REFUSAL_AREA_FAILED: Run._Refusal.ValueType  # 5
+        REFUSAL_COORDINATOR_FAILED: Run._Refusal.ValueType  # 6
+        """The coordinator met an error of its own, or was restored from a backup."""
 
     class Refusal(_Refusal, metaclass=_RefusalEnumTypeWrapper): ...
     REFUSAL_UNSPECIFIED: Run.Refusal.ValueType  # 0
@@ -209,6 +211,8 @@ class Run(_message.Message):
     REFUSAL_BAD_INPUT: Run.Refusal.ValueType  # 4
     """The private files of `areas_at_fault` are unusable. Their own gateways have the text."""
     REFUSAL_AREA_FAILED: Run.Refusal.ValueType  # 5
+    REFUSAL_COORDINATOR_FAILED: Run.Refusal.ValueType  # 6
+    """The coordinator met an error of its own, or was restored from a backup."""
 
     ID_FIELD_NUMBER: _builtins.int
     REQUEST_FIELD_NUMBER: _builtins.int

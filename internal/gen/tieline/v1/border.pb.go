@@ -26,6 +26,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Vote replies to a Prepare.
+type Vote int32
+
+const (
+	Vote_VOTE_UNSPECIFIED Vote = 0
+	// A majority of the area's replicas has the plan on disk.
+	Vote_VOTE_PREPARED Vote = 1
+	// The area no longer has the plan, and must confirm another.
+	Vote_VOTE_PLAN_LOST Vote = 2
+	// The plan's flows are not the agreed flows.
+	Vote_VOTE_PLAN_DIFFERS Vote = 3
+)
+
+// Enum value maps for Vote.
+var (
+	Vote_name = map[int32]string{
+		0: "VOTE_UNSPECIFIED",
+		1: "VOTE_PREPARED",
+		2: "VOTE_PLAN_LOST",
+		3: "VOTE_PLAN_DIFFERS",
+	}
+	Vote_value = map[string]int32{
+		"VOTE_UNSPECIFIED":  0,
+		"VOTE_PREPARED":     1,
+		"VOTE_PLAN_LOST":    2,
+		"VOTE_PLAN_DIFFERS": 3,
+	}
+)
+
+func (x Vote) Enum() *Vote {
+	p := new(Vote)
+	*p = x
+	return p
+}
+
+func (x Vote) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Vote) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_v1_border_proto_enumTypes[0].Descriptor()
+}
+
+func (Vote) Type() protoreflect.EnumType {
+	return &file_tieline_v1_border_proto_enumTypes[0]
+}
+
+func (x Vote) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Vote.Descriptor instead.
+func (Vote) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{0}
+}
+
 type Tie_Kind int32
 
 const (
@@ -59,11 +115,11 @@ func (x Tie_Kind) String() string {
 }
 
 func (Tie_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[0].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[1].Descriptor()
 }
 
 func (Tie_Kind) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[0]
+	return &file_tieline_v1_border_proto_enumTypes[1]
 }
 
 func (x Tie_Kind) Number() protoreflect.EnumNumber {
@@ -126,11 +182,11 @@ func (x Task_Kind) String() string {
 }
 
 func (Task_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[1].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[2].Descriptor()
 }
 
 func (Task_Kind) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[1]
+	return &file_tieline_v1_border_proto_enumTypes[2]
 }
 
 func (x Task_Kind) Number() protoreflect.EnumNumber {
@@ -188,11 +244,11 @@ func (x Answer_Status) String() string {
 }
 
 func (Answer_Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[2].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[3].Descriptor()
 }
 
 func (Answer_Status) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[2]
+	return &file_tieline_v1_border_proto_enumTypes[3]
 }
 
 func (x Answer_Status) Number() protoreflect.EnumNumber {
@@ -691,6 +747,1039 @@ func (x *Answer) GetShort() []bool {
 	return nil
 }
 
+// PlanKey names the plans that the areas prepare for one set of agreed flows.
+type PlanKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A digest of the agreed flows on all ties.
+	Digest uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The version that the plans would follow.
+	BaseVersion   uint64 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanKey) Reset() {
+	*x = PlanKey{}
+	mi := &file_tieline_v1_border_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanKey) ProtoMessage() {}
+
+func (x *PlanKey) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanKey.ProtoReflect.Descriptor instead.
+func (*PlanKey) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PlanKey) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *PlanKey) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PlanKey) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *PlanKey) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+// Instruction is a message from the coordinator's leader.
+type Instruction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A gateway ignores any epoch lower than the highest that it has seen.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Rises within an epoch. An order that is sent again keeps its number.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*Instruction_Agenda
+	//	*Instruction_Order
+	//	*Instruction_Decisions
+	//	*Instruction_Recall
+	Body          isInstruction_Body `protobuf_oneof:"body"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Instruction) Reset() {
+	*x = Instruction{}
+	mi := &file_tieline_v1_border_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Instruction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Instruction) ProtoMessage() {}
+
+func (x *Instruction) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
+func (*Instruction) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Instruction) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Instruction) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Instruction) GetBody() isInstruction_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *Instruction) GetAgenda() *Agenda {
+	if x != nil {
+		if x, ok := x.Body.(*Instruction_Agenda); ok {
+			return x.Agenda
+		}
+	}
+	return nil
+}
+
+func (x *Instruction) GetOrder() *Order {
+	if x != nil {
+		if x, ok := x.Body.(*Instruction_Order); ok {
+			return x.Order
+		}
+	}
+	return nil
+}
+
+func (x *Instruction) GetDecisions() *Decisions {
+	if x != nil {
+		if x, ok := x.Body.(*Instruction_Decisions); ok {
+			return x.Decisions
+		}
+	}
+	return nil
+}
+
+func (x *Instruction) GetRecall() *Recall {
+	if x != nil {
+		if x, ok := x.Body.(*Instruction_Recall); ok {
+			return x.Recall
+		}
+	}
+	return nil
+}
+
+type isInstruction_Body interface {
+	isInstruction_Body()
+}
+
+type Instruction_Agenda struct {
+	Agenda *Agenda `protobuf:"bytes,3,opt,name=agenda,proto3,oneof"`
+}
+
+type Instruction_Order struct {
+	Order *Order `protobuf:"bytes,4,opt,name=order,proto3,oneof"`
+}
+
+type Instruction_Decisions struct {
+	// News of a decision, which saves the gateway from having to inquire.
+	Decisions *Decisions `protobuf:"bytes,5,opt,name=decisions,proto3,oneof"`
+}
+
+type Instruction_Recall struct {
+	Recall *Recall `protobuf:"bytes,6,opt,name=recall,proto3,oneof"`
+}
+
+func (*Instruction_Agenda) isInstruction_Body() {}
+
+func (*Instruction_Order) isInstruction_Body() {}
+
+func (*Instruction_Decisions) isInstruction_Body() {}
+
+func (*Instruction_Recall) isInstruction_Body() {}
+
+// Agenda is the leader's heartbeat. The gateway replies with a Receipt.
+type Agenda struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LatestVersion uint64                 `protobuf:"varint,1,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
+	OpenRuns      []string               `protobuf:"bytes,2,rep,name=open_runs,json=openRuns,proto3" json:"open_runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Agenda) Reset() {
+	*x = Agenda{}
+	mi := &file_tieline_v1_border_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Agenda) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Agenda) ProtoMessage() {}
+
+func (x *Agenda) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
+func (*Agenda) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Agenda) GetLatestVersion() uint64 {
+	if x != nil {
+		return x.LatestVersion
+	}
+	return 0
+}
+
+func (x *Agenda) GetOpenRuns() []string {
+	if x != nil {
+		return x.OpenRuns
+	}
+	return nil
+}
+
+// Order is all that the coordinator wants from the area in one run. It replaces earlier ones.
+type Order struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Brief          *Brief                 `protobuf:"bytes,1,opt,name=brief,proto3" json:"brief,omitempty"`
+	DeadlineUnixMs int64                  `protobuf:"varint,2,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`
+	// With the run and the epoch, this names a task. One name never has two contents.
+	Round uint32 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// Types that are valid to be assigned to Want:
+	//
+	//	*Order_Task
+	//	*Order_Prepare
+	Want          isOrder_Want `protobuf_oneof:"want"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+	mi := &file_tieline_v1_border_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order.ProtoReflect.Descriptor instead.
+func (*Order) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Order) GetBrief() *Brief {
+	if x != nil {
+		return x.Brief
+	}
+	return nil
+}
+
+func (x *Order) GetDeadlineUnixMs() int64 {
+	if x != nil {
+		return x.DeadlineUnixMs
+	}
+	return 0
+}
+
+func (x *Order) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Order) GetWant() isOrder_Want {
+	if x != nil {
+		return x.Want
+	}
+	return nil
+}
+
+func (x *Order) GetTask() *Task {
+	if x != nil {
+		if x, ok := x.Want.(*Order_Task); ok {
+			return x.Task
+		}
+	}
+	return nil
+}
+
+func (x *Order) GetPrepare() *Prepare {
+	if x != nil {
+		if x, ok := x.Want.(*Order_Prepare); ok {
+			return x.Prepare
+		}
+	}
+	return nil
+}
+
+type isOrder_Want interface {
+	isOrder_Want()
+}
+
+type Order_Task struct {
+	Task *Task `protobuf:"bytes,4,opt,name=task,proto3,oneof"`
+}
+
+type Order_Prepare struct {
+	Prepare *Prepare `protobuf:"bytes,5,opt,name=prepare,proto3,oneof"`
+}
+
+func (*Order_Task) isOrder_Want() {}
+
+func (*Order_Prepare) isOrder_Want() {}
+
+// Prepare asks the area to store the plan that it confirmed, until the run is decided.
+type Prepare struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *PlanKey               `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The `state` of the Answer that confirmed the plan.
+	State uint64 `protobuf:"fixed64,2,opt,name=state,proto3" json:"state,omitempty"`
+	// The agreed flows on the area's own ties.
+	Flows         []*Flow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prepare) Reset() {
+	*x = Prepare{}
+	mi := &file_tieline_v1_border_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prepare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prepare) ProtoMessage() {}
+
+func (x *Prepare) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
+func (*Prepare) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Prepare) GetKey() *PlanKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Prepare) GetState() uint64 {
+	if x != nil {
+		return x.State
+	}
+	return 0
+}
+
+func (x *Prepare) GetFlows() []*Flow {
+	if x != nil {
+		return x.Flows
+	}
+	return nil
+}
+
+// Report is a message from a gateway's leader.
+type Report struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch of the Instruction that this replies to, and its sequence.
+	Epoch    uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*Report_Receipt
+	//	*Report_Answer
+	//	*Report_Vote
+	//	*Report_Recollection
+	Body          isReport_Body `protobuf_oneof:"body"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Report) Reset() {
+	*x = Report{}
+	mi := &file_tieline_v1_border_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Report) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Report) ProtoMessage() {}
+
+func (x *Report) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Report.ProtoReflect.Descriptor instead.
+func (*Report) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Report) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Report) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Report) GetBody() isReport_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *Report) GetReceipt() *Receipt {
+	if x != nil {
+		if x, ok := x.Body.(*Report_Receipt); ok {
+			return x.Receipt
+		}
+	}
+	return nil
+}
+
+func (x *Report) GetAnswer() *Answer {
+	if x != nil {
+		if x, ok := x.Body.(*Report_Answer); ok {
+			return x.Answer
+		}
+	}
+	return nil
+}
+
+func (x *Report) GetVote() Vote {
+	if x != nil {
+		if x, ok := x.Body.(*Report_Vote); ok {
+			return x.Vote
+		}
+	}
+	return Vote_VOTE_UNSPECIFIED
+}
+
+func (x *Report) GetRecollection() *Recollection {
+	if x != nil {
+		if x, ok := x.Body.(*Report_Recollection); ok {
+			return x.Recollection
+		}
+	}
+	return nil
+}
+
+type isReport_Body interface {
+	isReport_Body()
+}
+
+type Report_Receipt struct {
+	Receipt *Receipt `protobuf:"bytes,3,opt,name=receipt,proto3,oneof"`
+}
+
+type Report_Answer struct {
+	Answer *Answer `protobuf:"bytes,4,opt,name=answer,proto3,oneof"`
+}
+
+type Report_Vote struct {
+	Vote Vote `protobuf:"varint,5,opt,name=vote,proto3,enum=tieline.v1.Vote,oneof"`
+}
+
+type Report_Recollection struct {
+	Recollection *Recollection `protobuf:"bytes,6,opt,name=recollection,proto3,oneof"`
+}
+
+func (*Report_Receipt) isReport_Body() {}
+
+func (*Report_Answer) isReport_Body() {}
+
+func (*Report_Vote) isReport_Body() {}
+
+func (*Report_Recollection) isReport_Body() {}
+
+// Receipt replies to an Agenda. The coordinator repeats each unanswered order that is not listed.
+type Receipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OrdersInHand  []uint64               `protobuf:"varint,1,rep,packed,name=orders_in_hand,json=ordersInHand,proto3" json:"orders_in_hand,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Receipt) GetOrdersInHand() []uint64 {
+	if x != nil {
+		return x.OrdersInHand
+	}
+	return nil
+}
+
+// Inquiry asks for the versions after the area's own latest, and for the fate of some runs.
+type Inquiry struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	InstalledVersion uint64                 `protobuf:"varint,1,opt,name=installed_version,json=installedVersion,proto3" json:"installed_version,omitempty"`
+	Runs             []string               `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Inquiry) Reset() {
+	*x = Inquiry{}
+	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inquiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inquiry) ProtoMessage() {}
+
+func (x *Inquiry) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
+func (*Inquiry) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Inquiry) GetInstalledVersion() uint64 {
+	if x != nil {
+		return x.InstalledVersion
+	}
+	return 0
+}
+
+func (x *Inquiry) GetRuns() []string {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+// Decisions are facts: once true they stay true, whoever sent them and whenever they arrive.
+type Decisions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LatestVersion uint64                 `protobuf:"varint,1,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
+	// Consecutive versions, with the area's own ties only. A long gap takes several inquiries.
+	Versions []*Version          `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
+	Endings  []*Decisions_Ending `protobuf:"bytes,3,rep,name=endings,proto3" json:"endings,omitempty"`
+	// The publishing runs that were undecided when an Inquiry was answered.
+	OpenRuns      []string `protobuf:"bytes,4,rep,name=open_runs,json=openRuns,proto3" json:"open_runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decisions) Reset() {
+	*x = Decisions{}
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decisions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decisions) ProtoMessage() {}
+
+func (x *Decisions) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
+func (*Decisions) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Decisions) GetLatestVersion() uint64 {
+	if x != nil {
+		return x.LatestVersion
+	}
+	return 0
+}
+
+func (x *Decisions) GetVersions() []*Version {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *Decisions) GetEndings() []*Decisions_Ending {
+	if x != nil {
+		return x.Endings
+	}
+	return nil
+}
+
+func (x *Decisions) GetOpenRuns() []string {
+	if x != nil {
+		return x.OpenRuns
+	}
+	return nil
+}
+
+// Version is a committed schedule.
+type Version struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Key    *PlanKey               `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Flows  []*Flow                `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
+	// The number may have been used before the coordinator was restored. It has no content.
+	Void bool `protobuf:"varint,4,opt,name=void,proto3" json:"void,omitempty"`
+	// The earlier version whose flows and plans this one has, after a void one.
+	Repeats       uint64 `protobuf:"varint,5,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Version) Reset() {
+	*x = Version{}
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Version) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Version) ProtoMessage() {}
+
+func (x *Version) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Version.ProtoReflect.Descriptor instead.
+func (*Version) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Version) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Version) GetKey() *PlanKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Version) GetFlows() []*Flow {
+	if x != nil {
+		return x.Flows
+	}
+	return nil
+}
+
+func (x *Version) GetVoid() bool {
+	if x != nil {
+		return x.Void
+	}
+	return false
+}
+
+func (x *Version) GetRepeats() uint64 {
+	if x != nil {
+		return x.Repeats
+	}
+	return 0
+}
+
+// Recall asks, for a coordinator restored from a backup, what the area has after a version.
+// It changes nothing, so it is answered in any epoch.
+type Recall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterVersion  uint64                 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recall) Reset() {
+	*x = Recall{}
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recall) ProtoMessage() {}
+
+func (x *Recall) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
+func (*Recall) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Recall) GetAfterVersion() uint64 {
+	if x != nil {
+		return x.AfterVersion
+	}
+	return 0
+}
+
+// Recollection replies to a Recall, with values that crossed the border before.
+type Recollection struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	HighestEpoch     uint64                 `protobuf:"varint,1,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
+	InstalledVersion uint64                 `protobuf:"varint,2,opt,name=installed_version,json=installedVersion,proto3" json:"installed_version,omitempty"`
+	// The first few versions after the one asked for.
+	Installed []*Holding `protobuf:"bytes,3,rep,name=installed,proto3" json:"installed,omitempty"`
+	// The undecided plans, which would all follow `installed_version`.
+	Prepared      []*Holding `protobuf:"bytes,4,rep,name=prepared,proto3" json:"prepared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recollection) Reset() {
+	*x = Recollection{}
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recollection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recollection) ProtoMessage() {}
+
+func (x *Recollection) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
+func (*Recollection) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Recollection) GetHighestEpoch() uint64 {
+	if x != nil {
+		return x.HighestEpoch
+	}
+	return 0
+}
+
+func (x *Recollection) GetInstalledVersion() uint64 {
+	if x != nil {
+		return x.InstalledVersion
+	}
+	return 0
+}
+
+func (x *Recollection) GetInstalled() []*Holding {
+	if x != nil {
+		return x.Installed
+	}
+	return nil
+}
+
+func (x *Recollection) GetPrepared() []*Holding {
+	if x != nil {
+		return x.Prepared
+	}
+	return nil
+}
+
+// Holding is the public side of a plan that an area has stored.
+type Holding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Ties          []*Tie                 `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holding) Reset() {
+	*x = Holding{}
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holding) ProtoMessage() {}
+
+func (x *Holding) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holding.ProtoReflect.Descriptor instead.
+func (*Holding) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Holding) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *Holding) GetTies() []*Tie {
+	if x != nil {
+		return x.Ties
+	}
+	return nil
+}
+
+// Ending says that a run is over. If it committed, its version is at most `latest_version`.
+type Decisions_Ending struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// The plans of an evaluated what-if.
+	Evaluated     *PlanKey `protobuf:"bytes,2,opt,name=evaluated,proto3" json:"evaluated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decisions_Ending) Reset() {
+	*x = Decisions_Ending{}
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decisions_Ending) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decisions_Ending) ProtoMessage() {}
+
+func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
+func (*Decisions_Ending) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13, 0}
+}
+
+func (x *Decisions_Ending) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Decisions_Ending) GetEvaluated() *PlanKey {
+	if x != nil {
+		return x.Evaluated
+	}
+	return nil
+}
+
 var File_tieline_v1_border_proto protoreflect.FileDescriptor
 
 const file_tieline_v1_border_proto_rawDesc = "" +
@@ -767,7 +1856,79 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x10STATUS_BAD_INPUT\x10\x02\x12\x18\n" +
 	"\x14STATUS_SOLVER_FAILED\x10\x03\x12\x15\n" +
 	"\x11STATUS_STATE_LOST\x10\x04\x12\x18\n" +
-	"\x14STATUS_NOT_CONFIRMED\x10\x05B\x91\x01\n" +
+	"\x14STATUS_NOT_CONFIRMED\x10\x05\"l\n" +
+	"\aPlanKey\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12!\n" +
+	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\"\x85\x02\n" +
+	"\vInstruction\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +
+	"\x06agenda\x18\x03 \x01(\v2\x12.tieline.v1.AgendaH\x00R\x06agenda\x12)\n" +
+	"\x05order\x18\x04 \x01(\v2\x11.tieline.v1.OrderH\x00R\x05order\x125\n" +
+	"\tdecisions\x18\x05 \x01(\v2\x15.tieline.v1.DecisionsH\x00R\tdecisions\x12,\n" +
+	"\x06recall\x18\x06 \x01(\v2\x12.tieline.v1.RecallH\x00R\x06recallB\x06\n" +
+	"\x04body\"L\n" +
+	"\x06Agenda\x12%\n" +
+	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12\x1b\n" +
+	"\topen_runs\x18\x02 \x03(\tR\bopenRuns\"\xd1\x01\n" +
+	"\x05Order\x12'\n" +
+	"\x05brief\x18\x01 \x01(\v2\x11.tieline.v1.BriefR\x05brief\x12(\n" +
+	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\rR\x05round\x12&\n" +
+	"\x04task\x18\x04 \x01(\v2\x10.tieline.v1.TaskH\x00R\x04task\x12/\n" +
+	"\aprepare\x18\x05 \x01(\v2\x13.tieline.v1.PrepareH\x00R\aprepareB\x06\n" +
+	"\x04want\"n\n" +
+	"\aPrepare\x12%\n" +
+	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\x06R\x05state\x12&\n" +
+	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\"\x89\x02\n" +
+	"\x06Report\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
+	"\areceipt\x18\x03 \x01(\v2\x13.tieline.v1.ReceiptH\x00R\areceipt\x12,\n" +
+	"\x06answer\x18\x04 \x01(\v2\x12.tieline.v1.AnswerH\x00R\x06answer\x12&\n" +
+	"\x04vote\x18\x05 \x01(\x0e2\x10.tieline.v1.VoteH\x00R\x04vote\x12>\n" +
+	"\frecollection\x18\x06 \x01(\v2\x18.tieline.v1.RecollectionH\x00R\frecollectionB\x06\n" +
+	"\x04body\"/\n" +
+	"\aReceipt\x12$\n" +
+	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\"J\n" +
+	"\aInquiry\x12+\n" +
+	"\x11installed_version\x18\x01 \x01(\x04R\x10installedVersion\x12\x12\n" +
+	"\x04runs\x18\x02 \x03(\tR\x04runs\"\x87\x02\n" +
+	"\tDecisions\x12%\n" +
+	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12/\n" +
+	"\bversions\x18\x02 \x03(\v2\x13.tieline.v1.VersionR\bversions\x126\n" +
+	"\aendings\x18\x03 \x03(\v2\x1c.tieline.v1.Decisions.EndingR\aendings\x12\x1b\n" +
+	"\topen_runs\x18\x04 \x03(\tR\bopenRuns\x1aM\n" +
+	"\x06Ending\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x121\n" +
+	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\x9e\x01\n" +
+	"\aVersion\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
+	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
+	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x12\n" +
+	"\x04void\x18\x04 \x01(\bR\x04void\x12\x18\n" +
+	"\arepeats\x18\x05 \x01(\x04R\arepeats\"-\n" +
+	"\x06Recall\x12#\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xc4\x01\n" +
+	"\fRecollection\x12#\n" +
+	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12+\n" +
+	"\x11installed_version\x18\x02 \x01(\x04R\x10installedVersion\x121\n" +
+	"\tinstalled\x18\x03 \x03(\v2\x13.tieline.v1.HoldingR\tinstalled\x12/\n" +
+	"\bprepared\x18\x04 \x03(\v2\x13.tieline.v1.HoldingR\bprepared\"]\n" +
+	"\aHolding\x12-\n" +
+	"\aversion\x18\x01 \x01(\v2\x13.tieline.v1.VersionR\aversion\x12#\n" +
+	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties*Z\n" +
+	"\x04Vote\x12\x14\n" +
+	"\x10VOTE_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rVOTE_PREPARED\x10\x01\x12\x12\n" +
+	"\x0eVOTE_PLAN_LOST\x10\x02\x12\x15\n" +
+	"\x11VOTE_PLAN_DIFFERS\x10\x032\x81\x01\n" +
+	"\rBorderService\x129\n" +
+	"\x06Attend\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x125\n" +
+	"\aInquire\x12\x13.tieline.v1.Inquiry\x1a\x15.tieline.v1.DecisionsB\x91\x01\n" +
 	"\x0ecom.tieline.v1B\vBorderProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
 	"Tieline.V1\xca\x02\n" +
 	"Tieline\\V1\xe2\x02\x16Tieline\\V1\\GPBMetadata\xea\x02\vTieline::V1b\x06proto3"
@@ -784,28 +1945,69 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_border_proto_rawDescData
 }
 
-var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tieline_v1_border_proto_goTypes = []any{
-	(Tie_Kind)(0),      // 0: tieline.v1.Tie.Kind
-	(Task_Kind)(0),     // 1: tieline.v1.Task.Kind
-	(Answer_Status)(0), // 2: tieline.v1.Answer.Status
-	(*Tie)(nil),        // 3: tieline.v1.Tie
-	(*Flow)(nil),       // 4: tieline.v1.Flow
-	(*Brief)(nil),      // 5: tieline.v1.Brief
-	(*Task)(nil),       // 6: tieline.v1.Task
-	(*Answer)(nil),     // 7: tieline.v1.Answer
+	(Vote)(0),                // 0: tieline.v1.Vote
+	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
+	(Task_Kind)(0),           // 2: tieline.v1.Task.Kind
+	(Answer_Status)(0),       // 3: tieline.v1.Answer.Status
+	(*Tie)(nil),              // 4: tieline.v1.Tie
+	(*Flow)(nil),             // 5: tieline.v1.Flow
+	(*Brief)(nil),            // 6: tieline.v1.Brief
+	(*Task)(nil),             // 7: tieline.v1.Task
+	(*Answer)(nil),           // 8: tieline.v1.Answer
+	(*PlanKey)(nil),          // 9: tieline.v1.PlanKey
+	(*Instruction)(nil),      // 10: tieline.v1.Instruction
+	(*Agenda)(nil),           // 11: tieline.v1.Agenda
+	(*Order)(nil),            // 12: tieline.v1.Order
+	(*Prepare)(nil),          // 13: tieline.v1.Prepare
+	(*Report)(nil),           // 14: tieline.v1.Report
+	(*Receipt)(nil),          // 15: tieline.v1.Receipt
+	(*Inquiry)(nil),          // 16: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 17: tieline.v1.Decisions
+	(*Version)(nil),          // 18: tieline.v1.Version
+	(*Recall)(nil),           // 19: tieline.v1.Recall
+	(*Recollection)(nil),     // 20: tieline.v1.Recollection
+	(*Holding)(nil),          // 21: tieline.v1.Holding
+	(*Decisions_Ending)(nil), // 22: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
-	0, // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
-	3, // 1: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
-	1, // 2: tieline.v1.Task.kind:type_name -> tieline.v1.Task.Kind
-	2, // 3: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
+	4,  // 1: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
+	2,  // 2: tieline.v1.Task.kind:type_name -> tieline.v1.Task.Kind
+	3,  // 3: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	11, // 4: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	12, // 5: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	17, // 6: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	19, // 7: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	6,  // 8: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	7,  // 9: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	13, // 10: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	9,  // 11: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	5,  // 12: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	15, // 13: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	8,  // 14: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 15: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	20, // 16: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	18, // 17: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	22, // 18: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	9,  // 19: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	5,  // 20: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	21, // 21: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	21, // 22: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	18, // 23: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	4,  // 24: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	9,  // 25: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	14, // 26: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	16, // 27: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	10, // 28: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	17, // 29: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	28, // [28:30] is the sub-list for method output_type
+	26, // [26:28] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -814,15 +2016,31 @@ func file_tieline_v1_border_proto_init() {
 		return
 	}
 	file_tieline_v1_border_proto_msgTypes[0].OneofWrappers = []any{}
+	file_tieline_v1_border_proto_msgTypes[6].OneofWrappers = []any{
+		(*Instruction_Agenda)(nil),
+		(*Instruction_Order)(nil),
+		(*Instruction_Decisions)(nil),
+		(*Instruction_Recall)(nil),
+	}
+	file_tieline_v1_border_proto_msgTypes[8].OneofWrappers = []any{
+		(*Order_Task)(nil),
+		(*Order_Prepare)(nil),
+	}
+	file_tieline_v1_border_proto_msgTypes[10].OneofWrappers = []any{
+		(*Report_Receipt)(nil),
+		(*Report_Answer)(nil),
+		(*Report_Vote)(nil),
+		(*Report_Recollection)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   5,
+			NumEnums:      4,
+			NumMessages:   19,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_tieline_v1_border_proto_goTypes,
 		DependencyIndexes: file_tieline_v1_border_proto_depIdxs,

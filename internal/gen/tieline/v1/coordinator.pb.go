@@ -149,6 +149,8 @@ const (
 	// The private files of `areas_at_fault` are unusable. Their own gateways have the text.
 	Run_REFUSAL_BAD_INPUT   Run_Refusal = 4
 	Run_REFUSAL_AREA_FAILED Run_Refusal = 5
+	// The coordinator met an error of its own, or was restored from a backup.
+	Run_REFUSAL_COORDINATOR_FAILED Run_Refusal = 6
 )
 
 // Enum value maps for Run_Refusal.
@@ -160,14 +162,16 @@ var (
 		3: "REFUSAL_CANCELLED",
 		4: "REFUSAL_BAD_INPUT",
 		5: "REFUSAL_AREA_FAILED",
+		6: "REFUSAL_COORDINATOR_FAILED",
 	}
 	Run_Refusal_value = map[string]int32{
-		"REFUSAL_UNSPECIFIED":  0,
-		"REFUSAL_DEADLINE":     1,
-		"REFUSAL_NO_AGREEMENT": 2,
-		"REFUSAL_CANCELLED":    3,
-		"REFUSAL_BAD_INPUT":    4,
-		"REFUSAL_AREA_FAILED":  5,
+		"REFUSAL_UNSPECIFIED":        0,
+		"REFUSAL_DEADLINE":           1,
+		"REFUSAL_NO_AGREEMENT":       2,
+		"REFUSAL_CANCELLED":          3,
+		"REFUSAL_BAD_INPUT":          4,
+		"REFUSAL_AREA_FAILED":        5,
+		"REFUSAL_COORDINATOR_FAILED": 6,
 	}
 )
 
@@ -1273,7 +1277,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\fSTAGE_COMMIT\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
-	"\rSTAGE_PUBLISH\x10\x06\"\xd4\x06\n" +
+	"\rSTAGE_PUBLISH\x10\x06\"\xf4\x06\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.tieline.v1.SubmitRunRequestR\arequest\x128\n" +
@@ -1294,14 +1298,15 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x15\n" +
 	"\x11OUTCOME_EVALUATED\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_REFUSED\x10\x03\"\x99\x01\n" +
+	"\x0fOUTCOME_REFUSED\x10\x03\"\xb9\x01\n" +
 	"\aRefusal\x12\x17\n" +
 	"\x13REFUSAL_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REFUSAL_DEADLINE\x10\x01\x12\x18\n" +
 	"\x14REFUSAL_NO_AGREEMENT\x10\x02\x12\x15\n" +
 	"\x11REFUSAL_CANCELLED\x10\x03\x12\x15\n" +
 	"\x11REFUSAL_BAD_INPUT\x10\x04\x12\x17\n" +
-	"\x13REFUSAL_AREA_FAILED\x10\x05\"S\n" +
+	"\x13REFUSAL_AREA_FAILED\x10\x05\x12\x1e\n" +
+	"\x1aREFUSAL_COORDINATOR_FAILED\x10\x06\"S\n" +
 	"\x0fLoadGridRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12$\n" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\"\x12\n" +

@@ -1,0 +1,106 @@
+// Package machine hosts a state machine that does no I/O of its own.
+//
+// A machine handles one event at a time and never blocks. For anything slow it starts an errand,
+// which reads and writes the store or asks another group, and touches none of the machine's state.
+// Loop runs errands as goroutines. The simulator runs the same errands as coroutines, and may
+// delay, fail or abandon one at each of its reads, writes and glances at the clock.
+package machine
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// TickInterval is how often a machine is told that time has passed.
+	TickInterval = 100 * time.Millisecond
+	// ErrandTimeout ends an errand that the store or the network has left hanging.
+	ErrandTimeout = 5 * time.Second
+)
+
+// Errand is slow work. The function that it returns is its result: an event for the machine.
+type Errand func(ctx context.Context) (then func())
+
+// Host is all that a machine knows of the world, besides the messages that it is given.
+type Host interface {
+	Now() time.Time
+	Go(Errand)
+}
+
+// Loop is the Host of a real process. It lasts as long as its context.
+type Loop struct {
+	ctx     context.Context
+	mu      sync.Mutex
+	errands sync.WaitGroup
+}
+
+// NewLoop returns a loop that has no machine yet.
+func NewLoop(ctx context.Context) *Loop { return &Loop{ctx: ctx} }
+
+// Now reads the clock.
+func (l *Loop) Now() time.Time { return time.Now() }
+
+// Go starts an errand. Only an event may call it.
+func (l *Loop) Go(errand Errand) {
+	l.errands.Go(func() {
+		ctx, cancel := context.WithTimeout(l.ctx, ErrandTimeout)
+		defer cancel()
+		l.Do(errand(ctx))
+	})
+}
+
+// Do handles one event, unless the loop has ended.
+func (l *Loop) Do(event func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ctx.Err() == nil {
+		event()
+	}
+}
+
+// Done is closed when the loop ends.
+func (l *Loop) Done() <-chan struct{} { return l.ctx.Done() }
+
+// Run ticks until the loop ends, and then waits for its errands.
+func (l *Loop) Run(tick func()) {
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for l.ctx.Err() == nil {
+		l.Do(tick)
+		select {
+		case <-ticker.C:
+		case <-l.ctx.Done():
+		}
+	}
+	l.Do(func() {}) // An event still under way may yet start an errand.
+	l.errands.Wait()
+}
+
+// Chore is an errand that recurs, one at a time. Its zero value is due at once.
+type Chore struct {
+	busy bool
+	due  time.Time
+}
+
+// Hasten makes the chore due, even if it is under way.
+func (c *Chore) Hasten() { c.due = time.Time{} }
+
+// Due reports whether Start would start the errand.
+func (c *Chore) Due(now time.Time) bool { return !c.busy && !now.Before(c.due) }
+
+// Start starts the errand if it is due, and makes it due again after the interval.
+func (c *Chore) Start(host Host, interval time.Duration, errand Errand) {
+	now := host.Now()
+	if !c.Due(now) {
+		return
+	}
+	c.busy, c.due = true, now.Add(interval)
+	host.Go(func(ctx context.Context) func() {
+		then := errand(ctx)
+		return func() {
+			c.busy = false
+			then()
+		}
+	})
+}

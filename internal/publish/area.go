@@ -1,0 +1,166 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/store"
+)
+
+// An area's keys, besides versionKey.
+const (
+	// installedKey counts the versions that the area has. It installs them in order.
+	installedKey = "installed"
+	// preparedPrefix has the undecided plans. All of them follow the installed version: Prepare
+	// checks that, and installing the next version deletes them.
+	preparedPrefix = "prepared/"
+	// joinedPrefix has the runs whose outcome the area has yet to hear.
+	joinedPrefix = "joined/"
+	// whatIfPrefix has the plans of evaluated what-ifs.
+	whatIfPrefix = "what-if/"
+)
+
+func planKey(number uint64) string { return fmt.Sprintf("plan/%012d", number) }
+
+// Scratch is the prefix of the keys that an area deletes when it hears that a run is over.
+func Scratch(run string) string { return "scratch/" + run + "/" }
+
+// Join is the entry with which an area starts to take part in a run.
+func Join(run string) store.Entry { return store.Entry{Key: joinedPrefix + run} }
+
+// Joined must be a condition of each later write for a run, or a late one would never be deleted.
+func Joined(run string) store.Condition { return store.Exists(joinedPrefix + run) }
+
+func preparedKey(key *pb.PlanKey) string {
+	return fmt.Sprintf("%s%s/%d-%016x-%d", preparedPrefix, key.GetRun(), key.GetEpoch(), key.GetDigest(), key.GetBaseVersion())
+}
+
+// candidateKey is preparedKey for a what-if, which can leave no doubt about the latest version.
+func candidateKey(key *pb.PlanKey) string { return Scratch(key.Run) + preparedKey(key) }
+
+// Area is a participant's side: its prepared plans and its installed versions.
+type Area struct {
+	Store store.Store
+	// Inquire asks the coordinator for Ledger.Decisions.
+	Inquire func(context.Context, *pb.Inquiry) (*pb.Decisions, error)
+}
+
+// Prepare stores a plan. Once it has returned nil, only the run's outcome or a new version can
+// remove the plan. The first plan under a key stays: any other would be for the same flows.
+func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, planGzip []byte) error {
+	key, base := preparedKey(order.Key), order.Key.BaseVersion
+	conditions := []store.Condition{Joined(brief.Run)}
+	if brief.WhatIf {
+		key = candidateKey(order.Key)
+	} else {
+		if err := a.reach(ctx, base); err != nil {
+			return err
+		}
+		conditions = append(conditions, store.CounterAt(installedKey, base))
+	}
+	holding := &pb.Holding{Version: &pb.Version{Key: order.Key, Flows: order.Flows}, Ties: brief.Ties}
+	stored, err := a.Store.Write(ctx, store.Change{
+		If:  append(conditions, store.Absent(key)),
+		Put: []store.Entry{store.Record(key, &records.Prepared{Holding: holding, PlanGzip: planGzip})},
+	})
+	if err != nil || stored {
+		return err
+	}
+	var joined bool
+	switch err := store.Read(ctx, a.Store, store.Has(key, &stored), store.Has(joinedPrefix+brief.Run, &joined)); {
+	case err != nil || stored:
+		return err
+	case joined:
+		return ErrBaseMoved
+	}
+	return ErrRunOver
+}
+
+// standing is a snapshot of what an area knows and does not know.
+type standing struct {
+	installed uint64
+	prepared  []string
+	joined    []string
+}
+
+func (a Area) standing(ctx context.Context) (s standing, err error) {
+	err = store.Read(ctx, a.Store,
+		store.Count(installedKey, &s.installed), store.Names(preparedPrefix, &s.prepared), store.Names(joinedPrefix, &s.joined))
+	return s, err
+}
+
+// Latest returns the latest version's number. No version commits without this area's prepared
+// plan, so an area that holds none can answer alone. One that holds any has to ask.
+func (a Area) Latest(ctx context.Context) (uint64, error) {
+	s, err := a.standing(ctx)
+	if err != nil || len(s.prepared) == 0 {
+		return s.installed, err
+	}
+	decisions, err := a.catchUp(ctx, s)
+	if err != nil {
+		return 0, fmt.Errorf("a version after %d may have been committed: %w", s.installed, err)
+	}
+	return decisions.LatestVersion, nil
+}
+
+// Schedule reads the flows on the area's own ties in a version, or for 0 in the latest.
+func (a Area) Schedule(ctx context.Context, number uint64) (*pb.Schedule, error) {
+	number, err := a.resolve(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	return readSchedule(ctx, a.Store, number)
+}
+
+// Plan reads the area's plan for a version, or for 0 the latest, and gives the version's number.
+func (a Area) Plan(ctx context.Context, number uint64) (uint64, []byte, error) {
+	number, err := a.resolve(ctx, number)
+	if err != nil {
+		return 0, nil, err
+	}
+	var plan *records.Prepared
+	if err := store.Read(ctx, a.Store, store.One(planKey(number), &plan)); err != nil {
+		return 0, nil, err
+	}
+	if plan == nil {
+		return 0, nil, fmt.Errorf("the plan for version %d: %w", number, ErrNotFound)
+	}
+	return number, plan.PlanGzip, nil
+}
+
+// resolve turns 0 into the latest version, and installs any other version if it exists.
+func (a Area) resolve(ctx context.Context, number uint64) (uint64, error) {
+	if number == 0 {
+		return a.Latest(ctx)
+	}
+	return number, a.reach(ctx, number)
+}
+
+// reach installs the versions up to a number, as far as they exist.
+func (a Area) reach(ctx context.Context, number uint64) error {
+	var installed uint64
+	if err := store.Read(ctx, a.Store, store.Count(installedKey, &installed)); err != nil || installed >= number {
+		return err
+	}
+	_, err := a.Latest(ctx)
+	return err
+}
+
+// WhatIfPlan reads the area's plan for an evaluated what-if.
+func (a Area) WhatIfPlan(ctx context.Context, run string) ([]byte, error) {
+	s, err := a.standing(ctx)
+	if err == nil && slices.Contains(s.joined, run) {
+		_, err = a.catchUp(ctx, s)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var plan []byte
+	if err = store.Read(ctx, a.Store, store.Bytes(whatIfPrefix+run, &plan)); err == nil && plan == nil {
+		return nil, fmt.Errorf("a what-if plan for run %q: %w", run, ErrNotFound)
+	}
+	return plan, err
+}

@@ -1,0 +1,113 @@
+package publish
+
+import (
+	"context"
+	"slices"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/store"
+)
+
+const (
+	// WhatIfsKept is how many evaluated what-ifs an area keeps its plans for.
+	WhatIfsKept = 200
+	// MaxRunsPerInquiry bounds the work that one inquiry makes for the coordinator.
+	MaxRunsPerInquiry = 1000
+)
+
+// Follow catches up with the coordinator if its agenda shows a decision that the area has missed.
+func (a Area) Follow(ctx context.Context, agenda *pb.Agenda) error {
+	s, err := a.standing(ctx)
+	over := func(run string) bool { return !slices.Contains(agenda.OpenRuns, run) }
+	if err == nil && (s.installed < agenda.LatestVersion || slices.ContainsFunc(s.joined, over)) {
+		_, err = a.catchUp(ctx, s)
+	}
+	return err
+}
+
+// catchUp installs every version committed before the call, and returns the last reply.
+func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
+	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Runs: s.joined[:min(len(s.joined), MaxRunsPerInquiry)]}
+	for {
+		decisions, err := a.Inquire(ctx, inquiry)
+		if err != nil {
+			return nil, err
+		}
+		installed, err := a.Apply(ctx, decisions)
+		if err != nil || installed >= decisions.LatestVersion {
+			return decisions, err
+		}
+		inquiry = &pb.Inquiry{InstalledVersion: installed, Runs: inquiry.Runs}
+	}
+}
+
+// Apply acts on decisions, and returns how many versions the area then has. Decisions are facts,
+// so any replica may apply them, without an epoch, and as often as it hears them.
+func (a Area) Apply(ctx context.Context, decisions *pb.Decisions) (installed uint64, err error) {
+	for _, version := range decisions.Versions {
+		if err := a.install(ctx, version); err != nil {
+			return 0, err
+		}
+	}
+	if err := store.Read(ctx, a.Store, store.Count(installedKey, &installed)); err != nil {
+		return 0, err
+	}
+	if installed < decisions.LatestVersion {
+		// One of the runs that are over may have committed a plan that is still only prepared here.
+		return installed, nil
+	}
+	for _, ending := range decisions.Endings {
+		if err := a.leave(ctx, ending); err != nil {
+			return 0, err
+		}
+	}
+	return installed, nil
+}
+
+// install adds a version if it is the next one, and drops every prepared plan in the same write:
+// their base has moved, so none of them can commit any more.
+func (a Area) install(ctx context.Context, version *pb.Version) error {
+	source := preparedKey(version.Key)
+	if version.Repeats != 0 {
+		source = planKey(version.Repeats)
+	}
+	var installed uint64
+	var plan []byte
+	err := store.Read(ctx, a.Store, store.Count(installedKey, &installed), store.Bytes(source, &plan))
+	if err != nil || installed+1 != version.Number {
+		return err
+	}
+	change := store.Change{
+		If:     []store.Condition{store.CounterAt(installedKey, installed)},
+		Put:    []store.Entry{store.Counter(installedKey, version.Number), store.Record(versionKey(version.Number), version)},
+		Delete: []store.Span{store.Under(preparedPrefix)},
+	}
+	if plan != nil { // Only a void version has none, or one that a restore of this area has lost.
+		change.Put = append(change.Put, store.Entry{Key: planKey(version.Number), Value: plan})
+	}
+	_, err = a.Store.Write(ctx, change)
+	return err
+}
+
+// leave drops all that the area holds for a run that is over, except an evaluated what-if's plan.
+func (a Area) leave(ctx context.Context, ending *pb.Decisions_Ending) error {
+	run := ending.Run
+	change := store.Change{
+		If:     []store.Condition{Joined(run)},
+		Delete: []store.Span{store.Key(joinedPrefix + run), store.Under(Scratch(run)), store.Under(preparedPrefix + run + "/")},
+	}
+	if ending.Evaluated != nil {
+		var plan *records.Prepared
+		var kept []string
+		err := store.Read(ctx, a.Store, store.One(candidateKey(ending.Evaluated), &plan), store.Names(whatIfPrefix, &kept))
+		if err != nil {
+			return err
+		}
+		if plan != nil {
+			change.PutRecent(whatIfPrefix, kept, WhatIfsKept, run, plan.PlanGzip)
+		}
+	}
+	_, err := a.Store.Write(ctx, change)
+	return err
+}

@@ -1,0 +1,182 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/store"
+)
+
+// The ledger's keys.
+const (
+	// OpenPrefix has each undecided run's grid. A decision requires the key and deletes it, which
+	// is why a run has exactly one.
+	OpenPrefix = "open/"
+	runPrefix  = "run/"
+	// keyPrefix maps each idempotency key to its run.
+	keyPrefix = "key/"
+	// spentPrefix maps each run that ended without a version to its idempotency key.
+	spentPrefix = "spent/"
+	latestKey   = "latest"
+)
+
+// OpenKey exists for as long as a run is undecided.
+func OpenKey(run string) string { return OpenPrefix + run }
+
+func workPrefix(run string) string    { return "work/" + run + "/" }
+func checkpointKey(run string) string { return workPrefix(run) + "checkpoint" }
+func progressKey(run string) string   { return workPrefix(run) + "progress" }
+func proposalKey(run string) string   { return workPrefix(run) + "proposal" }
+func versionKey(number uint64) string { return fmt.Sprintf("version/%012d", number) }
+func basisKey(number uint64) string   { return fmt.Sprintf("basis/%012d", number) }
+
+// Ledger is the coordinator's side: the runs and the versions.
+type Ledger struct {
+	Store store.Store
+}
+
+// Accept stores a new run and returns it, or returns the run that already has its key.
+func (l Ledger) Accept(ctx context.Context, run *pb.Run, grid *pb.Grid) (*pb.Run, error) {
+	change := store.Change{
+		If: []store.Condition{store.Absent(runPrefix + run.Id)},
+		Put: []store.Entry{
+			store.Record(runPrefix+run.Id, &records.Run{Run: run}),
+			store.Record(OpenKey(run.Id), grid),
+		},
+	}
+	if key := run.Request.Key; key != "" {
+		change.If = append(change.If, store.Absent(keyPrefix+key))
+		change.Put = append(change.Put, store.Entry{Key: keyPrefix + key, Value: []byte(run.Id)})
+	}
+	if accepted, err := l.Store.Write(ctx, change); err != nil || accepted {
+		return run, err
+	}
+	return l.Submitted(ctx, run.Request)
+}
+
+// Submitted returns the run that an earlier copy of the request started.
+func (l Ledger) Submitted(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run, error) {
+	var id []byte
+	if err := store.Read(ctx, l.Store, store.Bytes(keyPrefix+request.Key, &id)); err != nil {
+		return nil, err
+	}
+	run, err := l.Run(ctx, string(id))
+	if err == nil && !proto.Equal(run.Request, request) {
+		return nil, fmt.Errorf("key %q: %w (run %s)", request.Key, ErrKeyReused, run.Id)
+	}
+	return run, err
+}
+
+// Run reads a run, with its outcome or its last saved progress.
+func (l Ledger) Run(ctx context.Context, id string) (*pb.Run, error) {
+	record, err := l.record(ctx, id)
+	return record.GetRun(), err
+}
+
+func (l Ledger) record(ctx context.Context, id string) (*records.Run, error) {
+	var record *records.Run
+	var progress *pb.Progress
+	err := store.Read(ctx, l.Store, store.One(runPrefix+id, &record), store.One(progressKey(id), &progress))
+	if err != nil {
+		return nil, err
+	}
+	if record == nil {
+		return nil, fmt.Errorf("run %q: %w", id, ErrNotFound)
+	}
+	if progress != nil {
+		record.Run.Progress = progress
+	}
+	return record, nil
+}
+
+// Runs reads the newest runs, newest first and without their flows.
+func (l Ledger) Runs(ctx context.Context, limit int) ([]*pb.Run, error) {
+	var found []*records.Run
+	span := store.Span{Key: runPrefix, Prefix: true, Last: limit}
+	if err := store.Read(ctx, l.Store, store.All(span, &found)); err != nil {
+		return nil, err
+	}
+	runs := make([]*pb.Run, len(found))
+	for i, record := range found {
+		if record.Run.Outcome == pb.Run_OUTCOME_UNSPECIFIED {
+			var err error
+			if record, err = l.record(ctx, record.Run.Id); err != nil {
+				return nil, err
+			}
+		}
+		runs[i], record.Run.Flows = record.Run, nil
+	}
+	slices.SortFunc(runs, func(a, b *pb.Run) int { return strings.Compare(b.Id, a.Id) })
+	return runs, nil
+}
+
+// Agenda reads the latest version's number and the undecided runs, oldest first.
+func (l Ledger) Agenda(ctx context.Context) (*pb.Agenda, error) {
+	agenda := &pb.Agenda{}
+	return agenda, store.Read(ctx, l.Store,
+		store.Count(latestKey, &agenda.LatestVersion), store.Names(OpenPrefix, &agenda.OpenRuns))
+}
+
+// Work is all that is stored about an undecided run. Its last two fields may be nil.
+type Work struct {
+	Run        *pb.Run
+	Grid       *pb.Grid
+	Checkpoint *records.Checkpoint
+	Proposal   *records.Proposal
+}
+
+// Resume reads an undecided run. It returns nil if the run has been decided.
+func (l Ledger) Resume(ctx context.Context, id string) (*Work, error) {
+	var work Work
+	var record *records.Run
+	var progress *pb.Progress
+	err := store.Read(ctx, l.Store,
+		store.One(runPrefix+id, &record), store.One(OpenKey(id), &work.Grid), store.One(progressKey(id), &progress),
+		store.One(checkpointKey(id), &work.Checkpoint), store.One(proposalKey(id), &work.Proposal))
+	if err != nil || work.Grid == nil {
+		return nil, err
+	}
+	if work.Run = record.Run; progress != nil {
+		work.Run.Progress = progress
+	}
+	return &work, nil
+}
+
+// Save stores where a run stands, unless it has been decided.
+func (l Ledger) Save(ctx context.Context, id string, checkpoint *records.Checkpoint, progress *pb.Progress) error {
+	_, err := l.Store.Write(ctx, store.Change{
+		If:  []store.Condition{store.Exists(OpenKey(id))},
+		Put: []store.Entry{store.Record(checkpointKey(id), checkpoint), store.Record(progressKey(id), progress)},
+	})
+	return err
+}
+
+// Prune forgets all but the last `keep` of the runs that ended without a version. A run that
+// committed is kept with its version, key and all, so no key can ever publish twice.
+func (l Ledger) Prune(ctx context.Context, keep int) error {
+	var spent []string
+	if err := store.Read(ctx, l.Store, store.Names(spentPrefix, &spent)); err != nil {
+		return err
+	}
+	for _, id := range spent[:max(0, len(spent)-keep)] {
+		var key []byte
+		if err := store.Read(ctx, l.Store, store.Bytes(spentPrefix+id, &key)); err != nil {
+			return err
+		}
+		// The condition stops a repeat that lands late from deleting the key of a newer run.
+		_, err := l.Store.Write(ctx, store.Change{
+			If:     []store.Condition{store.Exists(spentPrefix + id)},
+			Delete: []store.Span{store.Key(spentPrefix + id), store.Key(runPrefix + id), store.Key(keyPrefix + string(key))},
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
