@@ -28,6 +28,10 @@ class InfeasibleError(Exception):
     """The programme has no solution."""
 
 
+class TimeLimitError(Exception):
+    """The time allowed for a solve ran out."""
+
+
 class SolverError(Exception):
     """HiGHS could neither solve the programme nor show that it has no solution."""
 
@@ -72,8 +76,10 @@ class Program:
         self.money_unit = money_unit
         self.set_costs(np.arange(len(costs)), costs)
 
-    def solve(self) -> Optimum:
-        """Return an optimum, or raise InfeasibleError or SolverError."""
+    def solve(self, time_limit_s: float = np.inf) -> Optimum:
+        """Return an optimum, or raise InfeasibleError, TimeLimitError or SolverError."""
+        # HiGHS compares the limit with a clock that runs on from one solve to the next.
+        self.highs.setOptionValue("time_limit", self.highs.getRunTime() + max(time_limit_s, 0))
         verdicts = []
         for options in (self._options, *_RETRIES):
             for name, value in options.items():
@@ -82,6 +88,8 @@ class Program:
             verdicts.append(self.highs.getModelStatus())
             if verdicts[-1] == Status.kOptimal:
                 return self._optimum()
+            if verdicts[-1] == Status.kTimeLimit:
+                raise TimeLimitError
             # Under extreme costs one attempt can be wrong about this, so it takes two.
             if sum(verdict in INFEASIBLE for verdict in verdicts) == 2:
                 raise InfeasibleError

@@ -21,8 +21,7 @@ class System:
 
     def __init__(self, builder: Builder, problem: AreaProblem) -> None:
         self.problem = problem
-        self.bus_demand_mw = _bus_demand(problem)
-        demand_mw = self.bus_demand_mw
+        self.bus_demand_mw = demand_mw = np.outer(problem.load_share, problem.demand_mw)
         self.balances = builder.rows(demand_mw.shape, demand_mw, demand_mw)
         self.reserves = builder.rows(problem.periods, lower=problem.reserve_mw)
         add_network(builder, problem.lines, self.balances)
@@ -63,13 +62,6 @@ class System:
         )
         builder.add(self.balances[[item.bus for item in items]], injections, sign)
         return injections
-
-
-def _bus_demand(problem: AreaProblem) -> Floats:
-    """Share out the demand. The first bus takes whatever rounding of the shares leaves over."""
-    demand_mw = np.outer(problem.load_share, problem.demand_mw)
-    demand_mw[0] += problem.demand_mw - demand_mw.sum(axis=0)
-    return demand_mw
 
 
 def _add_ramp(builder: Builder, exports: Ints, ramp_mw: Floats, initial_mw: float | None) -> Ints:

@@ -3,12 +3,13 @@
 import numpy as np
 
 from tieline.area.problem import Unit
-from tieline.arrays import Floats, Ints
+from tieline.arrays import Floats
 from tieline.solvers.builder import Builder
 from tieline.solvers.plain.capacity import Output, add_output
 from tieline.solvers.plain.ramps import add_ramps
 from tieline.solvers.plain.startup import add_start_discounts, undiscounted_start_costs
 from tieline.solvers.plain.status import Status, add_status, must_be_on
+from tieline.solvers.plain.switching import Switching
 from tieline.solvers.system import System
 
 
@@ -19,14 +20,18 @@ class Fleet:
         self._units = units = system.problem.units
         self._shape = shape = (len(units), system.problem.periods)
         self._variables = [_add_unit(builder, system, unit) for unit in units]
-        self.on: Ints = np.array([s.on for s, _ in self._variables], np.int64).reshape(shape)
-        self.switches: Ints = np.array([(s.start, s.stop) for s, _ in self._variables], np.int64)
-        self.must_be_on = np.array([must_be_on(unit) for unit in units], bool).reshape(shape)
-        self.must_be_off = np.array([unit.must_be_off for unit in units], bool).reshape(shape)
+        statuses = [status for status, _ in self._variables]
+        self.switching = Switching(
+            on=np.array([status.on for status in statuses], np.int64).reshape(shape),
+            starts=np.array([status.start for status in statuses], np.int64).reshape(shape),
+            stops=np.array([status.stop for status in statuses], np.int64).reshape(shape),
+            must_be_on=np.array([must_be_on(unit) for unit in units], bool).reshape(shape),
+            must_be_off=np.array([unit.must_be_off for unit in units], bool).reshape(shape),
+        )
 
     def on_fractions(self, values: Floats) -> Floats:
         """Return how far each unit is on, rounded so that a whole 0 or 1 is exactly that."""
-        return np.clip(values[self.on].round(9), 0, 1)
+        return np.clip(values[self.switching.on].round(9), 0, 1)
 
     def output_mw(self, values: Floats) -> Floats:
         """Return each unit's output, minimum included."""

@@ -7,7 +7,7 @@ import numpy as np
 from tieline.area.problem import Unit
 
 # A limit missed by less than this is taken as met: it is the rounding of a figure in a file.
-ROUNDING_MW = 1e-4
+ROUNDING_MW = 1e-3
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,8 @@
 """An area's plain model under the coordinator's terms."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 import numpy as np
 
 from tieline.area.problem import AreaProblem
@@ -11,9 +14,6 @@ from tieline.solvers.plain.fleet import Fleet
 from tieline.solvers.plain.search import Commitment, Effort, search
 from tieline.solvers.program import InfeasibleError, Optimum, Program
 from tieline.solvers.relaxation import (
-    FREE,
-    OFF,
-    ON,
     Fixings,
     ImpossibleFixingsError,
     Solution,
@@ -35,15 +35,12 @@ class PlainRelaxation:
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
         """Minimise cost plus terms, with `on` anywhere between 0 and 1."""
-        self._pose(terms, fixings)
-        try:
+        with self._posed(terms, fixings):
             return self._read(self._program.solve())
-        except InfeasibleError:
-            raise ImpossibleFixingsError from None
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         """Return a proven lower bound on cost + sum(multipliers * x), with nothing fixed."""
-        nothing_fixed = np.full(self._fleet.on.shape, FREE, np.int8)
+        nothing_fixed = self._fleet.switching.nothing_fixed()
         return self.solve(prices_only(multipliers, shortfall_price), nothing_fixed).objective
 
     def commit(
@@ -58,20 +55,18 @@ class PlainRelaxation:
 
         For the plan that goes with the commitment, pass it to `solve` as fixings.
         """
-        self._pose(terms, fixings)
-        fleet = self._fleet
-        found = search(self._program, fleet.on, fleet.switches, Effort(time_limit_s, gap), start)
-        if found.bound == np.inf:
-            raise ImpossibleFixingsError
-        return found
+        with self._posed(terms, fixings):
+            return search(self._program, self._fleet.switching, Effort(time_limit_s, gap), start)
 
-    def _pose(self, terms: Terms, fixings: Fixings) -> None:
-        must_be_on = self._fleet.must_be_on | (fixings == ON)
-        must_be_off = self._fleet.must_be_off | (fixings == OFF)
-        if (must_be_on & must_be_off).any():
-            raise ImpossibleFixingsError
-        self._program.set_bounds(self._fleet.on, must_be_on, ~must_be_off)
+    @contextmanager
+    def _posed(self, terms: Terms, fixings: Fixings) -> Iterator[None]:
+        """Shortfall makes up for anything else, so only the fixings can be infeasible."""
         self._penalty.apply(self._program, terms)
+        try:
+            self._fleet.switching.fix(self._program, fixings)
+            yield
+        except InfeasibleError:
+            raise ImpossibleFixingsError from None
 
     def _read(self, optimum: Optimum) -> Solution:
         system, values = self._system, optimum.values

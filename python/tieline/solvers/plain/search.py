@@ -7,6 +7,7 @@ import numpy as np
 from highspy import HighsModelStatus as Status
 
 from tieline.arrays import Bools, Ints
+from tieline.solvers.plain.switching import Switching
 from tieline.solvers.program import (
     INFEASIBLE,
     InfeasibleError,
@@ -32,24 +33,26 @@ class Commitment:
 
     on: Bools | None  # [unit, period]; None if it found none
     objective: float  # infinite if it found none
-    bound: float  # proven; infinite if there is none to find
+    bound: float  # proven; minus infinity if it had no time to prove any
 
 
 def search(
-    program: Program, on: Ints, switches: Ints, effort: Effort, start: Bools | None = None
+    program: Program, switching: Switching, effort: Effort, start: Bools | None = None
 ) -> Commitment:
-    """Minimise with the variables `on` and `switches` whole. `start` suggests values for `on`."""
-    if on.size == 0:
-        return _without_integers(program, on)
+    """Minimise over whole commitments, beginning from `start`, or raise InfeasibleError."""
+    on = switching.on
+    if on.size == 0:  # HiGHS would report no bound
+        objective = program.solve().objective
+        return Commitment(np.zeros(on.shape, bool), objective, objective)
 
     highs = load_highs(program.highs.getLp(), effort.threads)
     highs.setOptionValue("time_limit", max(float(effort.time_limit_s), 0.0))
     highs.setOptionValue("mip_rel_gap", float(effort.gap))
-    integers = as_highs_indices(np.append(on, switches))
+    integers = as_highs_indices(np.array([on, switching.starts, switching.stops]))
     kinds = np.full(len(integers), highspy.HighsVarType.kInteger.value, np.uint8)
     highs.changeColsIntegrality(len(integers), integers, kinds)
     if start is not None:
-        highs.setSolution(on.size, as_highs_indices(on), start.ravel().astype(np.float64))
+        _suggest(highs, program, on, start)
 
     # HiGHS keeps the thread pool of its first solve, and refuses to run with another size.
     highspy.Highs.resetGlobalScheduler(True)
@@ -58,10 +61,19 @@ def search(
     return _read(highs, on, program.money_unit)
 
 
+def _suggest(highs: highspy.Highs, program: Program, on: Ints, start: Bools) -> None:
+    """Dispatch the start first. HiGHS would do so itself, but drops it if time runs short."""
+    dispatcher, values = load_highs(program.highs.getLp()), start.ravel().astype(np.float64)
+    dispatcher.changeColsBounds(on.size, as_highs_indices(on), values, values)
+    dispatcher.run()
+    if dispatcher.getModelStatus() == Status.kOptimal:
+        highs.setSolution(dispatcher.getSolution())
+
+
 def _read(highs: highspy.Highs, on: Ints, money_unit: float) -> Commitment:
     status, info = highs.getModelStatus(), highs.getInfo()
     if status in INFEASIBLE:
-        return Commitment(None, np.inf, np.inf)
+        raise InfeasibleError
     if status not in (Status.kOptimal, Status.kTimeLimit):
         raise SolverError(f"HiGHS ended its search with {status.name}")
     bound = info.mip_dual_bound * money_unit
@@ -69,12 +81,3 @@ def _read(highs: highspy.Highs, on: Ints, money_unit: float) -> Commitment:
         return Commitment(None, np.inf, bound)
     values = np.array(highs.getSolution().col_value)
     return Commitment(values[on] > 0.5, info.objective_function_value * money_unit, bound)
-
-
-def _without_integers(program: Program, on: Ints) -> Commitment:
-    """HiGHS reports no bound for a linear programme, where the optimum is one."""
-    try:
-        objective = program.solve().objective
-    except InfeasibleError:
-        return Commitment(None, np.inf, np.inf)
-    return Commitment(np.zeros(on.shape, bool), objective, objective)

@@ -1,0 +1,91 @@
+"""Every area's plain model in one programme, joined at the ties and with no shortfall."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import numpy as np
+
+from tieline.area.problem import AreaProblem
+from tieline.arrays import Bools, Floats, Ints
+from tieline.solvers.builder import Builder
+from tieline.solvers.money import money_unit, typical_price
+from tieline.solvers.plain.fleet import Fleet
+from tieline.solvers.plain.search import Commitment, Effort, search
+from tieline.solvers.plain.switching import Switching
+from tieline.solvers.program import Program
+from tieline.solvers.relaxation import Fixings
+from tieline.solvers.system import System
+
+
+@dataclass(frozen=True)
+class AreaDispatch:
+    """One area's part of a joint solution. Tables are [item, period]."""
+
+    exports_mw: Floats
+    on: Floats
+    output_mw: Floats
+    reserve_mw: Floats
+    renewable_mw: Floats
+
+
+@dataclass(frozen=True)
+class JointSolution:
+    """An optimum of the joint relaxation. If every `on` is 0 or 1, it is a schedule."""
+
+    cost: float
+    areas: dict[str, AreaDispatch]
+
+    @property
+    def on(self) -> Floats:
+        return np.vstack([area.on for area in self.areas.values()])
+
+
+class JointModel:
+    """Tables over units have one area's below another's, in the order of `problems`."""
+
+    def __init__(self, problems: Mapping[str, AreaProblem]) -> None:
+        builder = Builder()
+        self._systems = {name: System(builder, problem) for name, problem in problems.items()}
+        self._fleets = {name: Fleet(builder, system) for name, system in self._systems.items()}
+        _join_ties(builder, list(self._systems.values()))
+        self._switching = Switching.stack([fleet.switching for fleet in self._fleets.values()])
+        price = typical_price(unit for problem in problems.values() for unit in problem.units)
+        self._program = Program(builder, money_unit(price), presolve=True)
+
+    def nothing_fixed(self) -> Fixings:
+        """Return fixings that leave every unit free."""
+        return self._switching.nothing_fixed()
+
+    def solve(self, fixings: Fixings, time_limit_s: float = np.inf) -> JointSolution:
+        """Solve the relaxation, or raise InfeasibleError or TimeLimitError."""
+        self._switching.fix(self._program, fixings)
+        self._program.highs.clearSolver()  # after such changes, presolve beats the old basis
+        optimum = self._program.solve(time_limit_s)
+        areas = {name: self._read(name, optimum.values) for name in self._systems}
+        return JointSolution(optimum.objective, areas)
+
+    def commit(self, fixings: Fixings, effort: Effort, start: Bools | None = None) -> Commitment:
+        """Search for the cheapest whole commitment, or raise InfeasibleError."""
+        self._switching.fix(self._program, fixings)
+        return search(self._program, self._switching, effort, start)
+
+    def _read(self, area: str, values: Floats) -> AreaDispatch:
+        system, fleet = self._systems[area], self._fleets[area]
+        return AreaDispatch(
+            exports_mw=values[system.exports],
+            on=fleet.on_fractions(values),
+            output_mw=fleet.output_mw(values),
+            reserve_mw=fleet.reserve_mw(values),
+            renewable_mw=system.renewable_mw(values),
+        )
+
+
+def _join_ties(builder: Builder, systems: list[System]) -> None:
+    """What one end of a tie exports, the other imports."""
+    ends: dict[str, list[Ints]] = defaultdict(list)
+    for system in systems:
+        for tie, exports in zip(system.problem.ties, system.exports, strict=True):
+            ends[tie.name].append(exports)
+    for one, other in ends.values():
+        builder.add(builder.rows(len(one), 0, 0), np.array([one, other]))
