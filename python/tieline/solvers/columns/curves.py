@@ -1,0 +1,104 @@
+"""Convex piecewise linear costs, one for each variable of a programme."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from tieline.arrays import Floats, Ints
+
+
+@dataclass(frozen=True)
+class Curves:
+    """Segments in order of variable, then of slope. Each variable has one at least, all finite."""
+
+    variable: Ints
+    start: Floats
+    end: Floats
+    slope: Floats
+    zero: Floats  # where the segment adds nothing to the cost
+    constant: float = 0.0
+
+    @staticmethod
+    def linear(lower: Floats, upper: Floats, slope: Floats | None = None) -> "Curves":
+        """Return a single segment for each variable."""
+        zeros = np.zeros(lower.size)
+        slope = zeros if slope is None else slope
+        return Curves(np.arange(lower.size), lower.ravel(), upper.ravel(), slope, zeros)
+
+    @staticmethod
+    def table(
+        kinks: Floats, slopes: ArrayLike, lower: ArrayLike, upper: ArrayLike, zero_at: ArrayLike
+    ) -> "Curves":
+        """Return curves from [variable, kink] and [variable, segment], cut to their limits."""
+        low, high, zero_at = (np.reshape(each, (-1, 1)) for each in (lower, upper, zero_at))
+        knots = np.pad(kinks, ((0, 0), (1, 1)), constant_values=(-np.inf, np.inf))
+        left, right = knots[:, :-1], knots[:, 1:]
+        slope = np.broadcast_to(slopes, left.shape)
+        zero = np.clip(zero_at, left, right)
+        start, end = np.clip(left, low, high), np.clip(right, low, high)
+        kept = (start < end) | ((left <= low) & (low < right))
+        constant = (slope * (np.clip(low, left, right) - zero))[~kept].sum()
+        variable = np.nonzero(kept)[0]
+        return Curves(variable, start[kept], end[kept], slope[kept], zero[kept], float(constant))
+
+    @staticmethod
+    def stack(*parts: "Curves") -> "Curves":
+        """Number the variables of each part after those of the last."""
+        offsets = np.cumsum([0, *(len(part) for part in parts[:-1])])
+        return Curves(
+            np.concatenate([p.variable + offset for p, offset in zip(parts, offsets, strict=True)]),
+            np.concatenate([part.start for part in parts]),
+            np.concatenate([part.end for part in parts]),
+            np.concatenate([part.slope for part in parts]),
+            np.concatenate([part.zero for part in parts]),
+            sum(part.constant for part in parts),
+        )
+
+    def __len__(self) -> int:
+        return int(self.variable[-1]) + 1 if len(self.variable) else 0
+
+    @cached_property
+    def first(self) -> Ints:
+        """Each variable's first segment."""
+        return np.flatnonzero(np.diff(self.variable, prepend=-1))
+
+    @cached_property
+    def last(self) -> Ints:
+        """Each variable's last segment."""
+        return np.append(self.first[1:], len(self.variable)) - 1
+
+    def cost(self, values: Floats) -> float:
+        reached = np.clip(values[self.variable], self.start, self.end)
+        return self.constant + float((self.slope * (reached - self.zero)).sum())
+
+    def first_unprofitable(self, prices: Floats) -> Ints:
+        """Return each variable's first segment not cheaper than its price, or one past its last."""
+        profitable = self.slope < prices[self.variable]
+        return np.asarray(self.first + np.add.reduceat(profitable, self.first, dtype=np.int64))
+
+    def best_response(self, prices: Floats) -> Floats:
+        """Return the values that minimise cost less price times value."""
+        stop = self.first_unprofitable(prices)
+        return np.where(stop > self.first, self.end[stop - 1], self.start[self.first])
+
+    def limit_rent(self, prices: Floats) -> Floats:
+        """Return the part of each price that no slope accounts for."""
+        return prices - np.clip(prices, self.slope[self.first], self.slope[self.last])
+
+    def widened(self, variables: Ints, width: Floats, slope: Floats, below: Floats) -> "Curves":
+        """Merge in segments, [variable, segment], of which a total width `below` lies under zero.
+
+        This is infimal convolution: the variable becomes the cheapest sum of itself and another.
+        Costs are then known only up to a constant.
+        """
+        variable = np.append(self.variable, variables.repeat(width.shape[1]))
+        slope = np.append(self.slope, slope)
+        order = np.lexsort((slope, variable))
+        variable, width = variable[order], np.append(self.end - self.start, width)[order]
+        lowest = self.start[self.first]
+        lowest[variables] -= below
+        passed = np.cumsum(width) - width
+        start = lowest[variable] + passed - passed[np.searchsorted(variable, variable)]
+        return Curves(variable, start, start + width, slope[order], start)

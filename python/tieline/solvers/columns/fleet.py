@@ -1,0 +1,128 @@
+"""An area's units and their schedules, as the flat arrays that compiled code needs."""
+
+from collections.abc import Sequence
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from tieline.area.problem import Unit
+from tieline.arrays import Bools, Floats, Ints
+
+
+class Fleet(NamedTuple):
+    """The fields of `Unit`, indexed by unit first. Every cap is on output above the minimum."""
+
+    bus: Ints
+    minimum_mw: Floats
+    range_mw: Floats
+    ramp_up_mw: Floats
+    ramp_down_mw: Floats
+    startup_cap_mw: Floats  # negative if the unit can never start
+    shutdown_cap_mw: Floats
+    min_up_periods: Ints
+    min_down_periods: Ints
+    initially_on: Bools
+    initial_mw: Floats  # above the minimum
+    curve: Floats  # [unit, knot, (MW, cost, slope to the right)], padded with knots at infinity
+    startup_cost: Floats  # [unit, category], padded with categories that never open
+    min_lag: Ints
+    max_lag: Ints
+    always_open: Bools  # [unit, category, period]
+    opened_by_stop: Bools
+
+    @classmethod
+    def of(cls, units: Sequence[Unit], periods: int) -> Self:
+        """Pack `units`. A start is charged by the unit's last stop alone."""
+
+        def floats(field: str) -> Floats:
+            return np.array([getattr(unit, field) for unit in units], dtype=np.float64)
+
+        categories = (len(units), max((len(unit.startups) for unit in units), default=1))
+        minimum_mw, maximum_mw = floats("minimum_mw"), floats("maximum_mw")
+        fleet = cls(
+            bus=floats("bus").astype(np.int64),
+            minimum_mw=minimum_mw,
+            range_mw=maximum_mw - minimum_mw,
+            ramp_up_mw=floats("ramp_up_mw"),
+            ramp_down_mw=floats("ramp_down_mw"),
+            startup_cap_mw=np.minimum(floats("startup_limit_mw"), maximum_mw) - minimum_mw,
+            shutdown_cap_mw=np.minimum(floats("shutdown_limit_mw"), maximum_mw) - minimum_mw,
+            min_up_periods=floats("min_up_periods").astype(np.int64),
+            min_down_periods=floats("min_down_periods").astype(np.int64),
+            initially_on=floats("initially_on").astype(np.bool_),
+            initial_mw=floats("initial_mw") - minimum_mw,
+            curve=_pack_curves(units),
+            startup_cost=np.full(categories, np.inf),
+            min_lag=np.zeros(categories, np.int64),
+            max_lag=np.zeros(categories, np.int64),
+            always_open=np.zeros((*categories, periods), np.bool_),
+            opened_by_stop=np.zeros((*categories, periods), np.bool_),
+        )
+        for index, unit in enumerate(units):
+            for category, startup in enumerate(unit.startups):
+                fleet.startup_cost[index, category] = startup.cost
+                fleet.min_lag[index, category] = min(startup.min_lag, periods)
+                fleet.max_lag[index, category] = min(startup.max_lag, periods)
+                fleet.always_open[index, category] = startup.always_open
+                fleet.opened_by_stop[index, category] = startup.opened_by_stop
+        return fleet
+
+    def optimistic(self) -> Self:
+        """Return a fleet that never overcharges a start, for lower bounds.
+
+        Any stop may open a category, not just the last. If an earlier one does, the last is also
+        less than `max_lag` ago, so dropping `min_lag` covers it. That changes nothing for a unit
+        whose costs rise with the lag and whose first lag is within its minimum down time.
+        """
+        return self._replace(min_lag=np.zeros_like(self.min_lag))
+
+
+def _pack_curves(units: Sequence[Unit]) -> Floats:
+    knots = max((len(unit.curve_mw) for unit in units), default=1)
+    curves = np.full((len(units), knots + 1, 3), np.inf)
+    for curve, unit in zip(curves, units, strict=True):
+        slopes = (
+            np.diff(unit.curve_cost) / np.diff(unit.curve_mw) if len(unit.curve_mw) > 1 else [0]
+        )
+        pieces = len(slopes)
+        curve[:pieces].T[:] = unit.curve_mw[:pieces], unit.curve_cost[:pieces], slopes
+    return curves
+
+
+class Masks(NamedTuple):
+    """The states open to each unit: [unit, period]."""
+
+    may_be_on: Bools
+    may_be_off: Bools
+
+
+class Prices(NamedTuple):
+    """What a MW earns."""
+
+    energy: Floats  # [bus, period]
+    reserve: Floats  # [period], never negative
+
+
+class Schedules(NamedTuple):
+    """Whole schedules, each feasible for its unit. Tables are [schedule, period]."""
+
+    unit: Ints
+    on: Bools
+    output_mw: Floats  # minimum included
+    reserve_mw: Floats  # all that the unit can hold
+    cost: Floats
+
+    def take(self, which: Bools | Ints) -> "Schedules":
+        return Schedules._make(field[which] for field in self)
+
+    def join(self, other: "Schedules") -> "Schedules":
+        return Schedules._make(np.concatenate(pair) for pair in zip(self, other, strict=True))
+
+    def obey(self, masks: Masks) -> Bools:
+        allowed = np.where(self.on, masks.may_be_on[self.unit], masks.may_be_off[self.unit])
+        return np.asarray(allowed.all(axis=1))
+
+    def values(self, fleet: Fleet, prices: Prices) -> Floats:
+        """Return each schedule's cost less its earnings."""
+        energy = np.einsum("st,st->s", self.output_mw, prices.energy[fleet.bus[self.unit]])
+        return np.asarray(self.cost - energy - self.reserve_mw @ prices.reserve)

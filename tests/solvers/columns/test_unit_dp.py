@@ -1,0 +1,105 @@
+"""The dynamic programme against branch and bound on the plain model of one unit."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from numpy.random import Generator
+
+from tests.solvers.columns.cases import random_unit
+from tieline.area.problem import AreaProblem, Unit
+from tieline.solvers.builder import Builder
+from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
+from tieline.solvers.columns.start_cost import start_cost
+from tieline.solvers.columns.unit_dp import cheapest_schedules
+from tieline.solvers.plain.fleet import Fleet as PlainFleet
+from tieline.solvers.plain.search import Effort, search
+from tieline.solvers.program import Program
+from tieline.solvers.system import System
+
+UNITS_A_SEED = 60
+
+
+def plain_value(unit: Unit, prices: Prices, masks: Masks) -> float:
+    """The unit's least cost less earnings, or infinity if no schedule obeys the masks."""
+    periods = len(prices.reserve)
+    zeros = np.zeros(periods)
+    builder = Builder()
+    system = System(builder, AreaProblem(periods, zeros, zeros, np.ones(1), (), (unit,), (), ()))
+    fleet = PlainFleet(builder, system)
+    sales = builder.variables((2, periods))
+    builder.add(np.vstack([system.balances, system.reserves]), sales, -1)
+    program = Program(builder, money_unit=1)
+    program.set_costs(sales, -np.vstack(prices))
+    must_be_on = fleet.must_be_on | ~masks.may_be_off
+    if (must_be_on & ~masks.may_be_on).any():
+        return np.inf
+    program.set_bounds(fleet.on, must_be_on, masks.may_be_on)
+    return search(program, fleet.on, fleet.switches, Effort(time_limit_s=60, gap=0)).objective
+
+
+def random_prices(rng: Generator, periods: int) -> Prices:
+    energy = rng.uniform(-20, 80, (1, periods))
+    return Prices(energy, rng.uniform(0, 25, periods) * (rng.random(periods) < rng.random()))
+
+
+def random_masks(rng: Generator, unit: Unit) -> Masks:
+    draw = rng.random((1, len(unit.must_be_on))) * rng.choice([1, 99])
+    return Masks(~unit.must_be_off & ~(draw < 0.08), ~unit.must_be_on & (abs(draw - 0.5) > 0.04))
+
+
+def assert_feasible(unit: Unit, found: Schedules, masks: Masks) -> None:
+    on, output_mw, reserve_mw = found.on[0], found.output_mw[0], found.reserve_mw[0]
+    was_on = np.append(unit.initially_on, on[:-1])
+    above_mw = output_mw - unit.minimum_mw * on
+    rise_mw = np.diff(above_mw, prepend=(unit.initial_mw - unit.minimum_mw) * unit.initially_on)
+    loaded_mw = output_mw + reserve_mw - 1e-6
+    assert found.obey(masks).all()
+    assert (above_mw > -1e-6).all() and (reserve_mw >= 0).all()
+    assert (loaded_mw <= unit.maximum_mw * on).all()
+    assert (loaded_mw[on & ~was_on] <= unit.startup_limit_mw).all()
+    assert (loaded_mw[:-1][on[:-1] & ~on[1:]] <= unit.shutdown_limit_mw).all()
+    assert (rise_mw + reserve_mw <= unit.ramp_up_mw + 1e-6).all()
+    assert (-rise_mw <= unit.ramp_down_mw + 1e-6).all()
+
+
+def assert_exact(unit: Unit, rng: Generator) -> None:
+    periods = len(unit.must_be_on)
+    fleet = Fleet.of([unit], periods)
+    prices, masks = random_prices(rng, periods), random_masks(rng, unit)
+    expected = plain_value(unit, prices, masks)
+    found, values = cheapest_schedules(fleet, prices, masks, np.array([np.inf]))
+    assert values[0] == pytest.approx(expected, abs=1e-3)
+    if expected == np.inf:
+        assert len(found.unit) == 0
+        return
+
+    assert_feasible(unit, found, masks)
+    production = np.interp(found.output_mw - unit.minimum_mw, unit.curve_mw, unit.curve_cost)
+    assert found.cost[0] == pytest.approx(
+        production[found.on].sum() + start_cost(unit, found.on[0]), abs=1e-5
+    )
+    # Pruning must keep a schedule that only just beats the cutoff, and find none below the optimum.
+    assert cheapest_schedules(fleet, prices, masks, values + 1e-3)[1] == pytest.approx(values)
+    assert len(cheapest_schedules(fleet, prices, masks, values - 1e-3)[0].unit) == 0
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_finds_the_optimum_of_awkward_units(seed: int) -> None:
+    rng = np.random.default_rng(seed)
+    for _ in range(UNITS_A_SEED):
+        assert_exact(random_unit(rng, int(rng.choice([1, 2, 9, 20]))), rng)
+
+
+def test_brackets_the_optimum_where_an_earlier_stop_can_matter() -> None:
+    rng = np.random.default_rng(0)
+    overcharged = 0
+    for _ in range(2 * UNITS_A_SEED):
+        unit = replace(random_unit(rng, 20, odd_startups=True), min_up_periods=1)
+        fleet, prices, masks = Fleet.of([unit], 20), random_prices(rng, 20), random_masks(rng, unit)
+        exact = plain_value(unit, prices, masks)
+        _, (lower,) = cheapest_schedules(fleet.optimistic(), prices, masks, np.array([np.inf]))
+        _, (upper,) = cheapest_schedules(fleet, prices, masks, np.array([np.inf]))
+        assert lower - 1e-3 <= exact <= upper + 1e-3
+        overcharged += upper > exact + 1
+    assert overcharged > 0
