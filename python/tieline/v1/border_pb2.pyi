@@ -310,6 +310,8 @@ class Answer(_message.Message):
         """The gateway no longer has `from_state`."""
         STATUS_NOT_CONFIRMED: Answer._Status.ValueType  # 5
         """The validator rejected the plan."""
+        STATUS_INFEASIBLE: Answer._Status.ValueType  # 6
+        """One of the area's units or ties has no schedule at all. Its own gateway has the text."""
 
     class Status(_Status, metaclass=_StatusEnumTypeWrapper): ...
     STATUS_UNSPECIFIED: Answer.Status.ValueType  # 0
@@ -322,6 +324,8 @@ class Answer(_message.Message):
     """The gateway no longer has `from_state`."""
     STATUS_NOT_CONFIRMED: Answer.Status.ValueType  # 5
     """The validator rejected the plan."""
+    STATUS_INFEASIBLE: Answer.Status.ValueType  # 6
+    """One of the area's units or ties has no schedule at all. Its own gateway has the text."""
 
     STATUS_FIELD_NUMBER: _builtins.int
     STATE_FIELD_NUMBER: _builtins.int

@@ -211,6 +211,8 @@ const (
 	Answer_STATUS_STATE_LOST Answer_Status = 4
 	// The validator rejected the plan.
 	Answer_STATUS_NOT_CONFIRMED Answer_Status = 5
+	// One of the area's units or ties has no schedule at all. Its own gateway has the text.
+	Answer_STATUS_INFEASIBLE Answer_Status = 6
 )
 
 // Enum value maps for Answer_Status.
@@ -222,6 +224,7 @@ var (
 		3: "STATUS_SOLVER_FAILED",
 		4: "STATUS_STATE_LOST",
 		5: "STATUS_NOT_CONFIRMED",
+		6: "STATUS_INFEASIBLE",
 	}
 	Answer_Status_value = map[string]int32{
 		"STATUS_UNSPECIFIED":   0,
@@ -230,6 +233,7 @@ var (
 		"STATUS_SOLVER_FAILED": 3,
 		"STATUS_STATE_LOST":    4,
 		"STATUS_NOT_CONFIRMED": 5,
+		"STATUS_INFEASIBLE":    6,
 	}
 )
 
@@ -1839,7 +1843,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"KIND_REACH\x10\x03\x12\x0f\n" +
 	"\vKIND_COMMIT\x10\x04\x12\x0f\n" +
 	"\vKIND_SETTLE\x10\x05\x12\x10\n" +
-	"\fKIND_CONFIRM\x10\x06\"\x8e\x03\n" +
+	"\fKIND_CONFIRM\x10\x06\"\xa5\x03\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -1849,14 +1853,15 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bresidual\x18\x05 \x01(\x01R\bresidual\x12\x1b\n" +
 	"\texcess_mw\x18\x06 \x01(\x01R\bexcessMw\x12\x14\n" +
 	"\x05whole\x18\a \x01(\bR\x05whole\x12\x14\n" +
-	"\x05short\x18\b \x03(\bR\x05short\"\x94\x01\n" +
+	"\x05short\x18\b \x03(\bR\x05short\"\xab\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATUS_SOLVED\x10\x01\x12\x14\n" +
 	"\x10STATUS_BAD_INPUT\x10\x02\x12\x18\n" +
 	"\x14STATUS_SOLVER_FAILED\x10\x03\x12\x15\n" +
 	"\x11STATUS_STATE_LOST\x10\x04\x12\x18\n" +
-	"\x14STATUS_NOT_CONFIRMED\x10\x05\"l\n" +
+	"\x14STATUS_NOT_CONFIRMED\x10\x05\x12\x15\n" +
+	"\x11STATUS_INFEASIBLE\x10\x06\"l\n" +
 	"\aPlanKey\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

@@ -1,0 +1,186 @@
+"""One run without a cluster: the production mathematics and solvers, on a simulated clock.
+
+An answer takes the processor time that it used, or its area's floor if that is longer. So a
+forty-second straggler costs no waiting, and a busy machine hardly changes the outcome.
+"""
+
+import base64
+import heapq
+import json
+import subprocess
+import time
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from tieline.area.responder import Responder
+from tieline.study import Result, Study
+from tieline.v1.border_pb2 import Task
+from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
+
+TICK_S = 0.25
+REPOSITORY = Path(__file__).parents[1]
+
+Floor = Callable[[str, float], float]
+"""The least seconds that an area's call takes, given the seconds since the run began."""
+
+
+@dataclass(frozen=True)
+class Rehearsal:
+    """How a run ended: with a result, or with the reason for its refusal."""
+
+    result: Result | None
+    reason: str | None
+    gap_bound: float | None
+    warm_start: str | None
+    seconds: float
+    processor_seconds: float
+    rounds: int
+    solves: dict[str, int]
+
+
+@dataclass(frozen=True)
+class Setting:
+    """All about a run but its study."""
+
+    negotiator: Path
+    solver: str = "default"
+    deadline_s: float = 900
+    floor: Floor = lambda _area, _seconds: 0
+    base: Rehearsal | None = None
+    from_period: int = 0
+
+
+def build_negotiator(folder: Path) -> Path:
+    """Compile the coordinator's mathematics into `folder`."""
+    program = folder / "negotiate"
+    subprocess.run(["go", "build", "-o", program, "./bench/negotiate"], cwd=REPOSITORY, check=True)
+    return program
+
+
+def rehearse(study: Study, setting: Setting) -> Rehearsal:
+    with ExitStack() as stack:
+        negotiator = stack.enter_context(
+            subprocess.Popen(
+                [setting.negotiator], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+            )
+        )
+        workers = {
+            area: stack.enter_context(
+                ProcessPoolExecutor(
+                    1, initializer=_start, initargs=(_inputs(study, area, setting), setting.solver)
+                )
+            )
+            for area in study.areas
+        }
+        return _Stage(negotiator, workers, setting).play(study)
+
+
+class _Stage:
+    """Stands in for the coordinator's and the gateways' daemons."""
+
+    def __init__(
+        self,
+        negotiator: subprocess.Popen[str],
+        workers: dict[str, ProcessPoolExecutor],
+        setting: Setting,
+    ) -> None:
+        self._negotiator, self._workers, self._setting = negotiator, workers, setting
+        self._states = [FinishJobRequest()]
+        self._arrivals: list[tuple[float, str, int, int]] = []
+        self._now_s = self._processor_s = 0.0
+
+    def play(self, study: Study) -> Rehearsal:
+        standing = self._tell(self._opening(study))
+        while not (standing["Agreement"] or standing["Failure"] or self._left_s() <= 0):
+            self._solve(standing["Opened"] or [])
+            standing = self._tell(self._next_event() | {"SecondsLeft": self._left_s()})
+        agreement = standing["Agreement"] or {}
+        return Rehearsal(
+            result=self._result(agreement) if agreement else None,
+            reason=None if agreement else (standing["Failure"] or {"Reason": "deadline"})["Reason"],
+            gap_bound=agreement.get("GapBound"),
+            warm_start=agreement.get("WarmStart"),
+            seconds=self._now_s,
+            processor_seconds=self._processor_s,
+            rounds=standing["Progress"]["round"],
+            solves=standing["Progress"]["solves"],
+        )
+
+    def _opening(self, study: Study) -> dict[str, Any]:
+        opening: dict[str, Any] = {"Grid": _encode(study.grid.message().SerializeToString())}
+        if (base := self._setting.base) and base.result:
+            opening["FromPeriod"], opening["WarmStart"] = self._setting.from_period, base.warm_start
+            opening["Past"] = [{"tie": tie, "mw": mw} for tie, mw in base.result.flows_mw.items()]
+        return opening
+
+    def _left_s(self) -> float:
+        return self._setting.deadline_s - self._now_s
+
+    def _tell(self, message: dict[str, Any]) -> Any:
+        assert self._negotiator.stdin and self._negotiator.stdout
+        print(json.dumps(message), file=self._negotiator.stdin, flush=True)
+        return json.loads(self._negotiator.stdout.readline())
+
+    def _solve(self, requests: list[dict[str, Any]]) -> None:
+        futures = []
+        for request in requests:
+            task = Task.FromString(base64.b64decode(request["Task"]))
+            job = Job(task=task, state=self._states[task.from_state].state)
+            futures.append(self._workers[request["Area"]].submit(_answer, job.SerializeToString()))
+        for request, future in zip(requests, futures, strict=True):
+            data, seconds = future.result()
+            reply = FinishJobRequest.FromString(data)
+            reply.answer.state = len(self._states)
+            self._states.append(reply)
+            if reply.answer.status == reply.answer.STATUS_SOLVER_FAILED:
+                print(reply.failure)
+            self._processor_s += seconds
+            due_s = self._now_s + max(seconds, self._setting.floor(request["Area"], self._now_s))
+            arrival = due_s, request["Area"], request["Round"], reply.answer.state
+            heapq.heappush(self._arrivals, arrival)
+
+    def _next_event(self) -> dict[str, Any]:
+        if not self._arrivals or self._arrivals[0][0] > self._now_s + TICK_S:
+            self._now_s += TICK_S
+            return {}
+        self._now_s, area, number, state = heapq.heappop(self._arrivals)
+        answer = _encode(self._states[state].answer.SerializeToString())
+        return {"Area": area, "Round": number, "Answer": answer}
+
+    def _result(self, agreement: dict[str, Any]) -> Result:
+        flows_mw = {flow["tie"]: flow["mw"] for flow in agreement["Flows"] or []}
+        plans = {area: self._states[state].plan_json for area, state in agreement["States"].items()}
+        return Result(None, flows_mw, plans)
+
+
+def _encode(data: bytes) -> str:
+    return base64.b64encode(data).decode()
+
+
+def _inputs(study: Study, area: str, setting: Setting) -> bytes:
+    base = setting.base.result if setting.base else None
+    return GetInputsResponse(
+        area=area,
+        brief=study.brief(area, setting.from_period),
+        area_json=study.area_json[area],
+        patch_json=study.patch_json[area],
+        base_plan_json=base.plan_json[area] if base else b"",
+    ).SerializeToString()
+
+
+_responder: Responder  # in each worker process
+
+
+def _start(inputs: bytes, solver: str) -> None:
+    global _responder
+    _responder = Responder(GetInputsResponse.FromString(inputs), solver)
+
+
+def _answer(job: bytes) -> tuple[bytes, float]:
+    started = time.process_time()
+    reply = _responder.answer(Job.FromString(job))
+    return reply.SerializeToString(), time.process_time() - started

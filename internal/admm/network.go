@@ -1,0 +1,73 @@
+package admm
+
+import "slices"
+
+// A tie is the public data of one tie-line, over the periods that the run may change.
+type tie struct {
+	Name          string
+	LowMW, HighMW []float64
+	PastMW        []float64
+}
+
+// An end is one area's end of a tie. Sign turns the tie's flow into the area's export.
+type end struct {
+	Tie  int
+	Sign float64
+}
+
+func readTies(problem Problem) []tie {
+	from := problem.FromPeriod
+	ties := make([]tie, len(problem.Grid.GetTies()))
+	for k, public := range problem.Grid.GetTies() {
+		ties[k] = tie{
+			Name:   public.GetName(),
+			HighMW: slices.Clone(public.GetLimitMw()[from:]),
+			PastMW: make([]float64, from),
+		}
+		for _, limit := range public.GetReverseLimitMw()[from:] {
+			ties[k].LowMW = append(ties[k].LowMW, -limit)
+		}
+		for _, past := range problem.Past {
+			if past.GetTie() == public.GetName() {
+				copy(ties[k].PastMW, past.GetMw())
+			}
+		}
+	}
+	return ties
+}
+
+func readEnds(problem Problem, area string) []end {
+	var ends []end
+	for k, public := range problem.Grid.GetTies() {
+		switch area {
+		case public.GetFromArea():
+			ends = append(ends, end{Tie: k, Sign: 1})
+		case public.GetToArea():
+			ends = append(ends, end{Tie: k, Sign: -1})
+		}
+	}
+	return ends
+}
+
+// capacityMW is the most that a tie ever carries, either way.
+func (k tie) capacityMW() float64 { return max(slices.Max(k.HighMW), -slices.Min(k.LowMW)) }
+
+// own picks an area's rows from a table over all ties, signed as its exports.
+func (r *Run) own(a *area, all table) table {
+	return tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
+		return a.Ends[i].Sign * all[a.Ends[i].Tie][t]
+	})
+}
+
+// meanOfEnds averages what the two ends of each tie hold, signed as the tie's flow.
+func (r *Run) meanOfEnds(of func(*area) table) table {
+	mean := newTable(len(r.Ties), r.Periods)
+	for _, a := range r.Areas {
+		for i, row := range of(a) {
+			for t, value := range row {
+				mean[a.Ends[i].Tie][t] += a.Ends[i].Sign * value / 2
+			}
+		}
+	}
+	return mean
+}

@@ -1,0 +1,131 @@
+package admm
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+const (
+	// Multipliers this many times the typical price suggest that no price can bring agreement.
+	runawayFactor = 20
+	// The areas' excesses must add up to more than their solvers' tolerances.
+	provenExcessMW = 0.01
+)
+
+// reaching is a try at proving that even the relaxation has no agreement.
+type reaching struct {
+	Direction table
+	Resume    stage
+}
+
+// suspect reports whether an area is short, or a multiplier is running away.
+func (r *Run) suspect() bool {
+	return !r.every(func(a *area) bool {
+		return !a.short() && largest(a.Terms.Multipliers) < runawayFactor*r.TypicalPrice
+	})
+}
+
+func (a *area) short() bool { return slices.Contains(a.Short, true) }
+
+func largest(m table) float64 {
+	size := 0.0
+	for _, value := range m.flatten() {
+		size = max(size, math.Abs(value))
+	}
+	return size
+}
+
+// tryToDisprove takes the runaway multipliers as a direction. When no agreement exists they grow
+// along one that separates the areas' feasible sets (Banjac et al. 2019). The ordinary prices
+// beside them would only blur it.
+func (r *Run) tryToDisprove(resume stage) {
+	prices := r.meanOfEnds(func(a *area) table { return a.Terms.Multipliers })
+	size := largest(prices)
+	r.Reaching = reaching{Resume: resume, Direction: tabulate(len(r.Ties), r.Periods, func(k, t int) float64 {
+		if math.Abs(prices[k][t]) <= max(0.05*size, 0.25*runawayFactor*r.TypicalPrice) {
+			return 0
+		}
+		return prices[k][t] / size
+	})}
+	r.enter(stageReach)
+}
+
+// reach asks each area for the least of direction·(exports − targets) that it can reach. At any
+// agreement these sum to zero, so a positive sum proves that there is none (Farkas's lemma).
+func (r *Run) reach() {
+	if !r.poll(func(a *area) *pb.Task {
+		return &pb.Task{
+			Kind:        pb.Task_KIND_REACH,
+			TargetsMw:   r.own(a, r.FlowsMW).flatten(),
+			Multipliers: r.own(a, r.Reaching.Direction).flatten(),
+		}
+	}) {
+		return
+	}
+	excessMW := 0.0
+	for _, a := range r.Areas {
+		excessMW += a.ExcessMW
+	}
+	trace("excess %g", excessMW)
+	if excessMW <= provenExcessMW {
+		r.resume(r.Reaching.Resume)
+		return
+	}
+	r.fail(Failure{Refusal: pb.Run_REFUSAL_NO_AGREEMENT, Reason: r.describeProof()})
+}
+
+func (r *Run) resume(at stage) {
+	if at == stageCommit {
+		r.repair()
+	} else {
+		r.enter(at)
+	}
+}
+
+func (r *Run) describeProof() string {
+	var findings []string
+	for k, tie := range r.Ties {
+		if periods := r.describePeriods(func(t int) bool { return r.Reaching.Direction[k][t] != 0 }); periods != "" {
+			findings = append(findings, "tie "+tie.Name+" in "+periods)
+		}
+	}
+	for _, a := range r.Areas {
+		if a.short() {
+			findings = append(findings, a.Name+" is short in "+r.describePeriods(func(t int) bool { return a.Short[t] }))
+		}
+	}
+	return "no agreement exists, even with fractional commitments: " + strings.Join(findings, "; ")
+}
+
+// describePeriods writes the chosen periods as ranges, numbered as the study numbers them.
+func (r *Run) describePeriods(chosen func(t int) bool) string {
+	var ranges []string
+	count := 0
+	for t := 0; t < r.Periods; t++ {
+		if !chosen(t) {
+			continue
+		}
+		first := t
+		for t+1 < r.Periods && chosen(t+1) {
+			t++
+		}
+		count += t - first + 1
+		if first == t {
+			ranges = append(ranges, fmt.Sprint(r.FromPeriod+t))
+		} else {
+			ranges = append(ranges, fmt.Sprintf("%d-%d", r.FromPeriod+first, r.FromPeriod+t))
+		}
+	}
+	switch count {
+	case 0:
+		return ""
+	case 1:
+		return "period " + ranges[0]
+	default:
+		return "periods " + strings.Join(ranges, ", ")
+	}
+}

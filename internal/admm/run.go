@@ -1,0 +1,246 @@
+package admm
+
+import (
+	"bytes"
+	"encoding/gob"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// Run is the state of one negotiation. It is not safe for concurrent use.
+type Run struct{ negotiation }
+
+type negotiation struct {
+	FromPeriod int
+	Periods    int // from there on
+	Ties       []tie
+	Areas      []*area
+
+	Stage       stage
+	Round       uint32 // counts the times that tasks were handed out
+	StageRounds int    // how many of those fell in this stage
+	Staleness   int    // rounds since a slow area last answered, while one is being waited for
+	Left        time.Duration
+
+	// TypicalPrice sets the money scale. It is zero until the first answers are in.
+	TypicalPrice float64
+	FlowsMW      table // the latest clearing
+
+	Pricing    pricing
+	Reaching   reaching
+	Committing committing
+	Settling   settling
+
+	Agreement *agreement
+	Failure   *Failure
+}
+
+// An area is all that the coordinator knows of one. Its tables are signed as its exports.
+type area struct {
+	Name       string
+	Ends       []end
+	CapacityMW float64
+
+	Penalty penalty
+	Terms   point // its targets and multipliers from the latest clearing
+	Curve   point // its damped answers
+	Latest  point // its latest answer
+
+	State    uint64 // names the private state that its next task continues from
+	Whole    bool
+	Short    []bool
+	Residual float64
+	ExcessMW float64
+	// Confirmed says that Latest has a validated plan behind it.
+	Confirmed bool
+
+	// Release marks the periods whose fixings its next task is to release.
+	Release []bool
+
+	Open     *request
+	Asked    bool // in this stage
+	Solves   uint32
+	Failures int // in a row
+	Pace     pace
+}
+
+type stage int
+
+const (
+	stageOpen stage = iota
+	stagePrice
+	stageBound
+	stageReach
+	stageCommit
+	stageSettle
+	stageConfirm
+	stageDone
+)
+
+// New starts a negotiation.
+func New(problem Problem) *Run {
+	r := &Run{negotiation{
+		Periods:    int(problem.Grid.GetPeriods()) - problem.FromPeriod,
+		FromPeriod: problem.FromPeriod,
+		Ties:       readTies(problem),
+	}}
+	for _, name := range problem.Grid.GetAreas() {
+		a := &area{Name: name, Ends: readEnds(problem, name)}
+		for _, e := range a.Ends {
+			a.CapacityMW += r.Ties[e.Tie].capacityMW()
+		}
+		r.Areas = append(r.Areas, a)
+	}
+	r.FlowsMW = tabulate(len(r.Ties), r.Periods, func(k, t int) float64 {
+		return clamp(0, r.Ties[k].LowMW[t], r.Ties[k].HighMW[t])
+	})
+	r.enter(stageOpen)
+	return r
+}
+
+// Restore continues from a Checkpoint. The requests that were open then are open again.
+func Restore(checkpoint []byte) (*Run, error) {
+	r := &Run{}
+	if err := gob.NewDecoder(bytes.NewReader(checkpoint)).Decode(&r.negotiation); err != nil {
+		return nil, fmt.Errorf("reading a checkpoint: %w", err)
+	}
+	for _, a := range r.Areas {
+		if a.Open != nil {
+			a.Open.Left = 0 // the time without a leader says nothing of the area's pace
+		}
+	}
+	return r, nil
+}
+
+// Checkpoint returns the whole state.
+func (r *Run) Checkpoint() []byte { return encode(r.negotiation) }
+
+func encode(value any) []byte {
+	var buffer bytes.Buffer
+	if err := gob.NewEncoder(&buffer).Encode(value); err != nil {
+		panic(fmt.Sprintf("admm: cannot encode %T: %v", value, err))
+	}
+	return buffer.Bytes()
+}
+
+// Tick tells the run how long is left. Call it a few times a second; it may open requests.
+func (r *Run) Tick(left time.Duration) {
+	r.setClock(left)
+	r.advance()
+}
+
+// advance takes the stage's next step once every area that is worth waiting for has answered.
+func (r *Run) advance() {
+	if slices.ContainsFunc(r.Areas, func(a *area) bool { return a.Open != nil && !r.slow(a) }) {
+		return
+	}
+	switch r.Stage {
+	case stageOpen:
+		r.open()
+	case stagePrice:
+		r.price()
+	case stageBound:
+		r.bound()
+	case stageReach:
+		r.reach()
+	case stageCommit:
+		r.commit()
+	case stageSettle:
+		r.settle()
+	case stageConfirm:
+		r.confirm()
+	case stageDone:
+	}
+}
+
+func (r *Run) enter(next stage) {
+	trace("round %d left %v: stage %d", r.Round, r.Left.Round(time.Millisecond), next)
+	r.Stage, r.StageRounds, r.Staleness = next, 0, 0
+	for _, a := range r.Areas {
+		a.Asked = false
+	}
+	r.advance()
+}
+
+func (r *Run) every(holds func(*area) bool) bool {
+	return !slices.ContainsFunc(r.Areas, func(a *area) bool { return !holds(a) })
+}
+
+// Outcome returns the agreement or the failure, or neither while the run goes on.
+func (r *Run) Outcome() (*Agreement, *Failure) {
+	switch {
+	case r.Stage != stageDone:
+		return nil, nil
+	case r.Failure != nil:
+		return nil, r.Failure
+	default:
+		return r.publishable(r.Agreement), nil
+	}
+}
+
+// Reopen withdraws the agreement because an area no longer has the plan that it confirmed.
+func (r *Run) Reopen() {
+	if r.Failure == nil {
+		r.startOver()
+	}
+}
+
+// startOver recomputes all that the areas keep for this run. The prices are still good.
+func (r *Run) startOver() {
+	r.Agreement, r.Committing = nil, committing{}
+	if r.Pricing.Converged != nil {
+		r.restore(r.Pricing.Converged)
+	}
+	r.Pricing.Converged = nil
+	for _, a := range r.Areas {
+		a.State, a.Open, a.Whole, a.Confirmed = 0, nil, false, false
+	}
+	if r.TypicalPrice == 0 {
+		r.enter(stageOpen)
+	} else {
+		r.enter(stagePrice)
+	}
+}
+
+func (r *Run) fail(failure Failure) {
+	r.Failure = &failure
+	r.finish()
+}
+
+func (r *Run) finish() {
+	for _, a := range r.Areas {
+		a.Open = nil
+	}
+	r.enter(stageDone)
+}
+
+// Progress reports where the run stands.
+func (r *Run) Progress() *pb.Progress {
+	progress := &pb.Progress{
+		Stage:      publicStages[r.Stage],
+		Round:      r.Round,
+		MismatchMw: r.mismatchMW(),
+		Solves:     map[string]uint32{},
+	}
+	for _, a := range r.Areas {
+		progress.Solves[a.Name] = a.Solves
+		if a.Open != nil {
+			progress.WaitingFor = append(progress.WaitingFor, a.Name)
+		}
+	}
+	return progress
+}
+
+var publicStages = map[stage]pb.Progress_Stage{
+	stageOpen:    pb.Progress_STAGE_PRICE,
+	stagePrice:   pb.Progress_STAGE_PRICE,
+	stageBound:   pb.Progress_STAGE_PRICE,
+	stageReach:   pb.Progress_STAGE_PRICE,
+	stageCommit:  pb.Progress_STAGE_COMMIT,
+	stageSettle:  pb.Progress_STAGE_SETTLE,
+	stageConfirm: pb.Progress_STAGE_CONFIRM,
+	stageDone:    pb.Progress_STAGE_PUBLISH,
+}

@@ -1,0 +1,107 @@
+package admm
+
+import "math"
+
+// The stopping test compares money with money, so it does not depend on the currency or its scale.
+// Both tolerances are shares of the value traded.
+const (
+	mismatchTolerance = 5e-3
+	residualTolerance = 1e-3
+)
+
+// worthChecking is the part of the stopping test that costs no solver call.
+func (r *Run) worthChecking() bool {
+	traded := r.valueTraded()
+	return r.valuedMismatch() <= knob("mtol", mismatchTolerance)*traded &&
+		r.valuedPriceGap() <= knob("dtol", mismatchTolerance)*traded
+}
+
+// pricesConverged is the part that needs the areas' optimality residuals.
+func (r *Run) pricesConverged() bool {
+	sum := 0.0
+	for _, a := range r.Areas {
+		sum += a.Residual
+	}
+	trace("residual %.5f", sum/r.valueTraded())
+	return sum <= knob("rtol", residualTolerance)*r.valueTraded()
+}
+
+// valuation is the price at which the tests value a MW. It is kept near the typical price, so that
+// neither a scarce period nor a free one decides alone.
+func (r *Run) valuation(multiplier float64) float64 {
+	return clamp(math.Abs(multiplier), 0.1*r.TypicalPrice, 10*r.TypicalPrice)
+}
+
+// valueTraded prices the areas' net exports, so flows round a loop do not count. Areas that hardly
+// trade are taken to use a twentieth of their ties, or no test could ever pass.
+func (r *Run) valueTraded() float64 {
+	value, capacityMW := 0.0, 1.0
+	for _, a := range r.Areas {
+		if len(a.Ends) == 0 {
+			continue
+		}
+		capacityMW += a.CapacityMW
+		for t := range r.Periods {
+			price := a.Terms.Multipliers.net(t) / float64(len(a.Ends))
+			value += r.valuation(price) * math.Abs(a.Terms.ExportsMW.net(t))
+		}
+	}
+	return max(value, 0.05*capacityMW*float64(r.Periods)*r.TypicalPrice) / 2
+}
+
+// valuedMismatch is the primal residual in money: how far areas are from their targets.
+func (r *Run) valuedMismatch() float64 {
+	return r.sumOverEnds(func(a *area, i, t int) float64 {
+		return r.valuation(a.Terms.Multipliers[i][t]) * math.Abs(a.offTargetMW(i, t))
+	})
+}
+
+// valuedPriceGap is the dual residual in money: how far areas' own prices are from their multipliers.
+func (r *Run) valuedPriceGap() float64 {
+	return r.sumOverEnds(func(a *area, i, t int) float64 {
+		gap := math.Abs(a.Latest.Multipliers[i][t] - a.Terms.Multipliers[i][t])
+		return gap * math.Abs(a.Terms.ExportsMW.net(t)) / float64(len(a.Ends))
+	})
+}
+
+func (r *Run) sumOverEnds(term func(a *area, i, t int) float64) float64 {
+	sum := 0.0
+	for _, a := range r.Areas {
+		for i := range a.Ends {
+			for t := range r.Periods {
+				sum += term(a, i, t)
+			}
+		}
+	}
+	return sum
+}
+
+func (a *area) offTargetMW(i, t int) float64 {
+	return a.Latest.ExportsMW[i][t] - a.Terms.ExportsMW[i][t]
+}
+
+// furthestOffMW is the area's largest distance from a target in one period.
+func (a *area) furthestOffMW(t int) float64 {
+	furthest := 0.0
+	for i := range a.Ends {
+		furthest = max(furthest, math.Abs(a.offTargetMW(i, t)))
+	}
+	return furthest
+}
+
+// mismatchMW is the widest disagreement between the latest answers at the two ends of a tie.
+func (r *Run) mismatchMW() float64 {
+	surplus := newTable(len(r.Ties), r.Periods)
+	for _, a := range r.Areas {
+		for i, row := range a.Latest.ExportsMW {
+			for t, export := range row {
+				surplus[a.Ends[i].Tie][t] += export
+			}
+		}
+	}
+	widest := 0.0
+	for _, mw := range surplus.flatten() {
+		widest = max(widest, math.Abs(mw))
+	}
+	return widest
+}

@@ -1,0 +1,159 @@
+"""An area's side of a run: one solver call for each task."""
+
+import traceback
+from dataclasses import replace
+from decimal import ROUND_CEILING, Context
+from functools import cached_property
+
+import numpy as np
+
+from tieline.area.assemble import assemble_plan
+from tieline.area.build import build_problem
+from tieline.area.dive import Dive, is_whole
+from tieline.area.inputs import AreaInputs
+from tieline.area.problem import AreaProblem, InfeasibleAreaError
+from tieline.area.state import State
+from tieline.area.terms import TermsReader
+from tieline.area.validator import validate
+from tieline.solvers.choice import choose_solver
+from tieline.solvers.relaxation import FREE, Relaxation, Solution
+from tieline.study import InputError
+from tieline.v1.border_pb2 import Answer, Task
+from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
+
+SHORT_MW = 1e-4  # less than this is a solver's noise
+
+
+class Responder:
+    """Answers the tasks of one run. It keeps only warm starts: the State travels with each job."""
+
+    def __init__(self, inputs: GetInputsResponse, solver: str = "default") -> None:
+        self._message = inputs
+        self._make_solver = choose_solver(solver)
+
+    def answer(self, job: Job) -> FinishJobRequest:
+        """Do the job. An error becomes a bare status, and its text goes no further than the gateway."""
+        try:
+            reply = self._dispatch(job)
+        except InputError as error:
+            reply = _failure(Answer.STATUS_BAD_INPUT, str(error))
+        except InfeasibleAreaError as error:
+            reply = _failure(Answer.STATUS_INFEASIBLE, str(error))
+        except Exception:  # an operator's own solver may raise anything
+            reply = _failure(Answer.STATUS_SOLVER_FAILED, traceback.format_exc())
+            vars(self).pop("_solver", None)  # its warm state may be what failed
+        reply.job = job.id
+        return reply
+
+    @cached_property
+    def _inputs(self) -> AreaInputs:
+        return AreaInputs.from_message(self._message)
+
+    @cached_property
+    def _problem(self) -> AreaProblem:
+        return build_problem(self._inputs)
+
+    @cached_property
+    def _terms(self) -> TermsReader:
+        return TermsReader(self._problem)
+
+    @cached_property
+    def _solver(self) -> Relaxation:
+        return self._make_solver(self._problem)
+
+    def _dispatch(self, job: Job) -> FinishJobRequest:
+        state = State.from_bytes(job.state) if job.state else State.fresh(self._problem)
+        calls = {
+            Task.KIND_PRICE: self._price,
+            Task.KIND_BOUND: self._bound,
+            Task.KIND_REACH: self._reach,
+            Task.KIND_COMMIT: self._commit,
+            Task.KIND_SETTLE: self._settle,
+            Task.KIND_CONFIRM: self._confirm,
+        }
+        return calls[job.task.kind](job.task, state)
+
+    def _price(self, task: Task, state: State) -> FinishJobRequest:
+        state = replace(state, fixings=np.full_like(state.fixings, FREE))
+        return self._offer(task, state, self._solver.solve(self._terms.read(task), state.fixings))
+
+    def _bound(self, task: Task, state: State) -> FinishJobRequest:
+        multipliers = self._terms.table(task.multipliers)
+        bound = self._solver.bound(multipliers, self._terms.shortfall_price(task))
+        state = replace(state, bound=bound, bound_multipliers=multipliers)
+        return _solved(state, Answer(residual=round_up(state.residual())))
+
+    def _reach(self, task: Task, state: State) -> FinishJobRequest:
+        direction = self._terms.table(task.multipliers)
+        # A MW of shortfall counts for more than any MW of export, so it is a last resort.
+        least = self._make_solver(_without_costs(self._problem)).bound(direction, 100)
+        excess_mw = least - float(np.vdot(direction, self._terms.table(task.targets_mw)))
+        return _solved(state, Answer(excess_mw=excess_mw))
+
+    def _commit(self, task: Task, state: State) -> FinishJobRequest:
+        fixings = state.fixings.copy()
+        fixings[:, np.flatnonzero(task.release)] = FREE
+        dive = Dive(self._solver, self._problem, self._terms.read(task), fixings, task.variation)
+        dive.advance(task.commit_share)
+        return self._offer(task, replace(state, fixings=dive.fixings), dive.solution)
+
+    def _settle(self, task: Task, state: State) -> FinishJobRequest:
+        solution = self._solver.solve(self._terms.read(task), state.on.astype(np.int8))
+        return self._offer(task, state, solution)
+
+    def _confirm(self, task: Task, state: State) -> FinishJobRequest:
+        solution = self._solver.solve(self._terms.pinned(task), state.on.astype(np.int8))
+        plan = assemble_plan(self._inputs, self._problem, solution)
+        verdict = validate(self._inputs, plan)
+        reply = self._offer(task, state, solution)
+        if verdict.violations:
+            reply.answer.status = Answer.STATUS_NOT_CONFIRMED
+            reply.failure = "\n".join(map(str, verdict.violations))
+        else:
+            # The validator's cost, not the solver's: the bound must hold for the plan as published.
+            confirmed = replace(state, cost=verdict.cost, exports_mw=solution.exports_mw)
+            reply.answer.residual = round_up(confirmed.residual())
+            reply.plan_json = plan.to_json()
+        return reply
+
+    def _offer(self, task: Task, state: State, solution: Solution) -> FinishJobRequest:
+        """Report a solution's exports and prices, and remember it."""
+        shortfall_cost = self._terms.shortfall_price(task) * float(solution.shortfall_mw.sum())
+        state = replace(state, cost=solution.cost + shortfall_cost, exports_mw=solution.exports_mw)
+        whole = is_whole(solution)
+        if whole:
+            state = replace(state, on=solution.on > 0.5)
+        short = solution.shortfall_mw > SHORT_MW
+        answer = Answer(
+            exports_mw=solution.exports_mw.ravel().tolist(),
+            multipliers=self._terms.multipliers_for(task, solution).ravel().tolist(),
+            whole=whole,
+            short=short.tolist() if short.any() else [],
+        )
+        return _solved(state, answer)
+
+
+def round_up(residual: float) -> float:
+    """Round up to two digits, which keeps the gap bound valid and hides the exact costs."""
+    return float(Context(2, ROUND_CEILING).create_decimal(max(residual, 0.0)))
+
+
+def _without_costs(problem: AreaProblem) -> AreaProblem:
+    units = tuple(
+        replace(
+            unit,
+            curve_cost=np.zeros_like(unit.curve_cost),
+            startups=tuple(replace(startup, cost=0.0) for startup in unit.startups),
+        )
+        for unit in problem.units
+    )
+    return replace(problem, units=units)
+
+
+def _solved(state: State, answer: Answer) -> FinishJobRequest:
+    answer.status = Answer.STATUS_SOLVED
+    return FinishJobRequest(answer=answer, state=state.to_bytes())
+
+
+def _failure(status: Answer.Status.ValueType, text: str) -> FinishJobRequest:
+    return FinishJobRequest(answer=Answer(status=status), failure=text)

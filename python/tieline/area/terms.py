@@ -1,0 +1,81 @@
+"""From the coordinator's tasks to a solver's terms."""
+
+import os
+from collections.abc import Sequence
+
+import numpy as np
+
+from tieline.area.problem import AreaProblem
+from tieline.arrays import Floats
+from tieline.solvers.money import typical_price
+from tieline.solvers.relaxation import Solution, Terms
+from tieline.v1.border_pb2 import Task
+
+# In typical prices. An area misses its target before it goes short, and pays almost anything
+# before it misses its target.
+SHORTFALL_PRICE = 3000
+PIN_PRICE = 300
+
+
+class TermsReader:
+    """Reads the tasks of one area."""
+
+    def __init__(self, problem: AreaProblem) -> None:
+        self._shape = len(problem.ties), problem.periods
+        self._own_price = typical_price(problem.units)
+        self._capacity_mw = sum(
+            max(tie.maximum_mw.max(), -tie.minimum_mw.min()) for tie in problem.ties
+        )
+
+    def table(self, values: Sequence[float]) -> Floats:
+        return np.array(values, dtype=float).reshape(self._shape)
+
+    def shortfall_price(self, task: Task) -> float:
+        return SHORTFALL_PRICE * self._price(task)
+
+    def read(self, task: Task) -> Terms:
+        if not task.typical_price:
+            return self._opening(task)
+        return Terms(
+            targets_mw=self.table(task.targets_mw),
+            multipliers=self.table(task.multipliers),
+            tie_weights=self.table(task.tie_weights),
+            net_weights=np.array(task.net_weights),
+            pin_price=0,
+            shortfall_price=self.shortfall_price(task),
+        )
+
+    def pinned(self, task: Task) -> Terms:
+        """Terms under which the area meets its targets exactly, or comes as near as it can."""
+        return Terms(
+            targets_mw=self.table(task.targets_mw),
+            multipliers=np.zeros(self._shape),
+            tie_weights=np.zeros(self._shape),
+            net_weights=np.zeros(self._shape[1]),
+            pin_price=PIN_PRICE * self._price(task),
+            shortfall_price=self.shortfall_price(task),
+        )
+
+    def multipliers_for(self, task: Task, solution: Solution) -> Floats:
+        """The multipliers at which the solution's exports are the area's best answer."""
+        if not task.typical_price and self._own_price is None:
+            return np.zeros(self._shape)  # it would be a figure in no particular currency
+        if os.environ.get("K_RENT", "0") == "1":
+            return -solution.marginal_cost - solution.limit_rent
+        return -solution.marginal_cost
+
+    def _opening(self, task: Task) -> Terms:
+        """Nobody knows a price yet, so the area trades with a neighbour much like itself."""
+        price = self._price(task)
+        weight = price / max(self._capacity_mw, 1)
+        return Terms(
+            targets_mw=self.table(task.targets_mw),
+            multipliers=np.full(self._shape, -price),
+            tie_weights=np.full(self._shape, 0.3 * weight),
+            net_weights=np.full(self._shape[1], weight),
+            pin_price=0,
+            shortfall_price=self.shortfall_price(task),
+        )
+
+    def _price(self, task: Task) -> float:
+        return max(task.typical_price, self._own_price or 0) or 1.0
