@@ -1,16 +1,14 @@
 """Column generation against the plain model."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
-
-from tests.solvers.columns.cases import random_area, random_terms
 from tieline.area.problem import AreaProblem
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.penalty import prices_only
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.relaxation import FREE, Fixings, Solution
+
+from tests.solvers.columns.cases import random_area, random_terms
 
 SEEDS = range(40)
 

@@ -5,8 +5,6 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from numpy.random import Generator
-
-from tests.solvers.columns.cases import random_unit
 from tieline.area.problem import AreaProblem, Unit
 from tieline.solvers.builder import Builder
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
@@ -14,8 +12,10 @@ from tieline.solvers.columns.start_cost import start_cost
 from tieline.solvers.columns.unit_dp import cheapest_schedules
 from tieline.solvers.plain.fleet import Fleet as PlainFleet
 from tieline.solvers.plain.search import Effort, search
-from tieline.solvers.program import Program
+from tieline.solvers.program import InfeasibleError, Program
 from tieline.solvers.system import System
+
+from tests.solvers.columns.cases import random_unit
 
 UNITS_A_SEED = 60
 
@@ -26,16 +26,19 @@ def plain_value(unit: Unit, prices: Prices, masks: Masks) -> float:
     zeros = np.zeros(periods)
     builder = Builder()
     system = System(builder, AreaProblem(periods, zeros, zeros, np.ones(1), (), (unit,), (), ()))
-    fleet = PlainFleet(builder, system)
+    switching = PlainFleet(builder, system).switching
     sales = builder.variables((2, periods))
     builder.add(np.vstack([system.balances, system.reserves]), sales, -1)
     program = Program(builder, money_unit=1)
     program.set_costs(sales, -np.vstack(prices))
-    must_be_on = fleet.must_be_on | ~masks.may_be_off
+    must_be_on = switching.must_be_on | ~masks.may_be_off
     if (must_be_on & ~masks.may_be_on).any():
         return np.inf
-    program.set_bounds(fleet.on, must_be_on, masks.may_be_on)
-    return search(program, fleet.on, fleet.switches, Effort(time_limit_s=60, gap=0)).objective
+    program.set_bounds(switching.on, must_be_on, masks.may_be_on)
+    try:
+        return search(program, switching, Effort(time_limit_s=60, gap=0)).objective
+    except InfeasibleError:
+        return np.inf
 
 
 def random_prices(rng: Generator, periods: int) -> Prices:

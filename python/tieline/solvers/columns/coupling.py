@@ -16,7 +16,7 @@ from scipy import sparse
 from tieline.area.problem import AreaProblem, Renewable, TieEnd
 from tieline.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.curves import Curves
-from tieline.solvers.columns.fleet import Prices
+from tieline.solvers.columns.fleet import Prices, sum_by_group
 from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.shift_factors import shift_factors
 from tieline.solvers.penalty import FIRST_BREAKPOINT_MW
@@ -41,8 +41,9 @@ class Coupling:
         self._export_limits_mw = _limits(problem.ties, periods)
         self._renewable_limits_mw = _limits(problem.renewables, periods)
         sites, self._site = np.unique([r.bus for r in problem.renewables], return_inverse=True)
-        self._site_limits_mw = np.zeros((2, len(sites), periods))
-        np.add.at(self._site_limits_mw, (slice(None), self._site), self._renewable_limits_mw)
+        self._site_limits_mw = np.array(
+            [sum_by_group(limit, self._site, len(sites)) for limit in self._renewable_limits_mw]
+        )
         # Ties and renewable sites are the sources, with a variable for each period.
         self._source_bus = np.append([tie.bus for tie in problem.ties], sites).astype(np.int64)
         self._source_sign = np.repeat([-1.0, 1.0], [len(problem.ties), len(sites)])
@@ -93,7 +94,9 @@ class Coupling:
     @property
     def unit_rows(self) -> Ints:
         """The rows that units feed."""
-        return np.r_[: 2 * self.periods, self._first_line : self.matrix.shape[0]]
+        return np.delete(
+            np.arange(self.matrix.shape[0]), np.s_[2 * self.periods : self._first_line]
+        )
 
     def unit_entries(self, bus: Ints, output_mw: Floats, reserve_mw: Floats) -> Floats:
         """Return what each of some schedules feeds into each of `unit_rows`."""
@@ -234,7 +237,7 @@ def _tie_rows(
     ramps, limits_mw = [], [np.zeros((2, 0))]
     for index, tie in enumerate(ties):
         own = exports[index * periods : (index + 1) * periods]
-        net += own
+        net = net + own
         if tie.ramp_mw is not None:
             first = 1 if tie.initial_mw is None else 0
             limit_mw = np.outer([-1.0, 1.0], tie.ramp_mw)
@@ -257,5 +260,5 @@ def _penalty(
     slopes = multipliers.reshape(-1, 1) + weight * middles_mw + pin_price * np.sign(middles_mw)
     # Without a weight, the only kink is at the target.
     kinks_mw = targets_mw.reshape(-1, 1) + knots_mw[1:-1] * (weight > 0)
-    curves = Curves.table(kinks_mw, slopes, *limits_mw, targets_mw)
+    curves = Curves.table(kinks_mw, slopes, limits_mw[0], limits_mw[1], targets_mw)
     return replace(curves, constant=curves.constant + float((multipliers * targets_mw).sum()))

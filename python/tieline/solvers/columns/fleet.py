@@ -126,3 +126,11 @@ class Schedules(NamedTuple):
         """Return each schedule's cost less its earnings."""
         energy = np.einsum("st,st->s", self.output_mw, prices.energy[fleet.bus[self.unit]])
         return np.asarray(self.cost - energy - self.reserve_mw @ prices.reserve)
+
+
+def sum_by_group(table: Floats, groups: Ints, count: int) -> Floats:
+    """Add up the rows of a table, [group, period]."""
+    periods = table.shape[1]
+    cells = (groups[:, None] * periods + np.arange(periods)).ravel()
+    sums = np.bincount(cells, table.ravel(), count * periods)
+    return sums.astype(np.float64, copy=False).reshape(count, periods)

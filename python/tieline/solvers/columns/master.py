@@ -6,7 +6,7 @@ from scipy import sparse
 from tieline.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.curves import Curves
-from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
+from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules, sum_by_group
 from tieline.solvers.columns.separable import Separable, Simplex, Vertex
 
 _IDLE_PASSES = 6  # after which a schedule leaves the programme, until it is its unit's best again
@@ -139,8 +139,8 @@ class Master:
         matrix = sparse.csc_array(
             (
                 np.append(left.data, entries[column, place]),
-                np.append(left.indices, row),
-                np.append(left.indptr, left.nnz + ends),
+                np.append(left.indices, row).astype(np.int32),
+                np.append(left.indptr, left.nnz + ends).astype(np.int32),
             ),
             shape=(len(rhs), left.shape[1] + len(columns)),
         )
@@ -148,14 +148,6 @@ class Master:
         weights = Curves.linear(0 * upper, upper, pool.cost[columns] - pool.cost[key])
         slacks = np.append(base.slacks, left.shape[1] + np.searchsorted(columns, keys[has_choice]))
         return Separable(Curves.stack(base.curves, weights), matrix, rhs, slacks)
-
-
-def sum_by_group(table: Floats, groups: Ints, count: int) -> Floats:
-    """Add up the rows of a table, [group, period]."""
-    periods = table.shape[1]
-    cells = (groups[:, None] * periods + np.arange(periods)).ravel()
-    sums = np.bincount(cells, table.ravel(), count * periods)
-    return sums.astype(np.float64, copy=False).reshape(count, periods)
 
 
 def _least_by_unit(unit: Ints, values: Floats, units: int) -> tuple[Floats, Ints]:

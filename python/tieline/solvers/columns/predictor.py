@@ -12,8 +12,7 @@ from dataclasses import replace
 import numpy as np
 
 from tieline.solvers.columns.coupling import Coupling
-from tieline.solvers.columns.fleet import Fleet, Masks, Schedules
-from tieline.solvers.columns.master import sum_by_group
+from tieline.solvers.columns.fleet import Fleet, Masks, Schedules, sum_by_group
 from tieline.solvers.columns.separable import Simplex
 from tieline.solvers.columns.unit_dp import cheapest_schedules
 from tieline.solvers.money import money_unit

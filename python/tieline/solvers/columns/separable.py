@@ -54,14 +54,14 @@ class Simplex:
         origin = curves.best_response(prices)
         sign = np.where(curves.slope < prices[curves.variable], -1.0, 1.0)
         self._load(programme, origin, sign, money_unit)
-        is_basic = np.zeros(len(sign), np.int8)
+        is_basic = np.zeros(len(sign), np.int64)
         is_basic[_nearest_segments(curves, prices)[basic]] = 1
         self._set_basis(is_basic, len(duals))
         self._run()
 
         solution = self._highs.getSolution()
         moves = np.add.reduceat(sign * np.array(solution.col_value), curves.first)
-        _, members = self._highs.getBasicVariables()
+        _, members = self._highs.getBasicVariables()  # type: ignore[attr-defined]
         basic = np.zeros_like(basic)
         basic[curves.variable[members[members >= 0]]] = True
         basic[programme.slacks[-1 - members[members < 0]]] = True

@@ -9,7 +9,7 @@ _ROUNDING = 1e-10
 
 
 def shift_factors(problem: AreaProblem) -> Floats:
-    """Return the flow, [line, bus], from a MW that enters at a bus and is shared among the loads."""
+    """Return the flow, [line, bus], of a MW that enters at a bus and goes to all the loads."""
     incidence = np.zeros((len(problem.lines), len(problem.load_share)))
     for row, line in zip(incidence, problem.lines, strict=True):
         row[line.from_bus] += 1

@@ -1,4 +1,4 @@
-"""Start-up costs as the model defines them, for units whose last stop alone does not settle them."""
+"""Start-up costs as the model defines them, where the last stop alone does not settle them."""
 
 from itertools import pairwise
 

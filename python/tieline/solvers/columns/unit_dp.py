@@ -11,10 +11,12 @@ knots (MW, value, slope to the right) and a count; a count of zero means infeasi
 All compiled code is in this file, because numba's cache notices changes to one file only.
 """
 
-from typing import NamedTuple
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar, cast
 
 import numpy as np
 from numba import njit
+from numba.extending import register_jitable
 
 from tieline.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
@@ -22,6 +24,18 @@ from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 MW, VALUE, SLOPE = 0, 1, 2
 ROUNDING_MW = 1e-6  # by which a limit may be missed, so that data exactly on one is feasible
 BEFORE = -1  # the start of a spell, or the stop, that precedes period 0
+
+_Function = TypeVar("_Function", bound=Callable[..., object])
+
+
+def _cached(function: _Function) -> _Function:
+    """Compile a function that Python calls, and keep it on disk."""
+    return cast(_Function, njit(cache=True)(function))
+
+
+def _compiled(function: _Function) -> _Function:
+    """Compile a function that only compiled code calls."""
+    return cast(_Function, register_jitable(function))
 
 
 def cheapest_schedules(
@@ -92,7 +106,7 @@ class _Scratch(NamedTuple):
         )
 
 
-@njit(cache=True)
+@_cached
 def _schedule_fleet(
     fleet: Fleet,
     prices: Prices,
@@ -124,7 +138,7 @@ def _schedule_fleet(
                 stop = BEFORE if start == BEFORE else scratch.stop_before[start]
 
 
-@njit
+@_compiled
 def _schedule_unit(
     fleet: Fleet, u: int, unit: _Unit, prices: Prices, masks: Masks, scratch: _Scratch, best: float
 ) -> tuple[float, int]:
@@ -167,7 +181,7 @@ def _schedule_unit(
     return idle_value, idle_since
 
 
-@njit
+@_compiled
 def _bound_rest(
     unit: _Unit,
     curve: Floats,
@@ -193,7 +207,7 @@ def _bound_rest(
         scratch.rest_if_off[t] = off = off if may_be_off[t] else np.inf
 
 
-@njit
+@_compiled
 def _start(
     fleet: Fleet,
     u: int,
@@ -219,7 +233,7 @@ def _start(
     return best, best_stop
 
 
-@njit
+@_compiled
 def _run_spell(
     unit: _Unit,
     curve: Floats,
@@ -265,14 +279,14 @@ def _run_spell(
     return best
 
 
-@njit
+@_compiled
 def _cap_mw(unit: _Unit, starting: bool, stopping: bool) -> float:
     """Return the cap on output plus reserve."""
     cap_mw = unit.startup_cap_mw if starting else unit.range_mw
     return min(cap_mw, unit.shutdown_cap_mw) if stopping else cap_mw
 
 
-@njit
+@_compiled
 def _ramp(
     so_far: Floats, knots: int, unit: _Unit, cap_mw: float, reserve_price: float, out: Floats
 ) -> tuple[int, float]:
@@ -303,7 +317,7 @@ def _ramp(
     return count + 1, best_mw
 
 
-@njit
+@_compiled
 def _produce(
     reachable: Floats,
     knots: int,
@@ -334,7 +348,7 @@ def _produce(
         mw = min(top_mw, reachable[i + 1, MW], curve[j + 1, MW])
 
 
-@njit
+@_compiled
 def _trace_spell(
     unit: _Unit,
     start: int,
@@ -356,19 +370,19 @@ def _trace_spell(
         mw = before_mw
 
 
-@njit
+@_compiled
 def _set_knot(function: Floats, k: int, mw: float, value: float, slope: float) -> None:
     function[k, MW], function[k, VALUE], function[k, SLOPE] = mw, value, slope
 
 
-@njit
+@_compiled
 def _along(function: Floats, k: int, mw: float) -> float:
     """Evaluate the piece that begins at knot k."""
     value: float = function[k, VALUE] + function[k, SLOPE] * (mw - function[k, MW])
     return value
 
 
-@njit
+@_compiled
 def _lowest(function: Floats, knots: int) -> int:
     """Return the knot at which a convex function is least."""
     k = 0
