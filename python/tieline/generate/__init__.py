@@ -1,0 +1,16 @@
+"""Seeded synthetic studies, each built around a schedule that proves it feasible."""
+
+from pathlib import Path
+
+from tieline.generate.draft import draft_study
+from tieline.generate.files import GeneratedStudy, finish
+from tieline.generate.settings import Fleet, Networks, Settings
+
+__all__ = ["Fleet", "GeneratedStudy", "Networks", "Settings", "generate"]
+
+
+def generate(out: Path, settings: Settings) -> GeneratedStudy:
+    """Write a study to `out`. The same settings always give the same files."""
+    study = finish(draft_study(settings))
+    study.write(out)
+    return study

@@ -1,0 +1,118 @@
+"""A study in the making: fleets, ties, and a witness that meets every scenario."""
+
+from dataclasses import dataclass
+from itertools import count, islice
+
+import numpy as np
+
+from tieline.generate.fleet import draw_fleet
+from tieline.generate.settings import Networks, Settings
+from tieline.generate.ties import TieDraft, draw_ties
+from tieline.generate.weather import draw_weather
+from tieline.generate.witness import Operation, commit, merit, operate, with_history
+from tieline.study.area_file import ThermalGenerator
+
+BASE, COLD_SNAP, WIND_FORECAST = "", "cold-snap", "wind-forecast"
+
+AREA_NAMES = (
+    "northmarch",
+    "velden-basin",
+    "corran-coast",
+    "ashgrove",
+    "brennick-fells",
+    "dunmere",
+    "eastholm",
+    "farrow-plains",
+    "glenmorrow",
+    "harlan-sound",
+    "isenvale",
+    "kestrel-ridge",
+)
+FUEL_PRICES = (0.7, 1.45)  # of the cheapest and the dearest area, against the usual price
+FEWEST_UNITS_FOR_OVERHAUL = 8
+
+
+@dataclass
+class AreaDraft:
+    """An area. Its demand will be what the witness supplies and imports."""
+
+    units: dict[str, ThermalGenerator]
+    operations: dict[str, Operation]  # by scenario
+    overhauled_unit: str | None  # due back at the event period; the witness does without it
+    buses: int | None = None  # None for no network
+    tight_line_share: float = 0.1
+
+
+@dataclass
+class Draft:
+    """Everything but the networks, which come last so that they admit any change made here."""
+
+    settings: Settings
+    areas: dict[str, AreaDraft]
+    ties: dict[str, TieDraft]
+
+
+def draft_study(settings: Settings) -> Draft:
+    """Draw a study in whose witness every area goes alone."""
+    random = settings.random("areas")
+    sizes = random.integers(*settings.generators, size=settings.areas, endpoint=True)
+    # Spread evenly, so that even two areas have a reason to trade.
+    fuel_prices = random.permutation(np.geomspace(*FUEL_PRICES, settings.areas))
+    networked = {
+        Networks.NONE: 0,
+        Networks.SOME: (settings.areas + 1) // 3,
+        Networks.ALL: settings.areas,
+    }[settings.networks]
+    ranks = random.permutation(settings.areas)
+
+    areas = {}
+    for name, size, price, rank in zip(_names(settings), sizes, fuel_prices, ranks, strict=True):
+        areas[name] = draft_area(settings, name, int(size), float(price))
+        if rank < networked:
+            areas[name].buses = settings.buses or min(max(int(size) // 15, 4), 40)
+    peaks_mw = {name: area.operations[BASE].supply_mw.max() for name, area in areas.items()}
+    return Draft(settings, areas, draw_ties(settings, peaks_mw))
+
+
+def draft_area(settings: Settings, name: str, size: int, fuel_price: float) -> AreaDraft:
+    """Draw an area of `size` units, with one commitment that serves every scenario."""
+    random = settings.random(f"area {name}")
+    units = draw_fleet(settings, random, size, fuel_price)
+    overhauled = _choose_overhaul(units)
+    working = {name: unit for name, unit in units.items() if name != overhauled}
+    usual = draw_weather(settings, random, sum(u.power_output_maximum for u in working.values()))
+    weathers = {
+        BASE: usual,
+        COLD_SNAP: usual.colder(settings),
+        WIND_FORECAST: usual.calmer(settings),
+    }
+    commitment = commit(working, np.max([w.thermal_need_mw for w in weathers.values()], axis=0))
+    if overhauled:
+        commitment[overhauled] = np.zeros(settings.periods, dtype=bool)
+    operations = {key: operate(units, commitment, weather) for key, weather in weathers.items()}
+
+    plans = operations[BASE].thermal
+    units = {name: with_history(unit, plans[name], random) for name, unit in units.items()}
+    if overhauled:
+        rest = units[overhauled].time_down_minimum
+        wait = {"time_down_t0": max(rest - settings.event_period, 1)}
+        wait["time_down_minimum"] = wait["time_down_t0"] + settings.event_period
+        units[overhauled] = units[overhauled].model_copy(update=wait)
+    return AreaDraft(units, operations, overhauled)
+
+
+def _choose_overhaul(units: dict[str, ThermalGenerator]) -> str | None:
+    """The largest of the cheaper units, so that losing it matters.
+
+    pglib-uc cannot say that a unit fails at noon. It can say that a unit is held off until noon,
+    and a scenario can then take it away without touching the morning.
+    """
+    free = sorted((n for n in units if not units[n].must_run), key=lambda n: merit(units[n]))
+    if len(free) < FEWEST_UNITS_FOR_OVERHAUL:
+        return None
+    return max(free[: len(free) // 3], key=lambda name: units[name].power_output_maximum)
+
+
+def _names(settings: Settings) -> list[str]:
+    names = (name if n == 1 else f"{name}-{n}" for n in count(1) for name in AREA_NAMES)
+    return list(islice(names, settings.areas))

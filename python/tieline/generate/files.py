@@ -1,0 +1,169 @@
+"""From a draft to the files of a study, its scenarios and their witnesses."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from tieline.area.plan import Plan
+from tieline.arrays import Floats
+from tieline.generate.draft import BASE, COLD_SNAP, WIND_FORECAST, Draft
+from tieline.generate.network import draw_network
+from tieline.generate.ties import TieDraft
+from tieline.study import InputError, Result
+from tieline.study.area_file import ThermalGenerator
+from tieline.study.documents import write_json
+
+TIE_OUTAGE, UNIT_LOSS = "tie-outage", "unit-loss"
+
+Document = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class GeneratedStudy:
+    """A study's documents, and for each scenario a result that proves it feasible."""
+
+    grid: Document
+    areas: dict[str, Document]
+    scenarios: dict[str, dict[str, Document]]  # each one's patches, by the file that they patch
+    witnesses: dict[str, dict[str, Plan]]  # by scenario ("" for none) and area
+
+    def write(self, out: Path) -> None:
+        """Write the study, over one generated earlier if there is one."""
+        documents = {f"areas/{name}.json": area for name, area in self.areas.items()}
+        for scenario, patches in self.scenarios.items():
+            documents |= {f"scenarios/{scenario}/{file}": patch for file, patch in patches.items()}
+        try:
+            for scenario in (COLD_SNAP, WIND_FORECAST, TIE_OUTAGE, UNIT_LOSS):
+                for stale in list(out.glob(f"scenarios/{scenario}/**/*.json")):
+                    stale.unlink()
+            for file, document in (documents | {"grid.json": self.grid}).items():
+                write_json(out / file, document)
+        except OSError as error:
+            raise InputError(str(out), "", f"cannot be written: {error.strerror}") from None
+
+    def witness(self, scenario: str = BASE) -> Result:
+        """A valid result, though not a cheap one."""
+        plans = self.witnesses[scenario]
+        flows = {tie: mw for plan in plans.values() for tie, mw in plan.flows_mw.items()}
+        return Result(None, flows, {area: plan.to_json() for area, plan in plans.items()})
+
+
+def finish(draft: Draft) -> GeneratedStudy:
+    """Set each area's demand to what the witness serves, add networks, and write scenarios."""
+    witnesses = {
+        scenario: {area: _plan(draft, area, scenario) for area in draft.areas}
+        for scenario in (BASE, COLD_SNAP, WIND_FORECAST)
+    }
+    areas = {
+        area: _area_document(draft, area, [plans[area] for plans in witnesses.values()])
+        for area in draft.areas
+    }
+    scenarios = {
+        scenario: {f"areas/{area}.json": _weather(draft, area, scenario) for area in draft.areas}
+        for scenario in (COLD_SNAP, WIND_FORECAST)
+    }
+    for scenario, patches in ((TIE_OUTAGE, _tie_outage(draft)), (UNIT_LOSS, _unit_loss(draft))):
+        if patches:
+            scenarios[scenario], witnesses[scenario] = patches, witnesses[BASE]
+    grid = {
+        "periods": draft.settings.periods,
+        "period_minutes": _plain(draft.settings.period_minutes),
+        "areas": list(draft.areas),
+        "ties": {name: _tie_document(tie) for name, tie in draft.ties.items()},
+    }
+    return GeneratedStudy(grid, areas, scenarios, witnesses)
+
+
+def _own_ties(draft: Draft, area: str) -> dict[str, TieDraft]:
+    return {name: tie for name, tie in draft.ties.items() if area in (tie.from_area, tie.to_area)}
+
+
+def _plan(draft: Draft, area: str, scenario: str) -> Plan:
+    operation = draft.areas[area].operations[scenario]
+    flows = {name: tie.flow_mw for name, tie in _own_ties(draft, area).items()}
+    return Plan(area, flows, operation.thermal, operation.renewable_mw)
+
+
+def _weather(draft: Draft, area: str, scenario: str) -> Document:
+    """The part of an area's file that the weather changes."""
+    operation = draft.areas[area].operations[scenario]
+    ties = _own_ties(draft, area).values()
+    imports = sum(tie.flow_mw if tie.to_area == area else -tie.flow_mw for tie in ties)
+    return {
+        "demand": (operation.supply_mw + imports).round(3).tolist(),
+        "renewable_generators": {
+            name: {
+                "name": name,
+                "power_output_minimum": farm.minimum_mw.tolist(),
+                "power_output_maximum": farm.maximum_mw.tolist(),
+            }
+            for name, farm in operation.weather.farms.items()
+        },
+    }
+
+
+def _area_document(draft: Draft, name: str, witnesses: list[Plan]) -> Document:
+    area = draft.areas[name]
+    held_mw = np.min([operation.reserve_mw for operation in area.operations.values()], axis=0)
+    reserves = np.minimum(area.operations[BASE].weather.reserve_mw, np.floor(held_mw * 95) / 100)
+    document = {
+        "time_periods": draft.settings.periods,
+        "reserves": np.maximum(reserves, 0).tolist(),
+        **_weather(draft, name, BASE),
+        "thermal_generators": {key: _unit_document(key, unit) for key, unit in area.units.items()},
+    }
+    if area.buses:
+        random, ties = draft.settings.random(f"network {name}"), _own_ties(draft, name)
+        network = draw_network(random, area.buses, area.tight_line_share, ties, witnesses)
+        document["network"] = network
+    return document
+
+
+def _unit_document(name: str, unit: ThermalGenerator) -> Document:
+    flags = {"must_run": int(unit.must_run), "unit_on_t0": int(unit.unit_on_t0)}
+    return {"name": name} | unit.model_dump() | flags
+
+
+def _tie_document(tie: TieDraft) -> Document:
+    document = {"from": tie.from_area, "to": tie.to_area, "kind": tie.kind}
+    for field in ("limit_mw", "reverse_limit_mw", "ramp_mw", "flow_t0_mw"):
+        if (value := getattr(tie, field)) is not None:
+            document[field] = _plain(value)
+    return document
+
+
+def _tie_outage(draft: Draft) -> dict[str, Document]:
+    """The largest tie that the witness can spare trips at the event period."""
+    spare = {name: tie for name, tie in draft.ties.items() if not tie.flow_mw.any()}
+    if not spare:
+        return {}
+    name = max(spare, key=lambda name: float(np.max(spare[name].limit_mw)))
+    working = np.arange(draft.settings.periods) < draft.settings.event_period
+    patch = {
+        "limit_mw": _plain(np.where(working, spare[name].limit_mw, 0)),
+        "reverse_limit_mw": _plain(np.where(working, spare[name].reverse_limit_mw, 0)),
+        "ramp_mw": None,  # a trip obeys no ramp
+    }
+    return {"grid.json": {"ties": {name: patch}}}
+
+
+def _unit_loss(draft: Draft) -> dict[str, Document]:
+    """The largest unit that was due back from overhaul does not return."""
+    overhauls = [
+        (area.units[unit].power_output_maximum, name, unit)
+        for name, area in draft.areas.items()
+        if (unit := area.overhauled_unit)
+    ]
+    if not overhauls:
+        return {}
+    _, area, unit = max(overhauls)
+    lost = {"power_output_minimum": 0, "power_output_maximum": 0}
+    return {f"areas/{area}.json": {"thermal_generators": {unit: lost}}}
+
+
+def _plain(value: float | Floats) -> Any:
+    """A number or a series for JSON, without decimals if it is whole."""
+    array = np.asarray(value)
+    return (array.astype(int) if (array % 1 == 0).all() else array).tolist()

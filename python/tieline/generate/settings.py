@@ -1,0 +1,78 @@
+"""What kind of study to generate."""
+
+import math
+from dataclasses import dataclass
+from enum import StrEnum
+
+import numpy as np
+
+from tieline.arrays import Floats
+from tieline.study import InputError
+from tieline.study.grid_file import MOST_PERIODS
+
+
+class Networks(StrEnum):
+    """Which areas get a DC network."""
+
+    NONE = "none"
+    SOME = "some"
+    ALL = "all"
+
+
+class Fleet(StrEnum):
+    """Where thermal units come from: our own technologies, or a part of pglib-uc."""
+
+    SYNTHETIC = "synthetic"
+    FERC = "ferc"
+    CA = "ca"
+    RTS_GMLC = "rts_gmlc"
+    PGLIB = "pglib"  # each area from one of the three
+
+
+@dataclass(frozen=True)
+class Settings:
+    """The options of `tieline generate`. A bad one raises InputError."""
+
+    areas: int = 12
+    generators: tuple[int, int] = (300, 800)  # the fewest and the most thermal units in an area
+    ties: int | None = None  # by default about five an area, so 30 for twelve areas
+    periods: int = 48
+    seed: int = 1
+    period_minutes: float = 60
+    networks: Networks = Networks.SOME
+    buses: int | None = None  # in each network; by default 4 to 40, by the area's size
+    money_scale: float = 1.0  # multiplies every cost
+    fleet: Fleet = Fleet.SYNTHETIC
+
+    def __post_init__(self) -> None:
+        fewest, most = self.generators
+        for option, sound, reason in (
+            ("--areas", self.areas >= 1, "must be at least 1"),
+            ("--generators", 0 <= fewest <= most, "must be LOW:HIGH with 0 <= LOW <= HIGH"),
+            ("--ties", self.ties is None or self.ties >= 0, "must not be negative"),
+            ("--periods", 1 <= self.periods <= MOST_PERIODS, f"must be 1 to {MOST_PERIODS}"),
+            ("--seed", self.seed >= 0, "must not be negative"),
+            ("--period-minutes", 0 < self.period_minutes < math.inf, "must be positive"),
+            ("--buses", self.buses is None or self.buses >= 2, "must be at least 2"),
+            ("--money-scale", 0 < self.money_scale <= 1e6, "must be above 0 and at most 1e6"),
+        ):
+            if not sound:
+                raise InputError("", option, reason)
+
+    @property
+    def period_hours(self) -> float:
+        return self.period_minutes / 60
+
+    @property
+    def hours(self) -> Floats:
+        """The time at which each period starts, from midnight of the first day."""
+        return np.arange(self.periods, dtype=float) * self.period_hours
+
+    @property
+    def event_period(self) -> int:
+        """The first period that the scenarios change: a quarter of the way in."""
+        return max(self.periods // 4, 1)
+
+    def random(self, purpose: str) -> np.random.Generator:
+        """A stream for each purpose, so that changing one option leaves the other draws alone."""
+        return np.random.default_rng([self.seed, *purpose.encode()])
