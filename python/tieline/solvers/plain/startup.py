@@ -1,9 +1,8 @@
 """Start-up costs that depend on how long the unit has been off: (7), (15) and (16).
 
-A start pays for the cheapest category that is always open, and may claim one discount that an
-earlier stop has opened. These are the start-up types of Morales-España, Latorre and Ramos, Tight
-and compact MILP formulation for the thermal unit commitment problem, 2013,
-doi:10.1109/TPWRS.2013.2251373, with the coldest type substituted out.
+A start pays for the cheapest category that is always open, and may claim a discount by pairing
+with an earlier stop: Knueven, Ostrowski and Watson, A novel matching formulation for startup
+costs in unit commitment, 2020, doi:10.1007/s12532-020-00174-5.
 """
 
 import numpy as np
@@ -21,27 +20,41 @@ def undiscounted_start_costs(unit: Unit) -> Floats:
 
 
 def add_start_discounts(builder: Builder, unit: Unit, status: Status) -> None:
-    """Let each start claim at most one discount, and only after a stop within its lags."""
-    periods = len(status.on)
-    full_costs = undiscounted_start_costs(unit)
-    offers = [
-        (category, is_offered)
-        for category in unit.startups
-        if (is_offered := category.opened_by_stop & (category.cost < full_costs)).any()
-    ]
-    if not offers:
+    """Let each start claim the discount of at most one stop."""
+    discounts = _discounts(unit)
+    stop_at, start_at = np.nonzero(discounts)
+    if len(stop_at) == 0:
         return
+    pairs = builder.variables(len(stop_at), 0, 1, -discounts[stop_at, start_at])
 
-    one_a_start = builder.rows(periods, upper=0)
-    builder.add(one_a_start, status.start, -1)
-    for category, is_offered in offers:
-        claims = builder.variables(periods, 0, is_offered, category.cost - full_costs)
-        builder.add(one_a_start, claims)
+    of_each_start = builder.rows(len(status.start), upper=0)
+    builder.add(of_each_start[start_at], pairs)
+    builder.add(of_each_start, status.start, -1)
 
-        # No start follows a stop sooner than the minimum down time.
-        lags = np.arange(
-            max(category.min_lag, unit.min_down_periods), min(category.max_lag, periods)
-        )
-        needs_a_stop = builder.rows(periods, upper=0)
-        builder.add(needs_a_stop, claims)
-        builder.add_lagged(needs_a_stop, status.stop, lags, -1)
+    if _latest_stop_is_best(discounts, unit.min_down_periods):
+        of_each_stop = builder.rows(len(status.stop), upper=0)
+        builder.add(of_each_stop[stop_at], pairs)
+        builder.add(of_each_stop, status.stop, -1)
+    else:  # (15) lets an old stop serve several starts, which here could pay
+        of_each_pair = builder.rows(len(pairs), upper=0)
+        builder.add(of_each_pair, pairs)
+        builder.add(of_each_pair, status.stop[stop_at], -1)
+
+
+def _discounts(unit: Unit) -> Floats:
+    """Return what a stop saves a later start, [period of the stop, period of the start]."""
+    full_costs = undiscounted_start_costs(unit)
+    periods = np.arange(len(full_costs))
+    lags = periods - periods[:, None]
+    discounts = np.zeros(lags.shape)
+    for category in unit.startups:
+        shortest = max(category.min_lag, unit.min_down_periods)
+        is_open = category.opened_by_stop & (shortest <= lags) & (lags < category.max_lag)
+        discounts = np.maximum(discounts, is_open * (full_costs - category.cost))
+    return discounts
+
+
+def _latest_stop_is_best(discounts: Floats, min_down_periods: int) -> bool:
+    """Tell whether no start would save more if the stop before it had come a period earlier."""
+    gain_from_earlier = discounts[:-1] - discounts[1:]
+    return not (np.triu(gain_from_earlier, min_down_periods + 1) > 0).any()
