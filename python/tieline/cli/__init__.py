@@ -1,0 +1,26 @@
+"""The `tieline` command. docs/command-line.md describes it.
+
+Readers poll `schedule`, which must answer within seconds, so a command that needs NumPy or a
+solver imports it itself.
+"""
+
+import logging
+import os
+import sys
+
+
+def main() -> None:
+    # gRPC would log each refused connection, and those are routine. It reads this on import.
+    os.environ.setdefault("GRPC_VERBOSITY", "NONE")
+    logging.basicConfig(format="tieline: %(message)s")
+    from tieline.cli import exits
+    from tieline.cli.app import app
+
+    try:
+        app()
+    except Exception as error:
+        status = exits.status_of(error)
+        if status is None:
+            raise
+        exits.report(error, as_json="--json" in sys.argv)
+        sys.exit(status)

@@ -1,0 +1,34 @@
+"""Exit statuses, and the errors that lead to them."""
+
+import json
+import logging
+from enum import IntEnum
+
+from tieline.client import BadRequestError, UnavailableError
+
+log = logging.getLogger(__name__)
+
+
+class Status(IntEnum):
+    DONE = 0
+    INVALID_RESULT = 1
+    BAD_INPUT = 2
+    REFUSED = 3
+    UNAVAILABLE = 4
+
+
+def status_of(error: Exception) -> Status | None:
+    """None for an error that is a bug of ours."""
+    if isinstance(error, UnavailableError):
+        return Status.UNAVAILABLE
+    if isinstance(error, BadRequestError | OSError):
+        return Status.BAD_INPUT
+    from tieline.study import InputError
+
+    return Status.BAD_INPUT if isinstance(error, InputError) else None
+
+
+def report(error: Exception, *, as_json: bool) -> None:
+    log.error("%s", error)
+    if as_json:
+        print(json.dumps({"error": str(error)}))

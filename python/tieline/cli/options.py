@@ -1,0 +1,58 @@
+"""The options that several commands share, and the reading of their values."""
+
+import math
+import os
+import re
+from datetime import timedelta
+from pathlib import Path
+from typing import Annotated
+
+from typer import Argument, Option
+
+from tieline.client import BadRequestError
+
+Dir = Annotated[Path, Option("--dir", metavar="DIR", help="The cluster's folder.")]
+StudyFolder = Annotated[Path, Argument(metavar="STUDY", help="A study's folder.")]
+Scenario = Annotated[str, Option(metavar="NAME", help="Apply this scenario's patches.")]
+Out = Annotated[Path | None, Option(metavar="RESULT", help="Write the result folder here.")]
+Json = Annotated[bool, Option("--json", help="Print one JSON object.")]
+
+_UNITS_S = {"ms": 0.001, "s": 1, "m": 60, "h": 3600}
+_AMOUNT = re.compile(r"(\d+\.?\d*|\.\d+)(ms|s|m|h)")
+_LONGEST_S = timedelta(days=366).total_seconds()
+
+
+def seconds(option: str, text: str) -> float:
+    """Reads a length of time such as 900s, 15m, 1h30m or 0.5. A bare number is seconds."""
+    try:
+        value = float(text)
+    except ValueError:
+        parts = _AMOUNT.findall(text)
+        is_whole = parts and "".join(map("".join, parts)) == text
+        value = sum(float(n) * _UNITS_S[unit] for n, unit in parts) if is_whole else math.nan
+    if not 0 <= value <= _LONGEST_S:
+        raise BadRequestError(f"{option}: {text!r} is not a length of time, such as 900s or 15m")
+    return value
+
+
+def solve_floors(texts: list[str]) -> dict[str, float]:
+    """Reads [AREA=]SECONDS. The empty name stands for the areas that are not named."""
+    pairs = (text.rpartition("=") for text in texts)
+    return {area: seconds("--solve-floor", floor) for area, _, floor in pairs}
+
+
+def generator_range(text: str) -> tuple[int, int]:
+    """Reads LOW:HIGH, or one number for both."""
+    low, colon, high = text.partition(":")
+    try:
+        return int(low), int(high if colon else low)
+    except ValueError:
+        raise BadRequestError(f"--generators: {text!r} is not LOW:HIGH, such as 300:800") from None
+
+
+def check_out(out: Path | None) -> None:
+    """Finds out before a run, and not after it, that its result could not be written."""
+    if out is not None:
+        nearest = next(path for path in (out, *out.absolute().parents) if path.exists())
+        if not (nearest.is_dir() and os.access(nearest, os.W_OK)):
+            raise BadRequestError(f"--out: {nearest} is not a folder that can be written")

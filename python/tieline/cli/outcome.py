@@ -1,0 +1,52 @@
+"""A run, told to a program and to a person."""
+
+from tieline.client.coordinator import seconds_taken
+from tieline.v1.coordinator_pb2 import Progress, Run
+
+
+def outcome_of(run: Run) -> str | None:
+    return _word(Run.Outcome.Name(run.outcome)) if run.outcome else None
+
+
+def stage_of(run: Run) -> str:
+    return _word(Progress.Stage.Name(run.progress.stage or Progress.STAGE_QUEUED))
+
+
+def report_of(run: Run) -> dict[str, object]:
+    """What --json prints."""
+    has_schedule = run.outcome in (Run.OUTCOME_COMMITTED, Run.OUTCOME_EVALUATED)
+    return {
+        "run": run.id,
+        "key": run.request.key,
+        "outcome": outcome_of(run),
+        "refusal": _word(Run.Refusal.Name(run.refusal)) if run.refusal else None,
+        "reason": run.reason or None,
+        "version": run.version or None,
+        "latest_version": run.latest_version,
+        "seconds": round(seconds_taken(run), 3),
+        "rounds": run.progress.round,
+        "solves": dict(sorted(run.progress.solves.items())),
+        "gap_bound": run.gap_bound if has_schedule else None,
+    }
+
+
+def summary_of(run: Run) -> str:
+    latest = f"version {run.latest_version}" if run.latest_version else "no version"
+    effort = (
+        f"Run {run.id} took {seconds_taken(run):.1f} s, {run.progress.round} rounds "
+        f"and {sum(run.progress.solves.values())} solves."
+    )
+    if run.outcome == Run.OUTCOME_REFUSED:
+        return f"Refused: {run.reason}\nNothing was published; {latest} is in force.\n{effort}"
+    headline = (
+        f"Committed version {run.version} in every area."
+        if run.version
+        else f"Evaluated. Nothing was published; {latest} is in force."
+    )
+    bound = f"The schedule costs at most {run.gap_bound:,.2f} more than the central optimum."
+    return f"{headline}\n{bound}\n{effort}"
+
+
+def _word(enum_name: str) -> str:
+    """REFUSAL_NO_AGREEMENT gives no_agreement."""
+    return enum_name.partition("_")[2].lower()

@@ -1,0 +1,107 @@
+"""What a person sees: tables, and a run's live progress."""
+
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from datetime import UTC
+
+from rich import box
+from rich.console import Console
+from rich.table import Table
+from rich.text import Text
+
+from tieline.cli.outcome import outcome_of, stage_of
+from tieline.client.coordinator import seconds_left, seconds_taken
+from tieline.v1.coordinator_pb2 import Run, Schedule
+
+_BARS = "▁▂▃▄▅▆▇█"
+_MOST_BARS = 48
+# A flow that prints as zero has no direction.
+_IDLE_MW = 0.5
+
+
+def show_table(rows: Sequence[Mapping[str, object]], columns: Sequence[str]) -> None:
+    table = Table(*columns, box=box.SIMPLE_HEAD)
+    for row in rows:
+        table.add_row(*(Text("" if row[name] is None else str(row[name])) for name in columns))
+    _console().print(table)
+
+
+def show_runs(runs: Sequence[Run]) -> None:
+    rows = [
+        {
+            "run": run.id,
+            "submitted (UTC)": f"{run.submitted.ToDatetime(UTC):%Y-%m-%d %H:%M:%S}",
+            "kind": _kind_of(run),
+            "state": outcome_of(run) or stage_of(run),
+            "version": run.version or None,
+            "seconds": f"{seconds_taken(run):.1f}",
+            "rounds": run.progress.round,
+        }
+        for run in runs
+    ]
+    if rows:
+        show_table(rows, list(rows[0]))
+    else:
+        print("No run has been submitted.")
+
+
+def show_schedule(schedule: Schedule) -> None:
+    if not schedule.version:
+        print("No version has been committed.")
+        return
+    table = Table(
+        "tie",
+        title=f"Version {schedule.version}",
+        caption="Bars run from each tie's least flow to its most. Yellow is against its direction.",
+        box=box.SIMPLE_HEAD,
+    )
+    for heading in ("least MW", "mean MW", "most MW"):
+        table.add_column(heading, justify="right")
+    table.add_column("through the horizon", no_wrap=True)
+    for flow in schedule.flows:
+        figures = min(flow.mw), sum(flow.mw) / len(flow.mw), max(flow.mw)
+        table.add_row(Text(flow.tie), *(f"{round(mw):,}" for mw in figures), _sparkline(flow.mw))
+    _console().print(table)
+
+
+@contextmanager
+def live_progress() -> Iterator[Callable[[Run], None]]:
+    """One line on standard error, which is gone afterwards."""
+    with Console(stderr=True).status("submitted") as line:
+        yield lambda run: line.update(_progress_of(run))
+
+
+def _progress_of(run: Run) -> Text:
+    progress = run.progress
+    line = Text.assemble(
+        (f"{stage_of(run):<8}", "bold"),
+        f"round {progress.round:<4} mismatch {progress.mismatch_mw:7.2f} MW",
+        f"  {max(0.0, seconds_left(run)):.0f} s left",
+        no_wrap=True,
+        overflow="ellipsis",
+    )
+    if progress.waiting_for:
+        line.append(f"  waiting for {', '.join(progress.waiting_for)}", "dim")
+    return line
+
+
+def _kind_of(run: Run) -> str:
+    request = run.request
+    horizon = f"from period {request.from_period}" if request.from_period else "day-ahead"
+    return ", ".join(filter(None, [horizon, request.what_if and "what-if", request.scenario]))
+
+
+def _sparkline(flow_mw: Sequence[float]) -> Text:
+    least, span = min(flow_mw), max(max(flow_mw) - min(flow_mw), _IDLE_MW)
+    stride = -(-len(flow_mw) // _MOST_BARS)
+    line = Text()
+    for mw in flow_mw[::stride]:
+        bar = _BARS[round((mw - least) / span * (len(_BARS) - 1))]
+        line.append(bar, "dim" if abs(mw) < _IDLE_MW else "cyan" if mw > 0 else "yellow")
+    return line
+
+
+def _console() -> Console:
+    """In a pipe there is no width to keep to."""
+    console = Console()
+    return console if console.is_terminal else Console(width=200)

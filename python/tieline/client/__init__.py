@@ -1,0 +1,20 @@
+"""Tieline's Python API: the coordinator and the gateways, through any failover.
+
+with Coordinator(endpoint) as coordinator:
+    run = coordinator.follow(coordinator.submit(timedelta(minutes=15)))
+    schedule = coordinator.schedule(run.latest_version)
+"""
+
+from tieline.client.coordinator import Coordinator
+from tieline.client.endpoint import Credentials, Endpoint
+from tieline.client.errors import BadRequestError, UnavailableError
+from tieline.client.gateway import Gateway
+
+__all__ = [
+    "BadRequestError",
+    "Coordinator",
+    "Credentials",
+    "Endpoint",
+    "Gateway",
+    "UnavailableError",
+]

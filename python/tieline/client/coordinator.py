@@ -1,0 +1,107 @@
+"""The coordinator, as a dispatcher or a reader sees it."""
+
+import time
+import uuid
+from collections.abc import Callable
+from datetime import timedelta
+
+from tieline.client.endpoint import Endpoint
+from tieline.client.errors import UnavailableError
+from tieline.client.replicas import HEDGE_S, Replicas
+from tieline.v1 import coordinator_pb2 as pb
+from tieline.v1.coordinator_pb2_grpc import CoordinatorServiceStub
+
+# Long enough for a failover on a busy machine.
+PATIENCE_S = 30.0
+# How long after a run's deadline we still wait to learn its outcome.
+GRACE_S = 15.0
+# How often a followed run reports its progress. Its outcome is reported at once.
+PROGRESS_S = 0.5
+
+
+class Coordinator(Replicas[CoordinatorServiceStub]):
+    """Submits and follows runs, and reads the committed versions.
+
+    Every method raises BadRequestError or, after `patience_s`, UnavailableError.
+    """
+
+    def __init__(self, endpoint: Endpoint, patience_s: float = PATIENCE_S) -> None:
+        super().__init__(endpoint, CoordinatorServiceStub)
+        self._patience_s = patience_s
+
+    def load_grid(self, grid: pb.Grid, scenario: str = "") -> None:
+        request = pb.LoadGridRequest(scenario=scenario, grid=grid)
+        self.call(lambda stub: stub.LoadGrid, request, self._patience_s)
+
+    def submit(
+        self,
+        deadline: timedelta,
+        *,
+        scenario: str = "",
+        from_period: int = 0,
+        what_if: bool = False,
+        key: str = "",
+    ) -> pb.Run:
+        """Starts a run, or returns the run that was started with the same `key`."""
+        request = pb.SubmitRunRequest(
+            # Without a key, asking a second replica could start a second run.
+            key=key or uuid.uuid4().hex,
+            scenario=scenario,
+            from_period=from_period,
+            what_if=what_if,
+        )
+        request.deadline.FromTimedelta(deadline)
+        try:
+            return self.call(lambda stub: stub.SubmitRun, request, self._patience_s).run
+        except UnavailableError as error:
+            raise _unknown_outcome(request, error) from None
+
+    def follow(self, run: pb.Run, watch: Callable[[pb.Run], None] = lambda _: None) -> pb.Run:
+        """Returns the run once it has an outcome, showing it to `watch` until then."""
+        give_up = time.monotonic() + max(0.0, seconds_left(run)) + GRACE_S
+        request = pb.GetRunRequest(run=run.id)
+        request.wait.FromTimedelta(timedelta(seconds=PROGRESS_S))
+        while run.outcome == pb.Run.OUTCOME_UNSPECIFIED:
+            watch(run)
+            left_s = give_up - time.monotonic()
+            try:
+                run = self.call(lambda stub: stub.GetRun, request, left_s, PROGRESS_S + HEDGE_S).run
+            except UnavailableError as error:
+                raise _unknown_outcome(run.request, error) from None
+        return run
+
+    def cancel(self, run_id: str) -> pb.Run:
+        """Refuses the run, unless it already has an outcome."""
+        request = pb.CancelRunRequest(run=run_id)
+        return self.call(lambda stub: stub.CancelRun, request, self._patience_s).run
+
+    def runs(self, limit: int = 0) -> list[pb.Run]:
+        """The newest runs, without their flows."""
+        request = pb.ListRunsRequest(limit=limit)
+        return list(self.call(lambda stub: stub.ListRuns, request, self._patience_s).runs)
+
+    def schedule(self, version: int = 0) -> pb.Schedule:
+        """One whole version, by default the latest."""
+        request = pb.GetScheduleRequest(version=version)
+        return self.call(lambda stub: stub.GetSchedule, request, self._patience_s).schedule
+
+    def status(self) -> pb.GetStatusResponse:
+        return self.call(lambda stub: stub.GetStatus, pb.GetStatusRequest(), self._patience_s)
+
+
+def seconds_left(run: pb.Run) -> float:
+    """Until the run's deadline, by this machine's clock."""
+    return run.deadline.ToNanoseconds() / 1e9 - time.time()
+
+
+def seconds_taken(run: pb.Run) -> float:
+    """From submission to the outcome, or until now if there is none yet."""
+    end_ns = run.decided.ToNanoseconds() if run.HasField("decided") else time.time_ns()
+    return (end_ns - run.submitted.ToNanoseconds()) / 1e9
+
+
+def _unknown_outcome(request: pb.SubmitRunRequest, cause: UnavailableError) -> UnavailableError:
+    return UnavailableError(
+        f"the run's outcome is unknown ({str(cause) or 'it is not decided yet'}). "
+        f"To learn it, submit again with the key {request.key}"
+    )

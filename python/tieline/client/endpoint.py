@@ -1,0 +1,55 @@
+"""Where a replica group is, and who we are to it."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import grpc
+
+from tieline.client.errors import BadRequestError
+
+_CHANNEL_OPTIONS = (
+    # gRPC would back off for up to two minutes, and so miss a replica's return.
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 500),
+    # A connection that a partition or a power cut left open is replaced.
+    ("grpc.keepalive_time_ms", 10_000),
+    ("grpc.http2.ping_timeout_ms", 10_000),
+    ("grpc.max_receive_message_length", -1),
+    ("grpc.enable_http_proxy", 0),
+)
+
+
+@dataclass(frozen=True)
+class Credentials:
+    """PEM files: the CA of the group that we call, and our own certificate and key."""
+
+    ca: Path
+    certificate: Path
+    key: Path
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    """One replica group: the `host:port` of each replica by name, and what to show them."""
+
+    addresses: Mapping[str, str]
+    credentials: Credentials
+
+    def only(self, replica: str) -> "Endpoint":
+        return replace(self, addresses={replica: self.addresses[replica]})
+
+    def channels(self) -> dict[str, grpc.Channel]:
+        """A mutual-TLS channel to each replica. None connects until it is used."""
+        try:
+            tls = grpc.ssl_channel_credentials(
+                root_certificates=self.credentials.ca.read_bytes(),
+                private_key=self.credentials.key.read_bytes(),
+                certificate_chain=self.credentials.certificate.read_bytes(),
+            )
+        except OSError as error:
+            raise BadRequestError(f"{error.filename}: {error.strerror}") from error
+        return {
+            replica: grpc.secure_channel(address, tls, _CHANNEL_OPTIONS)
+            for replica, address in self.addresses.items()
+        }

@@ -1,0 +1,9 @@
+"""The two ways in which a request can fail. A refused run is an outcome, not an error."""
+
+
+class BadRequestError(Exception):
+    """The request is wrong and changed nothing. Asking again will not help."""
+
+
+class UnavailableError(Exception):
+    """No replica gave an answer in time. A write may or may not have happened."""

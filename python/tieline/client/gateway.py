@@ -1,0 +1,48 @@
+"""An area's gateway, as that area's operator sees it."""
+
+from tieline.client.coordinator import PATIENCE_S
+from tieline.client.endpoint import Endpoint
+from tieline.client.replicas import Replicas
+from tieline.v1 import coordinator_pb2
+from tieline.v1 import gateway_pb2 as pb
+from tieline.v1.gateway_pb2_grpc import GatewayServiceStub
+
+
+class Gateway(Replicas[GatewayServiceStub]):
+    """Loads the area's private files, and reads its flows, plans and failures.
+
+    Every method raises BadRequestError or, after `patience_s`, UnavailableError.
+    """
+
+    def __init__(self, endpoint: Endpoint, patience_s: float = PATIENCE_S) -> None:
+        super().__init__(endpoint, GatewayServiceStub)
+        self._patience_s = patience_s
+
+    def load_area(self, content: bytes, scenario: str = "") -> None:
+        """Stores the area's file, or a scenario's patch on it, which may be empty."""
+        request = pb.LoadAreaRequest(scenario=scenario, json=content)
+        self.call(lambda stub: stub.LoadArea, request, self._patience_s)
+
+    def schedule(self, version: int = 0) -> coordinator_pb2.Schedule:
+        """One version's flows on the area's own ties, by default the latest."""
+        request = coordinator_pb2.GetScheduleRequest(version=version)
+        return self.call(lambda stub: stub.GetSchedule, request, self._patience_s).schedule
+
+    def plan(self, version: int) -> bytes:
+        """The area's plan for a committed version, as JSON."""
+        return self._plan(pb.GetPlanRequest(version=version))
+
+    def what_if_plan(self, run_id: str) -> bytes:
+        return self._plan(pb.GetPlanRequest(what_if_run=run_id))
+
+    def failure(self, run_id: str) -> str:
+        """The text of the error that the area met in a run. The coordinator never sees it."""
+        request = pb.GetFailureRequest(run=run_id)
+        return self.call(lambda stub: stub.GetFailure, request, self._patience_s).text
+
+    def status(self) -> coordinator_pb2.GetStatusResponse:
+        request = coordinator_pb2.GetStatusRequest()
+        return self.call(lambda stub: stub.GetStatus, request, self._patience_s)
+
+    def _plan(self, request: pb.GetPlanRequest) -> bytes:
+        return self.call(lambda stub: stub.GetPlan, request, self._patience_s).json

@@ -1,0 +1,138 @@
+"""Calling a replica group through failovers and past paused replicas.
+
+A paused replica looks like a slow one, so no time-out suits both. A call that is slow to answer is
+therefore left open while the next replica is asked too, and the first answer wins: the hedged
+requests of Dean and Barroso, "The Tail at Scale" (CACM 56, 2013). Every call must be safe to repeat.
+"""
+
+from __future__ import annotations
+
+import math
+import time
+from collections.abc import Callable
+from queue import Empty, SimpleQueue
+from typing import Any, Generic, Self, TypeVar
+
+import grpc
+
+from tieline.client.endpoint import Endpoint
+from tieline.client.errors import BadRequestError, UnavailableError
+
+Stub = TypeVar("Stub")
+Request = TypeVar("Request")
+Response = TypeVar("Response")
+
+# How long a replica may be silent before the next is asked as well.
+HEDGE_S = 0.5
+# How long a replica that said "unavailable" is left alone.
+RETRY_S = 0.1
+# How long one attempt stays open. It must outlast a gateway's wait for a job.
+ATTEMPT_S = 20.0
+
+# Every replica would give the same answer.
+_FINAL_CODES = {
+    grpc.StatusCode.INVALID_ARGUMENT,
+    grpc.StatusCode.NOT_FOUND,
+    grpc.StatusCode.ALREADY_EXISTS,
+    grpc.StatusCode.FAILED_PRECONDITION,
+    grpc.StatusCode.PERMISSION_DENIED,
+    grpc.StatusCode.UNAUTHENTICATED,
+}
+
+
+class Replicas(Generic[Stub]):
+    """The replicas of one group. A call starts with whichever answered last. Safe for threads."""
+
+    def __init__(self, endpoint: Endpoint, stub: Callable[[grpc.Channel], Stub]) -> None:
+        self._channels = endpoint.channels()
+        self._stubs = {name: stub(channel) for name, channel in self._channels.items()}
+        self._preferred = next(iter(self._stubs))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for channel in self._channels.values():
+            channel.close()
+
+    def call(
+        self,
+        method: Callable[[Stub], grpc.UnaryUnaryMultiCallable[Request, Response]],
+        request: Request,
+        patience_s: float,
+        hedge_s: float = HEDGE_S,
+    ) -> Response:
+        """The first answer that any replica gives within `patience_s`."""
+        give_up = time.monotonic() + patience_s
+        race = _Race(sorted(self._stubs, key=lambda name: name != self._preferred), hedge_s)
+        try:
+            while time.monotonic() < give_up:
+                if replica := race.due():
+                    attempt = method(self._stubs[replica]).future(request, timeout=ATTEMPT_S)
+                    race.enter(replica, attempt)
+                if won := race.wait(give_up):
+                    self._preferred, response = won
+                    return response  # type: ignore[no-any-return]
+            raise UnavailableError(race.excuses())
+        finally:
+            race.abandon()
+
+
+class _Race:
+    """The open attempts at one call, and which replica to ask next."""
+
+    def __init__(self, replicas: list[str], hedge_s: float) -> None:
+        self._hedge_s = hedge_s
+        self._open: dict[str, grpc.Future[Any]] = {}
+        self._finished: SimpleQueue[str] = SimpleQueue()
+        self._resting_until = dict.fromkeys(replicas, 0.0)
+        self._hedge_at = 0.0
+        self._excuses: dict[str, str] = {}
+
+    def due(self) -> str | None:
+        """The replica to ask now, if there is one."""
+        at, replica = self._next()
+        return replica if at <= time.monotonic() else None
+
+    def enter(self, replica: str, attempt: grpc.Future[Any]) -> None:
+        del self._resting_until[replica]
+        self._open[replica] = attempt
+        self._hedge_at = time.monotonic() + self._hedge_s
+        attempt.add_done_callback(lambda _: self._finished.put(replica))
+
+    def wait(self, give_up: float) -> tuple[str, Any] | None:
+        """Waits until an attempt ends or another is due. Returns the winner and its answer."""
+        until = min(give_up, self._next()[0])
+        try:
+            replica = self._finished.get(timeout=max(0.0, until - time.monotonic()))
+        except Empty:
+            return None
+        try:
+            return replica, self._open.pop(replica).result()
+        except grpc.RpcError as error:
+            if error.code() in _FINAL_CODES:
+                raise BadRequestError(error.details()) from None
+            self._excuses[replica] = _excuse(error)
+        # While another attempt is open it may well succeed, so there is less hurry.
+        self._resting_until[replica] = time.monotonic() + (HEDGE_S if self._open else RETRY_S)
+        self._hedge_at = 0.0
+        return None
+
+    def excuses(self) -> str:
+        excuses = dict.fromkeys(self._open, "no answer") | self._excuses
+        return "; ".join(f"{replica}: {excuse}" for replica, excuse in sorted(excuses.items()))
+
+    def abandon(self) -> None:
+        for attempt in self._open.values():
+            attempt.cancel()
+
+    def _next(self) -> tuple[float, str | None]:
+        if not self._resting_until:
+            return math.inf, None
+        replica = min(self._resting_until, key=self._resting_until.__getitem__)
+        return max(self._resting_until[replica], self._hedge_at), replica
+
+
+def _excuse(error: grpc.RpcError) -> str:
+    details = error.details() or error.code().name
+    return "connection refused" if "Connection refused" in details else details

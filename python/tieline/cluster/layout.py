@@ -1,0 +1,121 @@
+"""Which nodes a local cluster has, and where their files and ports are.
+
+settings.json       what `up` was asked for; all else follows from it
+cluster.json        the nodes and their pids, for other programs to read
+loaded.json         digests of the study's files as they were loaded
+credentials/        coordination/ and areas/<area>/: an authority and its clients' keys
+nodes/<name>/       node.json, node.pem, node.key, node.log, and data/ for replicated state
+"""
+
+import json
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+from typing import Literal, Self
+
+from tieline.client import BadRequestError, Coordinator, Credentials, Endpoint, Gateway
+
+Role = Literal["coordinator", "gateway", "worker"]
+
+# Ports are counted up from here, and stay well below those that Linux gives to outgoing connections.
+FIRST_PORT = 17400
+
+
+@dataclass(frozen=True)
+class Settings:
+    """The arguments of `up`."""
+
+    study: str  # an absolute path
+    replicas: int = 3
+    workers: int = 1
+    # By area. The empty name stands for every area that is not named.
+    solve_floor_s: dict[str, float] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Node:
+    """One process. The coordinator's replicas have no area, and workers listen on no address."""
+
+    name: str
+    role: Role
+    area: str | None
+    folder: Path
+    api: str | None = None
+    peer: str | None = None
+
+    @property
+    def config(self) -> Path:
+        return self.folder / "node.json"
+
+    @property
+    def log(self) -> Path:
+        return self.folder / "node.log"
+
+    @property
+    def data_dir(self) -> Path:
+        return self.folder / "data"
+
+
+@dataclass(frozen=True)
+class Cluster:
+    """A cluster's folder. Wherever an area is asked for, None names the coordination service."""
+
+    folder: Path
+    settings: Settings
+    areas: list[str]
+    host: str
+
+    @classmethod
+    def open(cls, folder: Path) -> Self:
+        path = folder / "settings.json"
+        try:
+            saved = json.loads(path.read_bytes())
+            return cls(folder.resolve(), Settings(**saved["up"]), saved["areas"], saved["host"])
+        except (FileNotFoundError, NotADirectoryError):
+            raise BadRequestError(f"--dir: {folder} holds no cluster: see `tieline up`") from None
+        except (ValueError, KeyError, TypeError) as error:
+            raise BadRequestError(f"{path}: is damaged: {error!r}") from None
+
+    @cached_property
+    def nodes(self) -> list[Node]:
+        nodes: list[Node] = []
+        port = FIRST_PORT
+        for area in [None, *self.areas]:
+            role: Role = "gateway" if area else "coordinator"
+            for index in range(self.settings.replicas):
+                addresses = f"{self.host}:{port}", f"{self.host}:{port + 1}"
+                nodes.append(self._node(role, area, index, *addresses))
+                port += 2
+            if area:
+                nodes += (self._node("worker", area, i) for i in range(self.settings.workers))
+        return nodes
+
+    def node(self, name: str) -> Node:
+        for node in self.nodes:
+            if node.name == name:
+                return node
+        raise BadRequestError(f"--node: {self.folder / 'cluster.json'} has none named {name!r}")
+
+    def replicas(self, area: str | None) -> list[Node]:
+        return [node for node in self.nodes if node.area == area and node.role != "worker"]
+
+    def organisation(self, area: str | None) -> Path:
+        """The folder with an organisation's authority and its clients' keys."""
+        return self.folder / "credentials" / (f"areas/{area}" if area else "coordination")
+
+    def endpoint(self, area: str | None = None) -> Endpoint:
+        """The coordinator as its dispatcher sees it, or a gateway as its operator does."""
+        keys, role = self.organisation(area), "operator" if area else "dispatcher"
+        return Endpoint(
+            {node.name: node.api for node in self.replicas(area) if node.api},
+            Credentials(keys / "ca.pem", keys / f"{role}.pem", keys / f"{role}.key"),
+        )
+
+    def client_of(self, replica: Node, patience_s: float) -> Coordinator | Gateway:
+        """A client that asks one replica only."""
+        endpoint = self.endpoint(replica.area).only(replica.name)
+        return Gateway(endpoint, patience_s) if replica.area else Coordinator(endpoint, patience_s)
+
+    def _node(self, role: Role, area: str | None, index: int, *addresses: str) -> Node:
+        name = f"{area}-{role}-{index}" if area else f"{role}-{index}"
+        return Node(name, role, area, self.folder / "nodes" / name, *addresses)

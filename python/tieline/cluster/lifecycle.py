@@ -1,0 +1,155 @@
+"""`up` and `down`."""
+
+import logging
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import asdict
+from pathlib import Path
+
+from tieline.client import BadRequestError, UnavailableError
+from tieline.cluster import files, loading, processes
+from tieline.cluster.founding import found
+from tieline.cluster.layout import Cluster, Settings
+from tieline.cluster.survey import Obstacle, Survey, survey
+
+log = logging.getLogger(__name__)
+
+# `up` fails once the cluster has come no nearer to taking a run for this long.
+STALLED_S = 60.0
+# How long it waits for a node that a run can do without, such as a replica that is catching up.
+LINGER_S = 20.0
+# The same, where a paused node may be what is awaited.
+LINGER_PAUSED_S = 5.0
+STARTS = 3
+
+
+def up(folder: Path, settings: Settings) -> Cluster:
+    """Founds the cluster or starts its nodes that are down, and returns when it can take a run."""
+    is_new = not (folder / "settings.json").exists()
+    # Bad input must be found before anything is made.
+    revision = _checked_study(settings) if is_new else None
+    folder.mkdir(parents=True, exist_ok=True)
+    with files.locked(folder / ".nodes.lock"):
+        if revision and not (folder / "settings.json").exists():
+            cluster = found(folder, settings, revision.study.grid.areas)
+        else:
+            cluster = _reopen(folder, settings)
+            revision = loading.changed_study(cluster)
+        launch = _Launch(cluster)
+        if revision:
+            launch.wait_out(Survey.leaderless)
+            loading.load_revision(cluster, revision)
+        if launch.wait_out(Survey.obstacles):
+            loading.load_scenarios(cluster)
+    return cluster
+
+
+def down(cluster: Cluster) -> None:
+    """Stops every node. Their folders stay, so a later `up` brings back every version."""
+    with files.locked(cluster.folder / ".nodes.lock"):
+        processes.stop(processes.find(cluster.nodes).values())
+
+
+@contextmanager
+def running(folder: Path, settings: Settings) -> Iterator[Cluster]:
+    """A cluster that is stopped afterwards, even if it did not come up."""
+    try:
+        yield up(folder, settings)
+    finally:
+        if (folder / "settings.json").exists():
+            down(Cluster.open(folder))
+
+
+def _checked_study(settings: Settings) -> loading.Revision:
+    revision = loading.Revision.read(Path(settings.study))
+    for area in settings.solve_floor_s.keys() - {"", *revision.study.grid.areas}:
+        raise BadRequestError(f"--solve-floor: {area!r} is not among the areas of grid.json")
+    return revision
+
+
+def _reopen(folder: Path, settings: Settings) -> Cluster:
+    cluster = Cluster.open(folder)
+    for name, value in asdict(cluster.settings).items():
+        if (asked := getattr(settings, name)) != value:
+            raise BadRequestError(
+                f"{folder / 'settings.json'}: {name}: this cluster has {value}, not {asked}. "
+                "Give the same arguments, or another --dir"
+            )
+    return cluster
+
+
+class _Launch:
+    """Keeps a cluster's nodes running while `up` waits for them."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._running = processes.find(cluster.nodes)
+        self._starts: Counter[str] = Counter()
+        self._start_those_down()
+        self._record()
+
+    def wait_out(self, obstacles: Callable[[Survey], Iterable[Obstacle]]) -> bool:
+        """Waits until there are no obstacles. False if some remain, which a pause explains."""
+        fewest, since = None, time.monotonic()
+        while True:
+            seen = survey(self._cluster, self._running)
+            if self._start_those_down():
+                self._record()
+                continue
+            blocking, late = list(obstacles(seen)), self._late(seen)
+            if not blocking and not late:
+                return True
+            if fewest is None or len(blocking) + len(late) < fewest:
+                fewest, since = len(blocking) + len(late), time.monotonic()
+            if self._waited_enough(seen, blocking, late, time.monotonic() - since):
+                for obstacle in blocking + late:
+                    log.warning("%s", obstacle.text)
+                return not blocking
+            time.sleep(0.1)
+
+    def _late(self, seen: Survey) -> list[Obstacle]:
+        """The nodes that we started and that are not ready."""
+        started = (node for node in self._cluster.nodes if self._starts[node.name])
+        return [Obstacle(n.area, f"{n.name}: {why}") for n in started if (why := seen.trouble(n))]
+
+    def _waited_enough(
+        self, seen: Survey, blocking: list[Obstacle], late: list[Obstacle], waited_s: float
+    ) -> bool:
+        paused = {node.area for node in self._cluster.nodes if node.name in seen.paused}
+        if any(obstacle.area not in paused for obstacle in blocking):
+            if waited_s < STALLED_S:
+                return False
+            reasons = "; ".join(obstacle.text for obstacle in blocking + late)
+            raise UnavailableError(f"the nodes are running, but cannot take a run: {reasons}")
+        only_paused = all(obstacle.area in paused for obstacle in late)
+        return waited_s >= (LINGER_PAUSED_S if only_paused else LINGER_S)
+
+    def _start_those_down(self) -> bool:
+        """A node may die at once if its last process, just killed, still held its ports."""
+        self._running = {n: p for n, p in self._running.items() if processes.is_alive(p)}
+        down = [node for node in self._cluster.nodes if node.name not in self._running]
+        for node in down:
+            if self._starts[node.name] == STARTS:
+                last_words = node.log.read_text(errors="replace").strip().rpartition("\n")[2]
+                raise UnavailableError(f"{node.name} keeps exiting. {node.log}: {last_words}")
+            self._starts[node.name] += 1
+            self._running[node.name] = processes.start(node)
+        return bool(down)
+
+    def _record(self) -> None:
+        nodes = [
+            {
+                "name": node.name,
+                "role": node.role,
+                "area": node.area,
+                "pid": self._running[node.name].pid,
+                "data_dir": str(node.data_dir),
+                "address": node.api,
+                "config": str(node.config),
+                "log": str(node.log),
+            }
+            for node in self._cluster.nodes
+        ]
+        files.write_json(self._cluster.folder / "cluster.json", {"nodes": nodes})

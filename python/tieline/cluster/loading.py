@@ -1,0 +1,132 @@
+"""Giving the coordinator the grid, and each gateway its own area's files.
+
+Digests record what was loaded, so that a run need not contact any gateway, nor check the study
+again, unless its scenario's files have changed.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import json
+import logging
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from tieline.client import BadRequestError, Coordinator
+from tieline.cluster import files
+from tieline.cluster.layout import Cluster
+from tieline.cluster.results import ask_gateways
+
+# tieline.study is slow to import, so the functions that need it import it themselves.
+if TYPE_CHECKING:
+    from tieline.study import Study
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class _Loaded:
+    study: str = ""
+    scenarios: dict[str, str] = field(default_factory=dict)
+
+    @classmethod
+    def read(cls, cluster: Cluster) -> _Loaded:
+        try:
+            return cls(**json.loads((cluster.folder / "loaded.json").read_bytes()))
+        except FileNotFoundError:
+            return cls()
+
+    def write(self, cluster: Cluster) -> None:
+        files.write_json(cluster.folder / "loaded.json", asdict(self))
+
+
+@dataclass(frozen=True)
+class Revision:
+    """A checked study, and the digest that its files had just before they were read."""
+
+    digest: str
+    study: Study
+
+    @classmethod
+    def read(cls, folder: Path, scenario: str | None = None) -> Revision:
+        from tieline.study import load_study
+
+        return cls(_digest(folder, scenario), load_study(folder, scenario))
+
+
+def changed_study(cluster: Cluster) -> Revision | None:
+    """The study, unless it is loaded and its files are unchanged or gone."""
+    folder, loaded = Path(cluster.settings.study), _Loaded.read(cluster)
+    if loaded.study and (not (folder / "grid.json").exists() or _digest(folder) == loaded.study):
+        return None
+    revision = Revision.read(folder)
+    if sorted(revision.study.grid.areas) != sorted(cluster.areas):
+        raise BadRequestError(f"{folder / 'grid.json'}: areas: differ from this cluster's")
+    return revision
+
+
+def load_revision(cluster: Cluster, revision: Revision) -> None:
+    """Loads the study's own files. Each scenario is then due to be loaded again."""
+    with files.locked(cluster.folder / ".load.lock"):
+        with Coordinator(cluster.endpoint()) as coordinator:
+            # The grid goes first, because the coordinator may refuse it.
+            coordinator.load_grid(revision.study.grid.message())
+        _load_areas(cluster, revision.study.area_json)
+        _Loaded(revision.digest).write(cluster)
+
+
+def load_scenarios(cluster: Cluster) -> None:
+    """Loads the scenarios that are new or changed, and warns of those that are unusable."""
+    from tieline.study import InputError, scenario_names
+
+    for name in scenario_names(Path(cluster.settings.study)):
+        try:
+            load_scenario(cluster, name)
+        except (InputError, BadRequestError) as error:
+            log.warning("scenario %s is skipped: %s", name, error)
+
+
+def load_scenario(cluster: Cluster, name: str) -> None:
+    """Loads a scenario if the study's folder has it, and it is new or changed."""
+    folder = Path(cluster.settings.study)
+    if not (folder / "scenarios" / name).is_dir() or _is_loaded(cluster, name):
+        return
+    with files.locked(cluster.folder / ".load.lock"):
+        if _is_loaded(cluster, name):
+            return
+        revision, loaded = Revision.read(folder, name), _Loaded.read(cluster)
+        if _digest(folder) != loaded.study:
+            raise BadRequestError(
+                f"{folder}: has changed, so scenario {name} would patch other files than the "
+                "cluster holds: run `tieline load`"
+            )
+        # If this is interrupted, no digest may vouch for the mixture that it leaves.
+        loaded.scenarios.pop(name, None)
+        loaded.write(cluster)
+        # The grid goes last, because it is what makes a scenario known.
+        _load_areas(cluster, revision.study.patch_json, name)
+        with Coordinator(cluster.endpoint()) as coordinator:
+            coordinator.load_grid(revision.study.grid.message(), name)
+        loaded.scenarios[name] = revision.digest
+        loaded.write(cluster)
+
+
+def _is_loaded(cluster: Cluster, scenario: str) -> bool:
+    digest = _digest(Path(cluster.settings.study), scenario)
+    return _Loaded.read(cluster).scenarios.get(scenario) == digest
+
+
+def _load_areas(cluster: Cluster, contents: dict[str, bytes], scenario: str = "") -> None:
+    ask_gateways(cluster, cluster.areas, lambda gate, area: gate.load_area(contents[area], scenario))
+
+
+def _digest(study: Path, scenario: str | None = None) -> str:
+    """Of the study's own files, or of one scenario's patches."""
+    root = study / "scenarios" / scenario if scenario else study
+    digest = hashlib.sha256()
+    for path in [*root.glob("grid.json"), *sorted(root.glob("areas/*.json"))]:
+        if path.is_file():
+            content = path.read_bytes()
+            digest.update(f"{path.relative_to(root)!r} {len(content)} ".encode() + content)
+    return digest.hexdigest()

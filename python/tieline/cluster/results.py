@@ -1,0 +1,64 @@
+"""Gathering what only the areas hold, each from its own gateway with its own credentials."""
+
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from tieline.client import BadRequestError, Gateway, UnavailableError
+from tieline.cluster.layout import Cluster
+from tieline.v1.border_pb2 import Flow
+from tieline.v1.coordinator_pb2 import Run, Schedule
+
+Reply = TypeVar("Reply")
+
+
+def ask_gateways(
+    cluster: Cluster, areas: list[str], ask: Callable[[Gateway, str], Reply]
+) -> dict[str, Reply]:
+    """Puts a question to several areas at once."""
+
+    def ask_one(area: str) -> Reply:
+        with Gateway(cluster.endpoint(area)) as gateway:
+            return ask(gateway, area)
+
+    with ThreadPoolExecutor() as pool:
+        return dict(zip(areas, pool.map(ask_one, areas), strict=True))
+
+
+def flows_by_tie(flows: Iterable[Flow]) -> dict[str, list[float]]:
+    return {flow.tie: list(flow.mw) for flow in flows}
+
+
+def save_run(cluster: Cluster, run: Run, out: Path) -> None:
+    """Writes the result folder of a committed or evaluated run."""
+    if run.version:
+        save_version(cluster, Schedule(version=run.version, flows=run.flows), cluster.areas, out)
+    else:
+        plans = ask_gateways(cluster, cluster.areas, lambda g, _: g.what_if_plan(run.id))
+        _write(out, None, run.flows, plans)
+
+
+def save_version(cluster: Cluster, schedule: Schedule, areas: list[str], out: Path) -> None:
+    """Writes a result folder with these areas' plans. Version 0 has none."""
+    asked = areas if schedule.version else []
+    plans = ask_gateways(cluster, asked, lambda gateway, _: gateway.plan(schedule.version))
+    _write(out, schedule.version, schedule.flows, plans)
+
+
+def failures(cluster: Cluster, run: Run) -> dict[str, str]:
+    """What went wrong in each area that a refusal blames, in that area's own words."""
+
+    def failure(gateway: Gateway, _: str) -> str:
+        try:
+            return gateway.failure(run.id)
+        except (BadRequestError, UnavailableError) as error:
+            return f"its gateway gives no details ({error})"
+
+    return ask_gateways(cluster, list(run.areas_at_fault), failure)
+
+
+def _write(out: Path, version: int | None, flows: Iterable[Flow], plans: dict[str, bytes]) -> None:
+    from tieline.study import Result, write_result  # slow to import
+
+    write_result(out, Result(version, flows_by_tie(flows), plans))

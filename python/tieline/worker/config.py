@@ -1,0 +1,44 @@
+"""A worker's configuration file. docs/nodes.md explains each field."""
+
+from pathlib import Path
+from typing import Self
+
+from pydantic import BaseModel, Field, ValidationError
+
+from tieline.client import BadRequestError, Credentials, Endpoint
+
+
+class Tls(BaseModel, extra="forbid"):
+    """PEM files: the worker's certificate and key, and its area's authority."""
+
+    cert: Path
+    key: Path
+    ca: Path
+
+
+class WorkerConfig(BaseModel, extra="forbid"):
+    """All that a worker knows: it learns its area's data from the gateway."""
+
+    gateways: list[str] = Field(min_length=1)
+    tls: Tls
+    solver: str = "default"
+    warm_runs: int = Field(default=4, ge=1)
+    solve_floor_s: float = Field(default=0.0, ge=0, allow_inf_nan=False)
+
+    @classmethod
+    def read(cls, path: Path) -> Self:
+        """Relative paths in the file start from its folder."""
+        try:
+            config = cls.model_validate_json(path.read_bytes())
+        except OSError as error:
+            raise BadRequestError(f"{path}: {error.strerror}") from None
+        except ValidationError as errors:
+            first = errors.errors()[0]
+            field = ".".join(map(str, first["loc"])) or "the document"
+            raise BadRequestError(f"{path}: {field}: {first['msg']}") from None
+        config.tls = Tls(**{name: path.parent / file for name, file in config.tls})
+        return config
+
+    def endpoint(self) -> Endpoint:
+        credentials = Credentials(self.tls.ca, self.tls.cert, self.tls.key)
+        return Endpoint({address: address for address in self.gateways}, credentials)

@@ -1,0 +1,107 @@
+"""Take a job, solve it, hand it in; for ever."""
+
+import logging
+import time
+from contextlib import suppress
+from typing import NoReturn
+
+from tieline.client import BadRequestError, UnavailableError
+from tieline.client.replicas import Replicas
+from tieline.v1 import worker_pb2 as pb
+from tieline.v1.border_pb2 import Answer, Task
+from tieline.v1.worker_pb2_grpc import WorkerServiceStub
+from tieline.worker.config import WorkerConfig
+from tieline.worker.lease import Lease
+from tieline.worker.solver_process import AbandonedError, CrashedError, SolverProcess
+
+log = logging.getLogger(__name__)
+
+# Long enough to carry a finished result across a gateway's failover.
+PATIENCE_S = 30.0
+# How long a solve that is no longer wanted may go on. Killing it costs all the warm state.
+GRACE_S = 1.0
+# A job that crashes this many solver processes is reported as failed.
+CRASHES = 2
+_PAUSE_AFTER_ERROR_S = 1.0
+
+
+class Worker:
+    """Runs one solver call at a time for one area."""
+
+    def __init__(self, config: WorkerConfig) -> None:
+        self._config = config
+        self._gateway = Replicas(config.endpoint(), WorkerServiceStub)
+        self._process: SolverProcess | None = None
+
+    def serve(self) -> NoReturn:
+        """Never returns: whatever goes wrong, the gateway gives the job out again."""
+        while True:
+            try:
+                self.step()
+            except UnavailableError as error:
+                log.warning("no gateway leads: %s", error)
+            except (BadRequestError, CrashedError) as error:
+                log.warning("%s", error)
+                time.sleep(_PAUSE_AFTER_ERROR_S)
+            except Exception:
+                log.exception("unexpected error")
+                time.sleep(_PAUSE_AFTER_ERROR_S)
+
+    def step(self) -> None:
+        """Waits a few seconds for a job, and does it."""
+        # Asking for a job tells the gateway that we are ready for one.
+        self._solver()
+        taken = self._gateway.call(lambda stub: stub.TakeJob, pb.TakeJobRequest(), PATIENCE_S)
+        if not taken.HasField("job"):
+            return
+        started = time.monotonic()
+        with Lease(self._gateway, taken.job.id) as lease, suppress(AbandonedError):
+            result = self._solve(taken.job, lease)
+            if not lease.lost.wait(started + self._config.solve_floor_s - time.monotonic()):
+                result.job = taken.job.id
+                self._gateway.call(lambda stub: stub.FinishJob, result, PATIENCE_S)
+        log.info(
+            "run %s: %s %s after %.3f s",
+            taken.job.run,
+            Task.Kind.Name(taken.job.task.kind),
+            "dropped" if lease.lost.is_set() else "done",
+            time.monotonic() - started,
+        )
+
+    def _solve(self, job: pb.Job, lease: Lease) -> pb.FinishJobRequest:
+        for _ in range(CRASHES):
+            try:
+                return self._call_solver(job, lease)
+            except CrashedError as error:
+                log.warning("run %s: %s", job.run, error)
+                failure = str(error)
+        return pb.FinishJobRequest(
+            answer=Answer(status=Answer.STATUS_SOLVER_FAILED), failure=failure
+        )
+
+    def _call_solver(self, job: pb.Job, lease: Lease) -> pb.FinishJobRequest:
+        request = pb.GetInputsRequest(run=job.run, inputs=job.inputs)
+        try:
+            return self._solver().answer(
+                job,
+                inputs=lambda: self._gateway.call(lambda stub: stub.GetInputs, request, PATIENCE_S),
+                give_up=lambda: lease.lost_for(GRACE_S),
+            )
+        except BaseException:
+            self._discard_solver()
+            raise
+
+    def _solver(self) -> SolverProcess:
+        if self._process is None:
+            self._process = SolverProcess(self._config.solver, self._config.warm_runs)
+            try:
+                self._process.wait_until_ready()
+            except CrashedError:
+                self._discard_solver()
+                raise
+        return self._process
+
+    def _discard_solver(self) -> None:
+        if self._process is not None:
+            self._process.kill()
+            self._process = None
