@@ -18,6 +18,7 @@ export GOTOOLCHAIN := local
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
+	python -c 'from tieline.solvers.columns import fill_cache; fill_cache()'
 
 demo: install ## Start a cluster, commit a schedule for twelve areas, show it and stop
 	tieline demo

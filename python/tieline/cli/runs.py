@@ -51,7 +51,9 @@ def run(
     if decided.outcome == Run.OUTCOME_REFUSED:
         status = Status.BAD_INPUT if decided.refusal == Run.REFUSAL_BAD_INPUT else Status.REFUSED
         if decided.refusal in (Run.REFUSAL_BAD_INPUT, Run.REFUSAL_AREA_FAILED):
-            errors = [f"{area}: {text}" for area, text in results.failures(cluster, decided).items()]
+            errors = [
+                f"{area}: {text}" for area, text in results.failures(cluster, decided).items()
+            ]
     elif out:
         try:
             results.save_run(cluster, decided, out)

@@ -88,7 +88,7 @@ def _progress_of(run: Run) -> Text:
 def _kind_of(run: Run) -> str:
     request = run.request
     horizon = f"from period {request.from_period}" if request.from_period else "day-ahead"
-    return ", ".join(filter(None, [horizon, request.what_if and "what-if", request.scenario]))
+    return ", ".join(filter(None, [horizon, "what-if" * request.what_if, request.scenario]))
 
 
 def _sparkline(flow_mw: Sequence[float]) -> Text:

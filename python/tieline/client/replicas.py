@@ -2,7 +2,8 @@
 
 A paused replica looks like a slow one, so no time-out suits both. A call that is slow to answer is
 therefore left open while the next replica is asked too, and the first answer wins: the hedged
-requests of Dean and Barroso, "The Tail at Scale" (CACM 56, 2013). Every call must be safe to repeat.
+requests of Dean and Barroso, "The Tail at Scale" (CACM 56, 2013).
+Every call must be safe to repeat.
 """
 
 from __future__ import annotations

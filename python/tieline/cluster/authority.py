@@ -36,7 +36,10 @@ class Authority:
         """Writes `stem`.pem and `stem`.key. Only a replica has `hosts`, and may serve on them."""
         key = ec.generate_private_key(ec.SECP256R1())
         uri = f"spiffe://tieline/{self._organisation}/{role}/{quote(name, safe='')}"
-        names = [x509.UniformResourceIdentifier(uri), *(x509.IPAddress(ip_address(h)) for h in hosts)]
+        names = [
+            x509.UniformResourceIdentifier(uri),
+            *(x509.IPAddress(ip_address(h)) for h in hosts),
+        ]
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if hosts:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)

@@ -94,7 +94,11 @@ def _worker_config(cluster: Cluster, node: Node) -> dict[str, object]:
     floors_s = cluster.settings.solve_floor_s
     return {
         "gateways": [replica.api for replica in cluster.replicas(node.area)],
-        "tls": {"cert": "node.pem", "key": "node.key", "ca": _authority_path(cluster, node, node.area)},
+        "tls": {
+            "cert": "node.pem",
+            "key": "node.key",
+            "ca": _authority_path(cluster, node, node.area),
+        },
         "solve_floor_s": floors_s.get(node.area or "", floors_s.get("", 0.0)),
     }
 

@@ -17,7 +17,7 @@ from tieline.client import BadRequestError, Coordinator, Credentials, Endpoint, 
 
 Role = Literal["coordinator", "gateway", "worker"]
 
-# Ports are counted up from here, and stay well below those that Linux gives to outgoing connections.
+# Ports count up from here, well below those that Linux gives to outgoing connections.
 FIRST_PORT = 17400
 
 

@@ -118,7 +118,9 @@ def _is_loaded(cluster: Cluster, scenario: str) -> bool:
 
 
 def _load_areas(cluster: Cluster, contents: dict[str, bytes], scenario: str = "") -> None:
-    ask_gateways(cluster, cluster.areas, lambda gate, area: gate.load_area(contents[area], scenario))
+    ask_gateways(
+        cluster, cluster.areas, lambda gate, area: gate.load_area(contents[area], scenario)
+    )
 
 
 def _digest(study: Path, scenario: str | None = None) -> str:

@@ -16,7 +16,7 @@ _PATIENCE_S = 5.0
 
 
 class Lease:
-    """Renews a job in the background. Silence does not end a lease: only the gateway's word does."""
+    """Renews a job in the background. Only the gateway's word ends a lease, never silence."""
 
     def __init__(self, gateway: Replicas[WorkerServiceStub], job_id: str) -> None:
         self._gateway = gateway

@@ -35,7 +35,14 @@ class SolverProcess:
         self._pipe, theirs = Pipe()
         with theirs:
             self._process = subprocess.Popen(
-                [sys.executable, "-Pm", child.__name__, str(theirs.fileno()), solver, str(warm_runs)],
+                [
+                    sys.executable,
+                    "-Pm",
+                    child.__name__,
+                    str(theirs.fileno()),
+                    solver,
+                    str(warm_runs),
+                ],
                 pass_fds=[theirs.fileno()],
                 env=os.environ | ONE_THREAD,
                 start_new_session=True,

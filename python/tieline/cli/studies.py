@@ -1,0 +1,131 @@
+"""`generate`, `validate`, `check` and `central`: the commands that need no cluster."""
+
+import json
+import time
+from pathlib import Path
+from typing import Annotated, Literal
+
+from typer import Argument, Exit, Option
+
+from tieline.cli import options
+from tieline.cli.exits import Status
+
+_SHOWN_VIOLATIONS = 20
+
+
+def generate(
+    out: Annotated[Path, Argument(metavar="OUT", help="The folder to write.")],
+    areas: int = 12,
+    generators: Annotated[
+        str, Option(metavar="LOW:HIGH", help="Thermal units in each area.")
+    ] = "300:800",
+    ties: Annotated[int | None, Option(help="By default 30 for every twelve areas.")] = None,
+    periods: int = 48,
+    seed: int = 1,
+    period_minutes: float = 60,
+    networks: Annotated[
+        Literal["none", "some", "all"], Option(help="Which areas get a DC network.")
+    ] = "some",
+    buses: Annotated[int | None, Option(help="In each network; by default 4 to 40.")] = None,
+    money_scale: Annotated[float, Option(help="Multiply every cost by this.")] = 1.0,
+    fleet: Annotated[
+        Literal["synthetic", "pglib", "ferc", "ca", "rts_gmlc"],
+        Option(help="Made-up units, or real ones from all or one part of pglib-uc."),
+    ] = "synthetic",
+) -> None:
+    """Write a seeded synthetic study that has a feasible schedule."""
+    from tieline import generate as generator
+
+    settings = generator.Settings(
+        areas=areas,
+        generators=options.generator_range(generators),
+        ties=ties,
+        periods=periods,
+        seed=seed,
+        period_minutes=period_minutes,
+        networks=generator.Networks(networks),
+        buses=buses,
+        money_scale=money_scale,
+        fleet=generator.Fleet(fleet),
+    )
+    study = generator.generate(out, settings)
+    print(
+        f"{out}: {areas} areas, {len(study.grid['ties'])} ties and {periods} periods. "
+        f"Scenarios: {', '.join(study.scenarios) or 'none'}."
+    )
+
+
+def validate(study: options.StudyFolder) -> None:
+    """Check a study's files, and every scenario's."""
+    from tieline.study import load_study, scenario_names
+
+    grid, scenarios = load_study(study).grid, scenario_names(study)
+    for scenario in scenarios:
+        load_study(study, scenario)
+    print(
+        f"{study} is valid: {len(grid.areas)} areas, {len(grid.ties)} ties, "
+        f"{grid.periods} periods and {len(scenarios)} scenarios."
+    )
+
+
+def check(
+    study: options.StudyFolder,
+    result: Annotated[Path, Argument(metavar="RESULT", help="A result folder.")],
+    scenario: options.Scenario = "",
+    as_json: options.Json = False,
+) -> None:
+    """Check a result against its study, and price it. The exit status is 1 if it is invalid."""
+    from tieline.area.audit import audit
+    from tieline.study import load_study, read_result
+
+    verdict = audit(load_study(study, scenario), read_result(result))
+    violations = [str(violation) for violation in verdict.violations]
+    if as_json:
+        print(json.dumps({"valid": not violations, "cost": verdict.cost, "violations": violations}))
+    elif violations:
+        print(*violations[:_SHOWN_VIOLATIONS], f"Violations: {len(violations)}.", sep="\n")
+    else:
+        print(f"Every plan is feasible and every tie agrees. The cost is {verdict.cost:,.2f}.")
+    if violations:
+        raise Exit(Status.INVALID_RESULT)
+
+
+def central(
+    study: options.StudyFolder,
+    scenario: options.Scenario = "",
+    time_limit: Annotated[str, Option(metavar="TIME", help="Stop searching after this.")] = "600s",
+    gap: Annotated[float, Option(min=0, max=1, help="Stop at this proven relative gap.")] = 1e-4,
+    threads: Annotated[int, Option(min=1)] = 1,
+    relax: Annotated[bool, Option("--relax", help="Find only the relaxation's bound.")] = False,
+    start: Annotated[
+        Path | None, Option(metavar="RESULT", help="Begin from this result's commitment.")
+    ] = None,
+    out: options.Out = None,
+    as_json: options.Json = False,
+) -> None:
+    """Solve all areas as one problem, for reference. The exit status is 3 if that fails."""
+    from tieline.central import Outcome, relax_central, solve_central
+    from tieline.study import load_study, read_result, write_result
+
+    limit_s = options.seconds("--time-limit", time_limit)
+    options.check_out(out)
+    loaded, first = load_study(study, scenario), read_result(start) if start else None
+    started = time.monotonic()
+    if relax:
+        found = relax_central(loaded, limit_s)
+    else:
+        found = solve_central(loaded, limit_s, gap, threads, start=first)
+    seconds = round(time.monotonic() - started, 3)
+    if out and found.result:
+        write_result(out, found.result)
+    report = {
+        "outcome": found.outcome.value,
+        "cost": found.cost,
+        "bound": found.bound,
+        "gap": found.gap,
+        "seconds": seconds,
+    }
+    lines = (f"{name:<8}{value}" for name, value in report.items() if value is not None)
+    print(json.dumps(report) if as_json else "\n".join(lines))
+    if not found.result and found.outcome != Outcome.RELAXED:
+        raise Exit(Status.REFUSED)

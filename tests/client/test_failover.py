@@ -1,0 +1,91 @@
+"""The client finds a replica that answers, and gives up honestly when there is none."""
+
+import socket
+from collections.abc import Iterator
+from contextlib import closing
+from datetime import timedelta
+from pathlib import Path
+
+import grpc
+import pytest
+from tieline.client import BadRequestError, Coordinator, Endpoint, UnavailableError
+from tieline.client import coordinator as coordinator_module
+from tieline.v1 import coordinator_pb2 as pb
+
+from tests.client.servers import Servers
+
+
+class Group:
+    """Replicas that take SubmitRun, and the requests that reached them."""
+
+    def __init__(self, servers: Servers) -> None:
+        self._servers = servers
+        self.addresses: dict[str, str] = {}
+        self.received: list[tuple[str, pb.SubmitRunRequest]] = []
+
+    def add(self, name: str, error: grpc.StatusCode | None = None) -> None:
+        def submit(request: pb.SubmitRunRequest, call: grpc.ServicerContext) -> bytes:
+            self.received.append((name, request))
+            if error:
+                call.abort(error, f"so says {name}")
+            return pb.SubmitRunResponse(run=pb.Run(id=name, request=request)).SerializeToString()
+
+        methods: dict[str, grpc.RpcMethodHandler[pb.SubmitRunRequest, bytes]] = {
+            "SubmitRun": grpc.unary_unary_rpc_method_handler(submit, pb.SubmitRunRequest.FromString)
+        }
+        handler = grpc.method_handlers_generic_handler("tieline.v1.CoordinatorService", methods)
+        self.addresses[name] = self._servers.start(lambda s: s.add_generic_rpc_handlers([handler]))
+
+    def client(self, patience_s: float = 15) -> Coordinator:
+        return Coordinator(Endpoint(self.addresses, self._servers.client), patience_s)
+
+
+@pytest.fixture
+def group(tmp_path: Path) -> Iterator[Group]:
+    with closing(Servers(tmp_path)) as servers:
+        yield Group(servers)
+
+
+def test_passes_a_paused_a_dead_and_an_unavailable_replica(group: Group) -> None:
+    # The kernel accepts connections for a paused process, which then says nothing.
+    with socket.create_server(("127.0.0.1", 0)) as paused:
+        group.addresses["paused"] = f"127.0.0.1:{paused.getsockname()[1]}"
+        group.addresses["dead"] = "127.0.0.1:1"
+        group.add("behind", grpc.StatusCode.UNAVAILABLE)
+        group.add("healthy")
+        with group.client() as client:
+            assert client.submit(timedelta(minutes=1)).id == "healthy"
+
+
+def test_every_attempt_at_a_submission_has_the_same_key(group: Group) -> None:
+    group.add("behind", grpc.StatusCode.UNAVAILABLE)
+    group.add("healthy")
+    with group.client() as client:
+        run = client.submit(timedelta(minutes=1))
+    assert run.request.key
+    assert {name for name, _ in group.received} == {"behind", "healthy"}
+    assert {request.key for _, request in group.received} == {run.request.key}
+
+
+def test_a_bad_request_is_not_put_to_the_others(group: Group) -> None:
+    group.add("strict", grpc.StatusCode.INVALID_ARGUMENT)
+    with group.client() as client, pytest.raises(BadRequestError, match="so says strict"):
+        client.submit(timedelta(minutes=1))
+    assert len(group.received) == 1
+
+
+def test_giving_up_names_the_replicas_and_the_key(group: Group) -> None:
+    group.addresses["dead"] = "127.0.0.1:1"
+    with group.client(1) as client, pytest.raises(UnavailableError, match=r"dead: .*key k1"):
+        client.submit(timedelta(minutes=1), key="k1")
+
+
+def test_following_ends_soon_after_the_deadline(
+    group: Group, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(coordinator_module, "GRACE_S", 0.2)
+    group.addresses["dead"] = "127.0.0.1:1"
+    overdue = pb.Run(id="r")
+    overdue.deadline.GetCurrentTime()
+    with group.client() as client, pytest.raises(UnavailableError, match="outcome is unknown"):
+        client.follow(overdue)
