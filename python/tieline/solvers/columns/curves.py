@@ -67,7 +67,7 @@ class Curves:
     @cached_property
     def last(self) -> Ints:
         """Each variable's last segment."""
-        return np.append(self.first[1:], len(self.variable)) - 1
+        return np.flatnonzero(np.diff(self.variable, append=-1))
 
     def cost(self, values: Floats) -> float:
         reached = np.clip(values[self.variable], self.start, self.end)

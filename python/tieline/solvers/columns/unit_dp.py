@@ -35,7 +35,7 @@ def _cached(function: _Function) -> _Function:
 
 def _compiled(function: _Function) -> _Function:
     """Compile a function that only compiled code calls."""
-    return cast(_Function, register_jitable(function))
+    return register_jitable(function)
 
 
 def cheapest_schedules(
