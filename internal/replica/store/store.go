@@ -21,8 +21,11 @@ var (
 	ErrConflict = errors.New("a key has changed since it was read")
 	ErrDeposed  = errors.New("this replica no longer leads its group")
 	ErrTooLarge = errors.New("the transaction is too large")
-	ErrFull     = errors.New("the store is full")
 )
+
+// ErrFull means that the store is at its quota. Writes resume once enough has
+// been deleted. The write that reached the quota may have been applied.
+var ErrFull = errors.New("the store is full")
 
 // ErrUnavailable is wrapped, with the reason, by the errors of a replica that
 // has not caught up or cannot reach a majority.

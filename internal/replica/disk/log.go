@@ -1,0 +1,151 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"tieline/internal/replica/rejoin"
+)
+
+func init() {
+	// etcd reserves two segments at all times; at its 64 MB, a cluster of 39
+	// replicas on one machine would take 5 GB before its first write.
+	wal.SegmentSizeBytes = 8 << 20
+}
+
+// Log is the part of a raft log that follows Base. A group's membership never
+// changes, so it holds only ordinary entries.
+type Log struct {
+	Generation uint64 // also etcd's cluster ID, which keeps generations from talking
+	Term       uint64 // the member's current term
+	Base       rejoin.Position
+	Entries    []Entry
+}
+
+// Entry is an entry of a Log.
+type Entry struct {
+	Term uint64
+	Data []byte
+}
+
+// Last returns the position of the last entry.
+func (l Log) Last() rejoin.Position { return l.position(len(l.Entries)) }
+
+// position returns where the log stands after its first n entries.
+func (l Log) position(n int) rejoin.Position {
+	if n == 0 {
+		return l.Base
+	}
+	return rejoin.Position{Term: l.Entries[n-1].Term, Index: l.Base.Index + uint64(n)}
+}
+
+// After returns what follows p, if the log passes through p.
+func (l Log) After(p rejoin.Position) (Log, bool) {
+	if p.Index < l.Base.Index || p.Index > l.Last().Index {
+		return Log{}, false
+	}
+	n := int(p.Index - l.Base.Index)
+	if l.position(n) != p {
+		return Log{}, false
+	}
+	l.Base, l.Entries = p, l.Entries[n:]
+	return l, true
+}
+
+// continuing returns what remains of the log for a database that has applied p.
+func (l Log) continuing(p rejoin.Position) (Log, error) {
+	if p.Index < l.Base.Index {
+		return Log{}, fmt.Errorf("the database ends at entry %d but the log begins after %d", p.Index, l.Base.Index)
+	}
+	if rest, ok := l.After(p); ok {
+		return rest, nil
+	}
+	// etcd may apply a committed entry before it has saved it to its own log.
+	return Log{Generation: l.Generation, Term: max(l.Term, p.Term), Base: p}, nil
+}
+
+// readLog reads etcd's write-ahead log, which may be in use. The result starts
+// at or before the index from, if the files still reach back so far.
+func readLog(dir string, from uint64) (log Log, err error) {
+	defer recoverDamage(&err)
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
+	if err != nil {
+		return Log{}, err
+	}
+	if len(snapshots) == 0 {
+		return Log{}, errors.New("the log has no starting point")
+	}
+	newest := snapshots[len(snapshots)-1]
+	for _, start := range slices.Backward(snapshots) {
+		if start.GetIndex() <= from {
+			// A snapshot received from a leader leaves a gap, which rules this start out.
+			log, err := readLogFrom(dir, start)
+			if _, unbroken := log.After(positionOf(newest)); err == nil && unbroken {
+				return log, nil
+			}
+			break
+		}
+	}
+	return readLogFrom(dir, newest)
+}
+
+func readLogFrom(dir string, start *walpb.Snapshot) (Log, error) {
+	file, err := wal.OpenForRead(zap.NewNop(), dir, start)
+	if err != nil {
+		return Log{}, err
+	}
+	defer file.Close()
+	header, state, entries, err := file.ReadAll()
+	if err != nil {
+		return Log{}, err
+	}
+	var metadata etcdserverpb.Metadata
+	if err := proto.Unmarshal(header, &metadata); err != nil {
+		return Log{}, err
+	}
+	log := Log{Generation: metadata.GetClusterID(), Base: positionOf(start)}
+	for _, entry := range entries {
+		if entry.GetTerm() < log.Last().Term {
+			break // the tail of a deposed leader, overwritten from before the start
+		}
+		log.Entries = append(log.Entries, Entry{Term: entry.GetTerm(), Data: entry.GetData()})
+	}
+	log.Term = max(state.GetTerm(), log.Last().Term)
+	return log, nil
+}
+
+// writeLog creates a write-ahead log in which the member has voted for itself,
+// so that it cannot vote in this term for a second time.
+func writeLog(dir string, log Log, group Group) error {
+	self := memberID(group.Self)
+	header, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: &self, ClusterID: &log.Generation})
+	if err != nil {
+		return err
+	}
+	file, err := wal.Create(zap.NewNop(), dir, header)
+	if err != nil {
+		return err
+	}
+	entries := make([]*raftpb.Entry, len(log.Entries))
+	for i, entry := range log.Entries {
+		entries[i] = &raftpb.Entry{Term: &entry.Term, Index: new(log.position(i + 1).Index), Data: entry.Data}
+	}
+	voters := &raftpb.ConfState{Voters: group.ids()}
+	err = file.SaveSnapshot(&walpb.Snapshot{Term: &log.Base.Term, Index: &log.Base.Index, ConfState: voters})
+	if err == nil {
+		err = file.Save(&raftpb.HardState{Term: &log.Term, Vote: &self, Commit: &log.Base.Index}, entries)
+	}
+	return errors.Join(err, file.Close())
+}
+
+func positionOf(snapshot *walpb.Snapshot) rejoin.Position {
+	return rejoin.Position{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}
+}

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+
+	"tieline/internal/replica/store"
+)
+
+// A follower campaigns after one to two election timeouts of silence.
+const (
+	heartbeat       = 100 * time.Millisecond
+	electionTimeout = 1000 * time.Millisecond
+)
+
+// etcd is a running etcd member. It listens on nothing: its client is
+// in-process, and the replica's own peer port passes raft's traffic to it.
+type etcd struct {
+	server *etcdserver.EtcdServer
+	client *clientv3.Client
+	raft   http.Handler
+	stop   func()
+}
+
+func (r *Replica) startEtcd() (*etcd, error) {
+	embedded, err := embed.StartEtcd(r.etcdConfig())
+	if err != nil {
+		return nil, err
+	}
+	client := v3client.New(embedded.Server)
+	return &etcd{
+		server: embedded.Server,
+		client: client,
+		raft:   etcdhttp.NewPeerHandler(embedded.GetLogger(), embedded.Server),
+		stop: func() {
+			_ = client.Close()
+			// A leader's handover takes milliseconds, unless its heir is stopping too.
+			defer time.AfterFunc(3*heartbeat, embedded.Server.HardStop).Stop()
+			embedded.Close()
+		},
+	}, nil
+}
+
+func (r *Replica) etcdConfig() *embed.Config {
+	c := embed.NewConfig()
+	c.Name, c.Dir = r.node.Name, r.node.DataDir
+	c.ClusterState = embed.ClusterStateFlagExisting // never found a group by accident
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(r.log, r.fail))
+	c.WarningApplyDuration, c.WarningUnaryRequestDuration = time.Second, time.Second
+
+	c.ListenPeerUrls, c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil, nil
+	c.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: r.node.Self().Peer}}
+	c.PeerTLSInfo = transport.TLSInfo{CertFile: r.node.TLS.Cert, KeyFile: r.node.TLS.Key, TrustedCAFile: r.node.OwnCA()}
+	c.TickMs, c.ElectionMs = uint(heartbeat.Milliseconds()), uint(electionTimeout.Milliseconds())
+
+	c.QuotaBackendBytes = r.settings.quotaBytes
+	c.MaxRequestBytes = store.MaxTxnBytes
+	c.MaxTxnOps = 1 << 16
+	// Entries here are kilobytes to megabytes, so far fewer than etcd's
+	// thousands may stay in memory and in the log files.
+	c.SnapshotCount, c.SnapshotCatchUpEntries, c.MaxWalFiles = 512, 256, 2
+	return c
+}
+
+func (e *etcd) leads() bool { return e.server.Leader() == e.server.MemberID() }
+
+// commitNothing passes an entry through the log that changes no key, and that
+// etcd accepts even when it is over its quota.
+func (e *etcd) commitNothing(ctx context.Context) error {
+	_, err := e.client.Delete(ctx, "replica/never-written")
+	return err
+}

@@ -1,0 +1,22 @@
+package replica
+
+import (
+	"context"
+	"time"
+)
+
+// Unaware returns the term as held by a leader that has not noticed its end.
+func (t Term) Unaware() *Term {
+	t.ctx = context.Background()
+	return &t
+}
+
+// Cramped shrinks the store and hurries its upkeep.
+func Cramped(quotaBytes int64) Option {
+	return func(s *settings) {
+		s.quotaBytes, s.slackBytes, s.upkeepInterval = quotaBytes, 1<<20, 200*time.Millisecond
+	}
+}
+
+// DatabaseBytes returns the size of the database, free pages included.
+func (r *Replica) DatabaseBytes() int64 { return r.etcd.Load().server.Backend().Size() }

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+)
+
+// failureVariable carries the cause of a failure across the restart. A full
+// disk could not.
+const failureVariable = "TIELINED_LAST_FAILURE"
+
+// RestartInPlace has the process run itself again, under the same process ID,
+// where etcd would have ended it: on a full or failing disk, say. Without this
+// option the replica panics.
+func RestartInPlace(s *settings) {
+	cause, failed := os.LookupEnv(failureVariable)
+	s.failedBefore = failed
+	s.distrustDisk = failed && !strings.Contains(cause, syscall.ENOSPC.Error())
+	s.abort = func(cause error) {
+		program, err := os.Executable()
+		if err == nil {
+			err = os.Setenv(failureVariable, fmt.Sprintf("%.1000q", cause))
+		}
+		if err == nil {
+			err = syscall.Exec(program, os.Args, os.Environ())
+		}
+		panic(errors.Join(cause, err))
+	}
+}
+
+// fail does not return.
+func (r *Replica) fail(cause error) {
+	r.log.Error("the replica must start again", "cause", cause)
+	r.settings.abort(cause)
+}
+
+// etcdLogger passes etcd's warnings to log, and its last words to fail.
+func etcdLogger(log *slog.Logger, fail func(error)) *zap.Logger {
+	core := etcdCore{LevelEnabler: zap.WarnLevel, log: log, fail: fail}
+	// An absent peer causes the same warning many times a second. The first of
+	// each message always passes, and a fatal one has no second.
+	return zap.New(zapcore.NewSamplerWithOptions(core, time.Minute, 2, 0))
+}
+
+type etcdCore struct {
+	zapcore.LevelEnabler
+	log  *slog.Logger
+	fail func(error)
+}
+
+func (c etcdCore) With([]zapcore.Field) zapcore.Core { return c }
+func (c etcdCore) Sync() error                       { return nil }
+
+func (c etcdCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if !c.Enabled(entry.Level) {
+		return checked
+	}
+	return checked.AddCore(entry, c)
+}
+
+func (c etcdCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
+	details := zapcore.NewMapObjectEncoder()
+	for _, field := range fields {
+		field.AddTo(details)
+	}
+	if entry.Level < zap.PanicLevel {
+		c.log.Warn("etcd: "+entry.Message, "details", details.Fields)
+		return nil
+	}
+	c.fail(fmt.Errorf("etcd: %s %v", entry.Message, details.Fields))
+	return nil
+}

@@ -1,0 +1,179 @@
+package replica_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tieline/internal/identity/identitytest"
+	"tieline/internal/replica"
+	"tieline/internal/replica/replicatest"
+	"tieline/internal/replica/store"
+)
+
+// group runs replicas in this process.
+type group struct {
+	t           *testing.T
+	authorities *identitytest.Authorities
+	members     []*member
+	options     []replica.Option
+}
+
+type member struct {
+	replicatest.Member
+	*replica.Replica // nil while stopped
+	term             atomic.Pointer[replica.Term]
+}
+
+func startGroup(t *testing.T, size int, options ...replica.Option) *group {
+	t.Parallel()
+	g := &group{t: t, authorities: identitytest.New(t, "north"), options: options}
+	g.adopt(replicatest.Coordinator(t, g.authorities, size, "north"))
+	g.start(g.members...)
+	g.awaitReady(g.members...)
+	return g
+}
+
+func (g *group) adopt(founded []replicatest.Member) {
+	for _, m := range founded {
+		g.members = append(g.members, &member{Member: m})
+	}
+	g.t.Cleanup(func() { g.stop(g.members...) })
+}
+
+func (g *group) start(members ...*member) {
+	for _, m := range members {
+		log := slog.New(slog.NewTextHandler(g.t.Output(), nil)).With("node", m.Name)
+		started, err := replica.Start(m.Node, log, g.options...)
+		must(g.t, err)
+		m.Replica = started
+		led := make(chan struct{})
+		g.t.Cleanup(func() { <-led }) // so that it logs nothing after the test
+		go func() {
+			defer close(led)
+			started.Lead(g.t.Context(), func(ctx context.Context, term *replica.Term) error {
+				m.term.Store(term)
+				<-ctx.Done()
+				m.term.CompareAndSwap(term, nil)
+				return nil
+			})
+		}()
+	}
+}
+
+func (g *group) stop(members ...*member) {
+	for _, m := range members {
+		if m.Replica != nil {
+			m.Close()
+			m.Replica = nil
+			m.term.Store(nil)
+		}
+	}
+}
+
+func (g *group) awaitReady(members ...*member) {
+	g.t.Helper()
+	for _, m := range members {
+		eventually(g.t, m.Ready)
+	}
+}
+
+// awaitWaiting waits for a member to give this reason for not being ready.
+func (g *group) awaitWaiting(m *member, reason string) {
+	g.t.Helper()
+	eventually(g.t, func() error {
+		_, err := m.Get(g.t.Context(), "any")
+		if err == nil {
+			g.t.Fatalf("%s answers, but should wait", m.Name)
+		}
+		if !strings.Contains(err.Error(), reason) {
+			return err
+		}
+		return nil
+	})
+}
+
+// roles returns the leader, its term and the other members.
+func (g *group) roles() (leader *member, term *replica.Term, rest []*member) {
+	g.t.Helper()
+	eventually(g.t, func() error {
+		for _, leader = range g.members {
+			if term = leader.term.Load(); term != nil {
+				_, err := term.Commit(g.t.Context(), put("probe", ""))
+				return err
+			}
+		}
+		return fmt.Errorf("no leader")
+	})
+	for _, m := range g.members {
+		if m != leader {
+			rest = append(rest, m)
+		}
+	}
+	return leader, term, rest
+}
+
+func (g *group) put(key, value string) {
+	g.t.Helper()
+	eventually(g.t, func() error {
+		_, term, _ := g.roles()
+		_, err := term.Commit(g.t.Context(), put(key, value))
+		return err
+	})
+}
+
+// expect fails if the first answer of any of the members is not this value.
+func (g *group) expect(key, value string, members ...*member) {
+	g.t.Helper()
+	for _, m := range members {
+		eventually(g.t, func() error {
+			entry, err := m.Get(g.t.Context(), key)
+			if err == nil && string(entry.Value) != value {
+				g.t.Fatalf("%s has %s = %.40q, want %.40q", m.Name, key, entry.Value, value)
+			}
+			return err
+		})
+	}
+}
+
+func put(key, value string) store.Txn {
+	return store.Txn{Put: map[string][]byte{key: []byte(value)}}
+}
+
+func wipe(t *testing.T, dir string) { must(t, os.RemoveAll(dir)) }
+
+// copyDisk returns a function that puts the directory back as it is now.
+func copyDisk(t *testing.T, dir string) (rollBack func()) {
+	saved := t.TempDir()
+	must(t, os.CopyFS(saved, os.DirFS(dir)))
+	return func() {
+		wipe(t, dir)
+		must(t, os.CopyFS(dir, os.DirFS(saved)))
+	}
+}
+
+// eventually allows the two minutes in which a replica must be back.
+func eventually(t *testing.T, try func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		err := try()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

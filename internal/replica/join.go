@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tieline/internal/replica/disk"
+	"tieline/internal/replica/rejoin"
+)
+
+// The pause between attempts to join grows from the first to the second.
+const (
+	shortestPause = 50 * time.Millisecond
+	longestPause  = 500 * time.Millisecond
+)
+
+// join starts etcd once package rejoin says that it may vote. It returns nil
+// only if ctx ends first.
+func (r *Replica) join(ctx context.Context) *etcd {
+	if r.settings.failedBefore && !sleep(ctx, longestPause) { // a lasting fault must not spin
+		return nil
+	}
+	var previous rejoin.Survey
+	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
+		e, err := r.tryToJoin(ctx, &previous)
+		if errors.Is(err, rejoin.ErrAskAgain) {
+			e, err = r.tryToJoin(ctx, &previous)
+		}
+		if err == nil || ctx.Err() != nil {
+			return e
+		}
+		r.wait(err)
+		if !sleep(ctx, pause) {
+			return nil
+		}
+	}
+}
+
+func (r *Replica) tryToJoin(ctx context.Context, previous *rejoin.Survey) (*etcd, error) {
+	if r.held.Load() == nil {
+		if err := r.inspectDisk(); err != nil {
+			return nil, err
+		}
+	}
+	own := *r.held.Load()
+	others := r.peers.others()
+	evidence := rejoin.Evidence{
+		Self:     r.reportHeld(own),
+		Others:   others,
+		Override: r.override.Load(),
+		Previous: *previous,
+		Latest:   r.peers.survey(ctx, others),
+	}
+	*previous = evidence.Latest
+	plan, err := rejoin.Decide(evidence)
+	if err != nil {
+		return nil, err
+	}
+	image, err := r.obtain(ctx, plan, own)
+	if err != nil {
+		return nil, fmt.Errorf("copying from %s: %w", plan.Source, err)
+	}
+	r.log.Info("joining the group", "log_from", plan.Source, "kept_database", image.Database == own.Database,
+		"had_entry", own.Log.Last().Index, "has_entry", image.Log.Last().Index, "override", evidence.Override)
+	return r.installAndStart(image)
+}
+
+func (r *Replica) inspectDisk() error {
+	dir, err := disk.Open(r.node.DataDir, r.group)
+	if err != nil {
+		return err
+	}
+	image, err := dir.Inspect()
+	if err != nil {
+		r.log.Warn("this replica has no usable state and needs the group's", "cause", err)
+	}
+	r.dir = dir
+	r.held.Store(&image)
+	return nil
+}
+
+// obtain returns the state that the plan calls for.
+func (r *Replica) obtain(ctx context.Context, plan rejoin.Plan, own disk.Image) (disk.Image, error) {
+	image := own
+	if plan.Source != r.node.Name {
+		if r.settings.distrustDisk {
+			own = disk.Image{} // etcd failed on this database, though it passes inspection
+		}
+		transfer, err := r.peers.fetch(ctx, plan.Source, own.Log)
+		if err != nil {
+			return disk.Image{}, err
+		}
+		defer transfer.Close()
+		if image, err = r.dir.Receive(transfer, own); err != nil {
+			return disk.Image{}, err
+		}
+	}
+	if image.Log.Generation != plan.Generation || image.Log.Last().Compare(plan.Last) < 0 {
+		return disk.Image{}, errors.New("its log has gone back since it reported")
+	}
+	image.Log.Term = max(image.Log.Term, plan.Term)
+	return image, nil
+}
+
+func (r *Replica) installAndStart(image disk.Image) (*etcd, error) {
+	r.files.Lock()
+	defer r.files.Unlock()
+	image, err := r.dir.Install(image)
+	if err != nil {
+		return nil, fmt.Errorf("writing to the data directory: %w", err)
+	}
+	// From here etcd may change the disk at any time, so the held image would be
+	// a false report. The replica is silent until etcd can speak for it.
+	r.held.Store(nil)
+	e, err := r.startEtcd()
+	if err != nil {
+		r.fail(err)
+	}
+	r.etcd.Store(e)
+	return e, nil
+}

@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"os"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+
+	"tieline/internal/replica/disk"
+	"tieline/internal/replica/rejoin"
+)
+
+// The peer port's own paths. All others are etcd's.
+const (
+	reportPath   = "/tieline/report"
+	transferPath = "/tieline/transfer"
+	overridePath = "/tieline/override"
+)
+
+// holding is what the asker of a transfer has: a database of this generation
+// that has applied this entry. The zero value asks for everything.
+type holding struct {
+	Generation uint64
+	Applied    rejoin.Position
+}
+
+var errStarting = errors.New("starting")
+
+// servePeers opens the peer port, which answers before etcd runs.
+func (r *Replica) servePeers() error {
+	// etcd's streams rely on a write to a dead peer timing out.
+	listener, err := transport.NewTimeoutListener(r.node.Listen.Peer, "http", nil, 0, rafthttp.ConnWriteTimeout)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.Handle("POST "+reportPath, fallible(r.serveReport))
+	mux.Handle("POST "+transferPath, fallible(r.serveTransfer))
+	mux.Handle("POST "+overridePath, fallible(r.serveOverride))
+	mux.Handle("/", fallible(r.serveRaft))
+	r.peerServer = &http.Server{
+		Handler:           mux,
+		ReadHeaderTimeout: peerPatience,
+		IdleTimeout:       5 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(r.log.Handler(), slog.LevelDebug),
+	}
+	go r.peerServer.Serve(tls.NewListener(listener, r.node.Credentials.PeerTLS()))
+	return nil
+}
+
+func fallible(serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) {
+		if err := serve(w, request); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		}
+	}
+}
+
+func (r *Replica) serveRaft(w http.ResponseWriter, request *http.Request) error {
+	e := r.etcd.Load()
+	if e == nil {
+		return errStarting
+	}
+	e.raft.ServeHTTP(w, request)
+	return nil
+}
+
+func (r *Replica) serveOverride(http.ResponseWriter, *http.Request) error {
+	if r.etcd.Load() == nil {
+		r.log.Warn("an operator has declared the silent members gone for good")
+		r.override.Store(true)
+	}
+	return nil
+}
+
+func (r *Replica) serveReport(w http.ResponseWriter, request *http.Request) error {
+	if held := r.held.Load(); held != nil {
+		return json.NewEncoder(w).Encode(r.reportHeld(*held))
+	}
+	e := r.etcd.Load()
+	if e == nil {
+		return errStarting
+	}
+	state := rejoin.Voting
+	if e.leads() {
+		ctx, cancel := context.WithTimeout(request.Context(), electionTimeout)
+		defer cancel()
+		if e.commitNothing(ctx) != nil || !e.leads() {
+			return errors.New("leading without a majority")
+		}
+		state = rejoin.Leading
+	}
+	log, err := r.dir.Tail()
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(w).Encode(r.report(state, log))
+}
+
+func (r *Replica) reportHeld(held disk.Image) rejoin.Report {
+	if held.Database == "" {
+		return r.report(rejoin.Blank, disk.Log{})
+	}
+	return r.report(rejoin.Waiting, held.Log)
+}
+
+func (r *Replica) report(state rejoin.State, log disk.Log) rejoin.Report {
+	return rejoin.Report{
+		Member: r.node.Name, Life: r.life, State: state,
+		Generation: log.Generation, Term: log.Term, Last: log.Last(),
+	}
+}
+
+// serveTransfer sends the log alone if it continues the asker's database.
+func (r *Replica) serveTransfer(w http.ResponseWriter, request *http.Request) error {
+	var asker holding
+	if err := json.NewDecoder(request.Body).Decode(&asker); err != nil {
+		return err
+	}
+	r.files.RLock()
+	defer r.files.RUnlock()
+	held, e := r.held.Load(), r.etcd.Load()
+	if e == nil && (held == nil || held.Database == "") {
+		return errors.New("no state to send")
+	}
+	log, err := r.dir.LogFrom(asker.Applied.Index)
+	if rest, ok := log.After(asker.Applied); err == nil && ok && log.Generation == asker.Generation {
+		return disk.Send(w, rest, nil)
+	}
+	if e != nil {
+		return r.sendLive(w, e)
+	}
+	database, err := os.Open(held.Database)
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	return disk.Send(w, held.Log, database)
+}
+
+func (r *Replica) sendLive(w http.ResponseWriter, e *etcd) error {
+	// In this order the log begins before the snapshot's last entry, and ends after it.
+	backend := e.server.Backend()
+	applied, _ := schema.ReadConsistentIndex(backend.ReadTx())
+	snapshot := backend.Snapshot()
+	defer snapshot.Close()
+	log, err := r.dir.LogFrom(applied)
+	if err != nil {
+		return err
+	}
+	return disk.Send(w, log, snapshot)
+}

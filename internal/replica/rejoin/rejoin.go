@@ -1,0 +1,151 @@
+// Package rejoin decides when a replica that has just started may vote again,
+// and with whose log. It is pure: the caller asks the other members, and copies.
+//
+// Raft assumes that a member remembers every entry it acknowledged and every
+// vote it cast. A disk that was swapped for an older copy breaks that, and
+// cannot tell. So no start trusts its own disk: each recovers those promises
+// from the group, much as in Viewstamped Replication (Liskov and Cowling 2012,
+// section 4.3). This is safe while the members that have lost state and not yet
+// rejoined are a minority. journal/rejoining.md has the argument.
+package rejoin
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Position is the place of an entry in a raft log.
+type Position struct {
+	Term, Index uint64
+}
+
+// Compare orders logs by their last entries, as a raft election does.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+// State is how far a member has come since it started.
+type State string
+
+// The states of a member.
+const (
+	Blank   State = "blank"   // its disk is empty or damaged
+	Waiting State = "waiting" // its disk is readable, but may be old
+	Voting  State = "voting"  // it has rejoined, and does not lead
+	Leading State = "leading" // it leads, and has committed a write since it was asked
+)
+
+// Report is what a member says of itself. A leader that cannot commit says
+// nothing: it may still be counting the asker's forgotten acknowledgements.
+type Report struct {
+	Member string
+	Life   string // differs at each start of the member
+	State  State
+	// Generation is the term in which the group was founded or last restored.
+	// Terms leap at a restore, so a later generation has the later log.
+	Generation uint64
+	Term       uint64
+	Last       Position
+}
+
+// Survey holds the reports of the other members that answered, by name.
+type Survey map[string]Report
+
+// Evidence is all that a starting member knows.
+type Evidence struct {
+	Self   Report
+	Others []string // the rest of the group
+	// Both surveys began after this member started, and Latest after Previous ended.
+	Previous, Latest Survey
+	// Override is an operator's word that the silent members are gone for good,
+	// and that no disk among the others is old.
+	Override bool
+}
+
+// Plan is how to rejoin: take the log of Source, which must reach Last or
+// beyond, and enter Term or a later one with the vote in it already spent.
+type Plan struct {
+	Source     string
+	Generation uint64
+	Term       uint64
+	Last       Position
+}
+
+// ErrAskAgain means that one more survey may settle the matter.
+var ErrAskAgain = errors.New("confirming the other members' reports")
+
+// Decide returns a plan, or the reason to wait.
+func Decide(e Evidence) (Plan, error) {
+	heard, silent := []Report{e.Self}, []string(nil)
+	for _, name := range e.Others {
+		if report, ok := e.Latest[name]; ok {
+			heard = append(heard, report)
+		} else {
+			silent = append(silent, name)
+		}
+	}
+
+	// A write that a majority accepted without this member comes after all that
+	// it acknowledged, and outdates every candidate that it may have voted for.
+	if i := slices.IndexFunc(heard, func(r Report) bool { return r.State == Leading }); i >= 0 {
+		return follow(heard[i], heard), nil
+	}
+
+	// Otherwise any one silent member may be the only other to know of a write
+	// or a candidacy that this member has forgotten.
+	minority := len(e.Others) / 2
+	if len(silent) > 0 && (!e.Override || len(silent) > minority) {
+		return Plan{}, fmt.Errorf("no leader answers, nor does %s, which may hold writes that this disk has lost",
+			strings.Join(silent, " or "))
+	}
+	best := slices.MaxFunc(heard, func(a, b Report) int { return a.Last.Compare(b.Last) }) // the first: Self on a tie
+	if err := checkSurvivors(best, heard, len(silent), minority); err != nil {
+		return Plan{}, err
+	}
+
+	// One survey is not an instant. A leader could commit with this member's old
+	// acknowledgement after the first reply, and lose its disk before the last.
+	for _, report := range heard[1:] {
+		if e.Previous[report.Member].Life != report.Life {
+			return Plan{}, ErrAskAgain
+		}
+	}
+	return follow(best, heard), nil
+}
+
+// checkSurvivors reports evidence that more than a minority has lost its state.
+func checkSurvivors(best Report, heard []Report, silent, minority int) error {
+	if best.State == Blank {
+		return errors.New("no member has a readable disk: restore a backup, or found the group if it is new")
+	}
+	var lost []string
+	for _, report := range heard {
+		if report.Generation == best.Generation {
+			continue
+		}
+		if report.State == Voting {
+			return fmt.Errorf("%s was restored from a backup, but %s still runs the old group: stop it", best.Member, report.Member)
+		}
+		lost = append(lost, report.Member)
+	}
+	// Until its first election a generation has acknowledged nothing.
+	newborn := best.Last.Term == best.Generation
+	if len(lost)+silent > minority && !newborn {
+		return fmt.Errorf("with the disk of %s lost, too few remain to hold every write: restore a backup",
+			strings.Join(lost, " and "))
+	}
+	return nil
+}
+
+func follow(source Report, heard []Report) Plan {
+	plan := Plan{Source: source.Member, Generation: source.Generation, Last: source.Last}
+	for _, report := range heard {
+		if report.Generation == source.Generation {
+			plan.Term = max(plan.Term, report.Term)
+		}
+	}
+	return plan
+}

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// keepUp bounds the store's size until ctx ends or etcd stops.
+func (r *Replica) keepUp(ctx context.Context, e *etcd) {
+	ticker := time.NewTicker(r.settings.upkeepInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.server.StopNotify():
+			return
+		case <-ticker.C:
+		}
+		err := errors.Join(compact(ctx, e), r.defragment(e), r.liftAlarms(ctx, e))
+		if err != nil && ctx.Err() == nil {
+			r.log.Warn("upkeep failed", "cause", err)
+		}
+	}
+}
+
+// compact drops all history, since store.Reader offers none.
+func compact(ctx context.Context, e *etcd) error {
+	revision := e.server.KV().Rev()
+	if !e.leads() || revision <= e.server.KV().FirstRev() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if _, err := e.client.Compact(ctx, revision); !errors.Is(err, rpctypes.ErrCompacted) {
+		return err
+	}
+	return nil
+}
+
+// defragment returns free pages to the file system. Meanwhile the member goes on
+// acknowledging entries but applies none, which a run would notice only on the
+// leader. So the leader just reuses its free pages, unless writes have stopped anyway.
+func (r *Replica) defragment(e *etcd) error {
+	size, used := e.server.Backend().Size(), e.server.Backend().SizeInUse()
+	wasteful := size-used > max(used, r.settings.slackBytes) && !e.leads()
+	curesAlarm := len(e.server.Alarms()) > 0 && !r.hasRoom(size) && r.hasRoom(used)
+	if !wasteful && !curesAlarm {
+		return nil
+	}
+	r.log.Info("defragmenting", "bytes", size, "bytes_in_use", used)
+	return e.server.Defragment()
+}
+
+// liftAlarms lets writes resume. etcd stops them when a member passes its quota,
+// and leaves them stopped. A member that is still too full raises a new alarm.
+func (r *Replica) liftAlarms(ctx context.Context, e *etcd) error {
+	if !e.leads() || !r.hasRoom(e.server.Backend().Size()) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for _, alarm := range e.server.Alarms() {
+		if alarm.Alarm == etcdserverpb.AlarmType_NOSPACE {
+			if _, err := e.client.AlarmDisarm(ctx, (*clientv3.AlarmMember)(alarm)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Replica) hasRoom(bytes int64) bool { return bytes < r.settings.quotaBytes/10*8 }
