@@ -12,8 +12,9 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/raft/v3"
 
-	"tieline/internal/replica/store"
+	"tieline/internal/store"
 )
 
 // A follower campaigns after one to two election timeouts of silence.
@@ -63,7 +64,7 @@ func (r *Replica) etcdConfig() *embed.Config {
 	c.TickMs, c.ElectionMs = uint(heartbeat.Milliseconds()), uint(electionTimeout.Milliseconds())
 
 	c.QuotaBackendBytes = r.settings.quotaBytes
-	c.MaxRequestBytes = store.MaxTxnBytes
+	c.MaxRequestBytes = store.MaxChangeBytes
 	c.MaxTxnOps = 1 << 16
 	// Entries here are kilobytes to megabytes, so far fewer than etcd's
 	// thousands may stay in memory and in the log files.
@@ -78,4 +79,21 @@ func (e *etcd) leads() bool { return e.server.Leader() == e.server.MemberID() }
 func (e *etcd) commitNothing(ctx context.Context) error {
 	_, err := e.client.Delete(ctx, "replica/never-written")
 	return err
+}
+
+// whileLeaderStays ends at the next change of leader. A proposal that was sent
+// to the old one is probably lost, and etcd would wait out its whole time-out.
+func (e *etcd) whileLeaderStays(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	changed := e.server.LeaderChangedNotify()
+	if e.server.Lead() != raft.None { // or else the proposal waits here for the next leader
+		go func() {
+			select {
+			case <-changed:
+				cancel()
+			case <-ctx.Done():
+			}
+		}()
+	}
+	return ctx, cancel
 }

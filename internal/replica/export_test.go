@@ -1,15 +1,6 @@
 package replica
 
-import (
-	"context"
-	"time"
-)
-
-// Unaware returns the term as held by a leader that has not noticed its end.
-func (t Term) Unaware() *Term {
-	t.ctx = context.Background()
-	return &t
-}
+import "time"
 
 // Cramped shrinks the store and hurries its upkeep.
 func Cramped(quotaBytes int64) Option {

@@ -13,7 +13,7 @@ import (
 	"tieline/internal/identity/identitytest"
 	"tieline/internal/replica"
 	"tieline/internal/replica/replicatest"
-	"tieline/internal/replica/store"
+	"tieline/internal/store"
 )
 
 // group runs replicas in this process.
@@ -87,7 +87,7 @@ func (g *group) awaitReady(members ...*member) {
 func (g *group) awaitWaiting(m *member, reason string) {
 	g.t.Helper()
 	eventually(g.t, func() error {
-		_, err := m.Get(g.t.Context(), "any")
+		_, err := get(g.t, m, "any")
 		if err == nil {
 			g.t.Fatalf("%s answers, but should wait", m.Name)
 		}
@@ -104,7 +104,7 @@ func (g *group) roles() (leader *member, term *replica.Term, rest []*member) {
 	eventually(g.t, func() error {
 		for _, leader = range g.members {
 			if term = leader.term.Load(); term != nil {
-				_, err := term.Commit(g.t.Context(), put("probe", ""))
+				_, err := term.Write(g.t.Context(), put("probe", ""))
 				return err
 			}
 		}
@@ -122,7 +122,7 @@ func (g *group) put(key, value string) {
 	g.t.Helper()
 	eventually(g.t, func() error {
 		_, term, _ := g.roles()
-		_, err := term.Commit(g.t.Context(), put(key, value))
+		_, err := term.Write(g.t.Context(), put(key, value))
 		return err
 	})
 }
@@ -132,17 +132,23 @@ func (g *group) expect(key, value string, members ...*member) {
 	g.t.Helper()
 	for _, m := range members {
 		eventually(g.t, func() error {
-			entry, err := m.Get(g.t.Context(), key)
-			if err == nil && string(entry.Value) != value {
-				g.t.Fatalf("%s has %s = %.40q, want %.40q", m.Name, key, entry.Value, value)
+			got, err := get(g.t, m, key)
+			if err == nil && got != value {
+				g.t.Fatalf("%s has %s = %.40q, want %.40q", m.Name, key, got, value)
 			}
 			return err
 		})
 	}
 }
 
-func put(key, value string) store.Txn {
-	return store.Txn{Put: map[string][]byte{key: []byte(value)}}
+func put(key, value string) store.Change {
+	return store.Change{Put: []store.Entry{{Key: key, Value: []byte(value)}}}
+}
+
+func get(t *testing.T, s store.Store, key string) (string, error) {
+	var value []byte
+	err := store.Read(t.Context(), s, store.Bytes(key, &value))
+	return string(value), err
 }
 
 func wipe(t *testing.T, dir string) { must(t, os.RemoveAll(dir)) }

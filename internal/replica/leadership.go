@@ -2,49 +2,84 @@ package replica
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"tieline/internal/config"
-	"tieline/internal/replica/store"
+	"tieline/internal/store"
 )
 
-const epochKey = "replica/epoch"
+const claimKey = "replica/claim"
 
-// Term is one replica's time as leader. It is a store.Store whose every write
-// compares the epoch, so a leader that was paused and replaced writes nothing.
+// Claim records who began the latest term. Its epoch is above all earlier ones.
+type Claim struct {
+	Epoch  uint64 `json:"epoch"`
+	Leader string `json:"leader"`
+}
+
+func (c Claim) entry() store.Entry {
+	value, _ := json.Marshal(c) // cannot fail
+	return store.Entry{Key: claimKey, Value: value}
+}
+
+// stands holds while no later claim has been made.
+func (c Claim) stands() []store.Condition {
+	return []store.Condition{{Key: claimKey, Exists: c.Epoch != 0, Value: c.entry().Value}}
+}
+
+// Term is one replica's time as leader. It is a store.Store whose every read and
+// write compares the epoch, so a leader that was paused and replaced can do neither.
 type Term struct {
-	store.Reader
-	// Epoch is above that of every earlier term of the group.
-	Epoch uint64
-
+	Claim
 	replica *Replica
-	fence   int64 // the revision that claimed the epoch
-	ctx     context.Context
 	end     context.CancelFunc
 }
 
-// Commit implements store.Store.
-func (t *Term) Commit(ctx context.Context, txn store.Txn) (int64, error) {
-	if t.ctx.Err() != nil {
-		return 0, store.ErrDeposed
+// Read implements store.Store.
+func (t *Term) Read(ctx context.Context, spans []store.Span) ([][]store.Entry, error) {
+	claim, found, err := t.replica.readWithClaim(ctx, spans)
+	if err == nil && claim != t.Claim {
+		t.end()
+		return nil, store.ErrDeposed
 	}
-	ctx, cancel := within(ctx, t.ctx)
-	defer cancel()
-	revision, err := t.replica.commit(ctx, t.fence, txn)
+	return found, err
+}
+
+// Write implements store.Store.
+func (t *Term) Write(ctx context.Context, change store.Change) (bool, error) {
+	done, err := t.replica.write(ctx, t.stands(), change)
 	if errors.Is(err, store.ErrDeposed) {
 		t.end()
 	}
-	return revision, err
+	return done, err
 }
 
 // RaiseEpoch ends the term, and makes the next one's epoch greater than above.
 func (t *Term) RaiseEpoch(ctx context.Context, above uint64) error {
 	defer t.end()
-	_, err := t.Commit(ctx, putEpoch(max(t.Epoch, above)))
+	raised := Claim{Epoch: max(t.Epoch+1, above), Leader: t.Leader}
+	_, err := t.Write(ctx, store.Change{Put: []store.Entry{raised.entry()}})
 	return err
+}
+
+// LatestClaim reads the latest claim linearizably. It is zero before the first.
+func (r *Replica) LatestClaim(ctx context.Context) (Claim, error) {
+	claim, _, err := r.readWithClaim(ctx, nil)
+	return claim, err
+}
+
+func (r *Replica) readWithClaim(ctx context.Context, spans []store.Span) (Claim, [][]store.Entry, error) {
+	var claim Claim
+	found, err := r.Read(ctx, append([]store.Span{store.Key(claimKey)}, spans...))
+	if err == nil && len(found[0]) > 0 {
+		err = json.Unmarshal(found[0][0].Value, &claim)
+	}
+	if err != nil {
+		return Claim{}, nil, err
+	}
+	return claim, found[1:], nil
 }
 
 // Leader returns the member believed to lead. It is a hint for redirecting.
@@ -77,7 +112,7 @@ func (r *Replica) Lead(ctx context.Context, lead func(context.Context, *Term) er
 			}
 			continue
 		}
-		if err := r.serveTerm(ctx, e, lead); err != nil && !errors.Is(err, context.Canceled) {
+		if err := r.serveTerm(ctx, e, lead); err != nil && ctx.Err() == nil && !errors.Is(err, context.Canceled) {
 			r.log.Warn("leading failed", "cause", err)
 		}
 		sleep(ctx, heartbeat)
@@ -92,45 +127,35 @@ func (r *Replica) serveTerm(ctx context.Context, e *etcd, lead func(context.Cont
 		for e.leads() && sleep(ctx, heartbeat) { // etcd announces a new leader, but not the lack of one
 		}
 	}()
-	epoch, fence, err := r.claimEpoch(ctx)
+	claim, err := r.claim(ctx)
 	if err != nil {
 		return fmt.Errorf("claiming an epoch: %w", err)
 	}
-	go func() {
-		defer end()
-		r.awaitClaimAfter(ctx, fence)
-	}()
-	r.log.Info("term began", "epoch", epoch)
-	defer r.log.Info("term ended", "epoch", epoch)
-	return lead(ctx, &Term{Reader: r, Epoch: epoch, replica: r, fence: fence, ctx: ctx, end: end})
+	term := &Term{Claim: claim, replica: r, end: end}
+	go term.watchForRivals(ctx)
+	r.log.Info("term began", "epoch", claim.Epoch)
+	defer r.log.Info("term ended", "epoch", claim.Epoch)
+	return lead(ctx, term)
 }
 
-func (r *Replica) claimEpoch(ctx context.Context) (epoch uint64, fence int64, err error) {
-	current, err := r.Get(ctx, epochKey)
-	if err == nil && current.Exists() {
-		epoch, err = strconv.ParseUint(string(current.Value), 10, 64)
-	}
+func (r *Replica) claim(ctx context.Context) (Claim, error) {
+	previous, err := r.LatestClaim(ctx)
 	if err != nil {
-		return 0, 0, err
+		return Claim{}, err
 	}
-	fence, err = r.commit(ctx, current.Revision, putEpoch(epoch+1))
-	return epoch + 1, fence, err
+	claim := Claim{Epoch: previous.Epoch + 1, Leader: r.node.Name}
+	_, err = r.write(ctx, previous.stands(), store.Change{Put: []store.Entry{claim.entry()}})
+	return claim, err
 }
 
-// awaitClaimAfter notices the claim of a former leader that arrives late.
-func (r *Replica) awaitClaimAfter(ctx context.Context, fence int64) {
-	for changed := r.Watch(ctx, epochKey); ; {
+// watchForRivals ends an idle term if a former leader's claim arrives late.
+func (t *Term) watchForRivals(ctx context.Context) {
+	for changed := t.replica.Watch(ctx, claimKey); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-changed:
-			if current, err := r.Get(ctx, epochKey); err == nil && current.Revision != fence {
-				return
-			}
+			_, _ = t.Read(ctx, nil) // which ends the term if it has been replaced
 		}
 	}
-}
-
-func putEpoch(epoch uint64) store.Txn {
-	return store.Txn{Put: map[string][]byte{epochKey: strconv.AppendUint(nil, epoch, 10)}}
 }

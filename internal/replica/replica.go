@@ -16,10 +16,10 @@ import (
 
 	"tieline/internal/config"
 	"tieline/internal/replica/disk"
-	"tieline/internal/replica/store"
+	"tieline/internal/store"
 )
 
-// Replica is a running member of a group. It is a store.Reader; only a Term writes.
+// Replica is a running member of a group. It is a store.Store.
 type Replica struct {
 	node       *config.Node
 	group      disk.Group
@@ -36,6 +36,7 @@ type Replica struct {
 	files    sync.RWMutex
 	etcd     atomic.Pointer[etcd]
 	override atomic.Bool
+	calls    sync.RWMutex // keeps etcd from stopping under a read or write
 
 	waitingFor atomic.Pointer[error]
 	caughtUp   chan struct{}
@@ -141,6 +142,8 @@ func (r *Replica) awaitEtcd(ctx context.Context) *etcd {
 func (r *Replica) Close() {
 	r.close()
 	<-r.done
+	r.calls.Lock()
+	defer r.calls.Unlock()
 	if e := r.etcd.Load(); e != nil {
 		e.stop()
 	}

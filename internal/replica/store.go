@@ -8,53 +8,157 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	servererrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"tieline/internal/replica/disk"
-	"tieline/internal/replica/store"
+	"tieline/internal/store"
 )
 
 // callTimeout outlasts an election, and leaves a caller time to try elsewhere.
 const callTimeout = 5 * time.Second
 
-// Get implements store.Reader.
-func (r *Replica) Get(ctx context.Context, key string) (store.Entry, error) {
-	entries, err := r.read(ctx, key)
-	if len(entries) == 0 {
-		return store.Entry{Key: key}, err
-	}
-	return entries[0], nil
-}
-
-// List implements store.Reader.
-func (r *Replica) List(ctx context.Context, prefix string) ([]store.Entry, error) {
-	return r.read(ctx, prefix, clientv3.WithPrefix())
-}
-
-func (r *Replica) read(ctx context.Context, key string, options ...clientv3.OpOption) ([]store.Entry, error) {
-	if err := r.Ready(); err != nil {
+// Read implements store.Store.
+func (r *Replica) Read(ctx context.Context, spans []store.Span) ([][]store.Entry, error) {
+	found := make([][]store.Entry, len(spans))
+	err := r.call(ctx, func(ctx context.Context, e *etcd) error {
+		// This is etcd's own linearizable read, taken apart so that one snapshot
+		// can serve a span's keys and then only the values that are wanted.
+		err := e.server.LinearizableReadNotify(ctx)
+		for errors.Is(err, servererrors.ErrLeaderChanged) {
+			err = e.server.LinearizableReadNotify(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		snapshot := e.server.KV().Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
+		defer snapshot.End()
+		for i, span := range spans {
+			if found[i], err = r.readSpan(ctx, snapshot, span); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	client := r.etcd.Load().client
-	response, err := client.Get(ctx, key, options...)
-	for errors.Is(err, rpctypes.ErrLeaderChanged) {
-		response, err = client.Get(ctx, key, options...)
+	return found, nil
+}
+
+func (r *Replica) readSpan(ctx context.Context, snapshot mvcc.ReadView, span store.Span) ([]store.Entry, error) {
+	start, end := []byte(span.Key), []byte(nil)
+	if span.Prefix {
+		end = []byte(clientv3.GetPrefixRangeEnd(span.Key))
 	}
-	if err != nil {
-		return nil, r.explain(err)
-	}
-	entries := make([]store.Entry, len(response.Kvs))
-	for i, record := range response.Kvs {
-		entries[i] = store.Entry{Key: string(record.Key), Revision: record.ModRevision}
-		if entries[i].Value, err = disk.Unseal(entries[i].Key, record.Value); err != nil {
-			r.fail(err) // the next start finds the damage and replaces the database
+	if span.Last > 0 {
+		keys, err := snapshot.Range(ctx, start, end, mvcc.RangeOptions{FastKeysOnly: true})
+		if err != nil {
+			return nil, err
 		}
+		if skipped := len(keys.KVs) - span.Last; skipped > 0 {
+			start = keys.KVs[skipped].Key
+		}
+	}
+	records, err := snapshot.Range(ctx, start, end, mvcc.RangeOptions{FastKeysOnly: span.KeysOnly})
+	if err != nil {
+		return nil, err
+	}
+	var entries []store.Entry
+	for _, record := range records.KVs {
+		entry := store.Entry{Key: string(record.Key), Revision: record.ModRevision}
+		if !span.KeysOnly {
+			if entry.Value, err = disk.Unseal(entry.Key, record.Value); err != nil {
+				r.fail(err) // the next start finds the damage and replaces the database
+			}
+		}
+		entries = append(entries, entry)
 	}
 	return entries, nil
 }
 
-// Watch implements store.Reader.
+// Write implements store.Store. It works at any member and compares no epoch.
+func (r *Replica) Write(ctx context.Context, change store.Change) (bool, error) {
+	return r.write(ctx, nil, change)
+}
+
+// write returns store.ErrDeposed unless the fence holds.
+func (r *Replica) write(ctx context.Context, fence []store.Condition, change store.Change) (bool, error) {
+	var response *clientv3.TxnResponse
+	err := r.call(ctx, func(ctx context.Context, e *etcd) (err error) {
+		ctx, cancel := e.whileLeaderStays(ctx)
+		defer cancel()
+		response, err = e.client.Txn(ctx).
+			If(comparisons(fence)...).
+			Then(clientv3.OpTxn(comparisons(change.If), operations(change), nil)).
+			Commit()
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	if !response.Succeeded {
+		return false, store.ErrDeposed
+	}
+	return response.Responses[0].GetResponseTxn().GetSucceeded(), nil
+}
+
+func comparisons(conditions []store.Condition) []clientv3.Cmp {
+	all := make([]clientv3.Cmp, len(conditions))
+	for i, c := range conditions {
+		switch {
+		case !c.Exists:
+			all[i] = clientv3.Compare(clientv3.Version(c.Key), "=", 0)
+		case c.Value == nil:
+			all[i] = clientv3.Compare(clientv3.Version(c.Key), ">", 0)
+		default:
+			all[i] = clientv3.Compare(clientv3.Value(c.Key), "=", string(disk.Seal(c.Key, c.Value)))
+		}
+	}
+	return all
+}
+
+func operations(change store.Change) []clientv3.Op {
+	var all []clientv3.Op
+	for _, span := range change.Delete {
+		if span.Prefix {
+			all = append(all, clientv3.OpDelete(span.Key, clientv3.WithPrefix()))
+		} else {
+			all = append(all, clientv3.OpDelete(span.Key))
+		}
+	}
+	for _, entry := range change.Put {
+		all = append(all, clientv3.OpPut(entry.Key, string(disk.Seal(entry.Key, entry.Value))))
+	}
+	return all
+}
+
+// call is the gate: it uses etcd only once it has caught up, and translates its errors.
+func (r *Replica) call(ctx context.Context, use func(context.Context, *etcd) error) error {
+	r.calls.RLock()
+	defer r.calls.RUnlock()
+	if err := r.Ready(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	defer context.AfterFunc(r.closed, cancel)()
+	switch err := use(ctx, r.etcd.Load()); {
+	case errors.Is(err, rpctypes.ErrNoSpace):
+		return store.ErrFull
+	case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
+		return store.ErrTooLarge
+	case err == nil, errors.Is(err, rpctypes.ErrDuplicateKey), errors.Is(err, rpctypes.ErrEmptyKey):
+		return err
+	default:
+		// Not wrapped: a time-out in here is not the caller's own.
+		return fmt.Errorf("%w: %s has no answer from a majority of its group: %v", store.ErrUnavailable, r.node.Name, err)
+	}
+}
+
+// Watch signals after writes under a prefix, until ctx ends. Signals merge and
+// can be spurious, so watch first, then read, and read again at each signal.
 func (r *Replica) Watch(ctx context.Context, prefix string) <-chan struct{} {
 	signals := make(chan struct{}, 1)
 	go func() {
@@ -75,62 +179,4 @@ func (r *Replica) Watch(ctx context.Context, prefix string) <-chan struct{} {
 		}
 	}()
 	return signals
-}
-
-// commit applies txn if its conditions hold and the epoch was last written at
-// the revision fence.
-func (r *Replica) commit(ctx context.Context, fence int64, txn store.Txn) (int64, error) {
-	if err := r.Ready(); err != nil {
-		return 0, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	conditions := make([]clientv3.Cmp, 0, len(txn.If))
-	for key, revision := range txn.If {
-		conditions = append(conditions, unchanged(key, revision))
-	}
-	response, err := r.etcd.Load().client.Txn(ctx).
-		If(unchanged(epochKey, fence)).
-		Then(clientv3.OpTxn(conditions, writes(txn), nil)).
-		Commit()
-	switch {
-	case err != nil:
-		return 0, r.explain(err)
-	case !response.Succeeded:
-		return 0, store.ErrDeposed
-	case !response.Responses[0].GetResponseTxn().GetSucceeded():
-		return 0, store.ErrConflict
-	}
-	return response.Header.Revision, nil
-}
-
-func unchanged(key string, revision int64) clientv3.Cmp {
-	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
-}
-
-func writes(txn store.Txn) []clientv3.Op {
-	var ops []clientv3.Op
-	for _, key := range txn.Delete {
-		ops = append(ops, clientv3.OpDelete(key))
-	}
-	for _, prefix := range txn.DeletePrefix {
-		ops = append(ops, clientv3.OpDelete(prefix, clientv3.WithPrefix()))
-	}
-	for key, value := range txn.Put {
-		ops = append(ops, clientv3.OpPut(key, string(disk.Seal(key, value))))
-	}
-	return ops
-}
-
-// explain translates an error of etcd's.
-func (r *Replica) explain(err error) error {
-	switch {
-	case errors.Is(err, rpctypes.ErrNoSpace):
-		return store.ErrFull
-	case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
-		return store.ErrTooLarge
-	case errors.Is(err, rpctypes.ErrDuplicateKey), errors.Is(err, rpctypes.ErrEmptyKey):
-		return err
-	}
-	return fmt.Errorf("%w: %s has no answer from a majority of its group: %w", store.ErrUnavailable, r.node.Name, err)
 }

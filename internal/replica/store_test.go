@@ -3,10 +3,11 @@ package replica_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
-	"tieline/internal/replica/store"
+	"tieline/internal/store"
 )
 
 func TestEveryReplicaReadsWhatTheLeaderWrote(t *testing.T) {
@@ -20,37 +21,44 @@ func TestEveryReplicaReadsWhatTheLeaderWrote(t *testing.T) {
 	}
 }
 
-func TestTransactionsAreAllOrNothing(t *testing.T) {
-	g := startGroup(t, 1)
-	_, term, _ := g.roles()
-	commit := func(txn store.Txn, want error) int64 {
+func TestChangesAreAllOrNothing(t *testing.T) {
+	g := startGroup(t, 3)
+	_, _, followers := g.roles()
+	s := followers[0]
+	write := func(want bool, change store.Change, conditions ...store.Condition) {
 		t.Helper()
-		revision, err := term.Commit(t.Context(), txn)
-		if !errors.Is(err, want) {
-			t.Fatalf("got %v, want %v", err, want)
+		change.If = conditions
+		if done, err := s.Write(t.Context(), change); err != nil || done != want {
+			t.Fatalf("under %v: wrote = %v (%v), want %v", conditions, done, err, want)
 		}
-		return revision
 	}
-	create := store.Txn{
-		If:  map[string]int64{"run/1": 0},
-		Put: map[string][]byte{"run/2": []byte("b"), "run/1": []byte("a"), "runs": nil},
+	read := func(want string, spans ...store.Span) {
+		t.Helper()
+		found, err := s.Read(t.Context(), spans)
+		must(t, err)
+		var got []string
+		for _, entry := range slices.Concat(found...) {
+			got = append(got, entry.Key+"="+string(entry.Value))
+		}
+		if strings.Join(got, " ") != want {
+			t.Fatalf("read %q, want %q", got, want)
+		}
 	}
-	revision := commit(create, nil)
-	commit(create, store.ErrConflict)
-	commit(store.Txn{If: map[string]int64{"run/1": revision, "run/2": 1}, Delete: []string{"run/1"}}, store.ErrConflict)
-	commit(put("run/1", strings.Repeat("x", store.MaxTxnBytes+1)), store.ErrTooLarge)
+	write(true, put("run/2", "b"), store.Absent("run/2"))
+	write(true, put("run/1", "a"), store.Exists("run/2"))
+	write(true, put("runs", ""), store.Condition{Key: "run/1", Exists: true, Value: []byte("a")})
+	write(false, put("run/1", "x"), store.Exists("run/1"), store.Absent("runs"))
+	write(false, put("run/1", "x"), store.Exists("run/3"))
+	write(false, put("run/1", "x"), store.Condition{Key: "run/1", Exists: true, Value: []byte("b")})
+	read("runs= run/1=a run/2=b", store.Key("runs"), store.Key("run/"), store.Under("run/"))
+	read("run/2=b", store.Span{Key: "run/", Prefix: true, Last: 1})
+	read("run/1= run/2=", store.Span{Key: "run/", Prefix: true, KeysOnly: true, Last: 3})
 
-	entries, err := term.List(t.Context(), "run/")
-	must(t, err)
-	if got, want := fmt.Sprint(entries), fmt.Sprintf("[{run/1 [97] %d} {run/2 [98] %[1]d}]", revision); got != want {
-		t.Fatalf("listed %s, want %s", got, want)
+	if _, err := s.Write(t.Context(), put("run/1", strings.Repeat("x", store.MaxChangeBytes+1))); !errors.Is(err, store.ErrTooLarge) {
+		t.Fatalf("an oversized change gave %v", err)
 	}
-	commit(store.Txn{If: map[string]int64{"run/1": revision}, DeletePrefix: []string{"run/"}}, nil)
-	entries, err = term.List(t.Context(), "run")
-	must(t, err)
-	if len(entries) != 1 || !entries[0].Exists() {
-		t.Fatalf("listed %v, want only the empty value of runs", entries)
-	}
+	write(true, store.Change{Delete: []store.Span{store.Under("run/")}})
+	read("runs=", store.Under("run"))
 }
 
 func TestAWatcherThatRereadsMissesNoLastWrite(t *testing.T) {
@@ -80,8 +88,11 @@ func TestEpochsRiseAndFenceTheTermsBefore(t *testing.T) {
 		t.Fatalf("epoch %d after raising it above 100", second.Epoch)
 	}
 	// A leader that has been paused does not know that its term has ended.
-	if _, err := first.Unaware().Commit(t.Context(), put("round", "87")); !errors.Is(err, store.ErrDeposed) {
+	if _, err := first.Write(t.Context(), put("round", "87")); !errors.Is(err, store.ErrDeposed) {
 		t.Fatalf("a deposed leader's write gave %v", err)
+	}
+	if _, err := get(t, first, "round"); !errors.Is(err, store.ErrDeposed) {
+		t.Fatalf("a deposed leader's read gave %v", err)
 	}
 	g.expect("round", "", g.members...)
 

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tieline/internal/replica/rejoin"
-	"tieline/internal/replica/store"
+	"tieline/internal/store"
 )
 
 // Found writes the first generation of a group: the same on every member.

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tieline/internal/config"
+	"tieline/internal/replica"
+	"tieline/internal/replica/rejoin"
+)
+
+// maintenanceCommands are the procedures of docs/nodes.md.
+func maintenanceCommands() []*cobra.Command {
+	return []*cobra.Command{
+		nodeCommand("init CONFIG", "Found a new group: once, before the replica's first start", found),
+		nodeCommand("backup CONFIG FILE", "Copy the state of the replica's running group to a file", backup),
+		nodeCommand("restore CONFIG FILE", "Start a stopped group again from a backup, on one replica", restore),
+		nodeCommand("override CONFIG", "Have waiting replicas go on without members that are gone for good", override),
+	}
+}
+
+// nodeCommand loads the configuration that is a command's first argument.
+func nodeCommand(use, short string, run func(*cobra.Command, *config.Node, []string) error) *cobra.Command {
+	return &cobra.Command{
+		Use:   use,
+		Short: short,
+		Args:  cobra.ExactArgs(len(strings.Fields(use)) - 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			node, err := config.Load(args[0])
+			if err != nil {
+				return err
+			}
+			return run(command, node, args[1:])
+		},
+	}
+}
+
+func found(_ *cobra.Command, node *config.Node, _ []string) error { return replica.Found(node) }
+
+// backup replaces the file only with a whole backup.
+func backup(command *cobra.Command, node *config.Node, args []string) error {
+	path := args[0]
+	partial, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(partial.Name())
+	source, err := replica.Backup(command.Context(), node, partial)
+	if err = errors.Join(err, partial.Sync(), partial.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(partial.Name(), path); err != nil {
+		return err
+	}
+	command.Printf("Wrote %s from %s.\n", path, source.Member)
+	if source.State != rejoin.Leading {
+		command.Println("The group has no leader, so this may lack its latest writes.")
+	}
+	return nil
+}
+
+func restore(_ *cobra.Command, node *config.Node, args []string) error {
+	file, err := os.Open(args[0])
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := replica.Restore(node, file); err != nil {
+		return fmt.Errorf("restoring %s: %w", args[0], err)
+	}
+	return nil
+}
+
+func override(command *cobra.Command, node *config.Node, _ []string) error {
+	told, err := replica.Override(command.Context(), node)
+	for _, member := range told {
+		command.Printf("%s will go on without the silent members.\n", member)
+	}
+	return err
+}

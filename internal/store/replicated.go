@@ -1,0 +1,24 @@
+package store
+
+import "errors"
+
+// MaxChangeBytes bounds the keys and values of one Change.
+const MaxChangeBytes = 16 << 20
+
+// RestoredKey is present once a group has been restored from a backup, and may
+// so have forgotten what it acknowledged. The group's leader deletes it when it
+// has reconciled the group with the others. All keys under "replica/" are reserved.
+const RestoredKey = "replica/restored"
+
+// The errors of a replicated Store.
+var (
+	// ErrUnavailable is wrapped, with the reason, by a replica that has not
+	// caught up or cannot reach a majority.
+	ErrUnavailable = errors.New("replica unavailable")
+	// ErrDeposed means that a leader's term is over. Nothing was written.
+	ErrDeposed = errors.New("this replica no longer leads its group")
+	// ErrTooLarge means that a Change is over MaxChangeBytes. Nothing was written.
+	ErrTooLarge = errors.New("the change is too large to store")
+	// ErrFull means that the store is at its quota. Deletions still work.
+	ErrFull = errors.New("the store is full")
+)
