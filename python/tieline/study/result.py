@@ -1,9 +1,10 @@
 """A result folder: the public schedule, and each area's private plan for the same version."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from tieline.arrays import Floats
 from tieline.study.documents import Source, parse, write_json
 from tieline.study.errors import InputError
 from tieline.study.fields import Count, Model, Number
@@ -14,7 +15,7 @@ class Result:
     """One version, or with `version` None a what-if."""
 
     version: int | None
-    flows_mw: Mapping[str, Iterable[float]]  # by tie
+    flows_mw: Mapping[str, Sequence[float] | Floats]  # by tie
     plan_json: Mapping[str, bytes]  # by area, as its gateway serves it
 
 

@@ -1,0 +1,41 @@
+"""An area's own check of a plan, before it promises to follow it.
+
+It works from the area's file and shares no code with the solvers or with `build_problem`, so a
+mistake there cannot hide here.
+"""
+
+from dataclasses import dataclass
+
+from tieline.area.inputs import AreaInputs
+from tieline.area.plan import Plan
+from tieline.area.validator.cost import plan_cost
+from tieline.area.validator.findings import Findings, Violation
+from tieline.area.validator.shape import check_past, check_shape
+from tieline.area.validator.system import check_system
+from tieline.area.validator.units import check_units
+
+__all__ = ["Verdict", "Violation", "validate"]
+
+
+@dataclass(frozen=True)
+class Verdict:
+    """What is wrong with a plan, and what it costs."""
+
+    violations: tuple[Violation, ...]
+    cost: float | None  # of the periods from `from_period` on; None if the plan is malformed
+
+    @property
+    def valid(self) -> bool:
+        return not self.violations
+
+
+def validate(inputs: AreaInputs, plan: Plan) -> Verdict:
+    """Check that the past is unchanged, and that the rest obeys every rule and follows from it."""
+    findings = Findings(inputs.name, inputs.brief.from_period)
+    check_shape(findings, inputs, plan)
+    if findings.violations:
+        return Verdict(tuple(findings.violations), None)
+    check_past(findings, inputs, plan)
+    check_units(findings, inputs, plan)
+    check_system(findings, inputs, plan)
+    return Verdict(tuple(findings.violations), plan_cost(inputs, plan))

@@ -1,0 +1,57 @@
+"""What a plan costs. Numbers such as (15) are equations of pglib-uc's MODEL.pdf."""
+
+import math
+from collections.abc import Iterator
+from itertools import pairwise
+
+import numpy as np
+
+from tieline.area.inputs import AreaInputs
+from tieline.area.plan import Plan, UnitPlan
+from tieline.study.area_file import ThermalGenerator
+
+
+def plan_cost(inputs: AreaInputs, plan: Plan) -> float:
+    """Production and start-ups, from `from_period` on."""
+    start = inputs.brief.from_period
+    return math.fsum(
+        _production(generator, plan.thermal[name], start)
+        + sum(_starts(generator, plan.thermal[name], start))
+        for name, generator in inputs.file.thermal_generators.items()
+    )
+
+
+def _production(generator: ThermalGenerator, plan: UnitPlan, start: int) -> float:
+    """(21)-(23) let a unit mix its points, so it pays their lower envelope: gift-wrap it."""
+    outputs = plan.output_mw[start:][plan.on[start:]]
+    if outputs.size == 0:
+        return 0.0
+    points = [(point.mw, point.cost) for point in generator.piecewise_production]
+    envelope = [min(points)]
+    while ahead := [point for point in points if point[0] > envelope[-1][0]]:
+        mw, cost = envelope[-1]
+        envelope.append(min(((c - cost) / (x - mw), (x, c)) for x, c in ahead)[1])
+    corners, costs = np.array(envelope).T
+    # The first point stands for the unit's minimum, whatever output it names.
+    above = outputs - generator.power_output_minimum
+    return float(np.interp(above, corners - corners[0], costs).sum())
+
+
+def _starts(generator: ThermalGenerator, plan: UnitPlan, start: int) -> Iterator[float]:
+    stops: list[int] = []
+    for period, (was_on, on) in enumerate(pairwise([generator.unit_on_t0, *plan.on.tolist()])):
+        if was_on and not on:
+            stops.append(period)
+        elif on and not was_on and period >= start:
+            yield min(_open_categories(generator, period, stops))
+
+
+def _open_categories(generator: ThermalGenerator, period: int, stops: list[int]) -> Iterator[float]:
+    """The costs that a start in this period may choose from."""
+    yield generator.startup[-1].cost
+    for category, colder in pairwise(generator.startup):
+        if period < colder.lag - 1:  # (7) looks only at the time off before the horizon
+            if period + generator.time_down_t0 < colder.lag:
+                yield category.cost
+        elif any(category.lag <= period - stop < colder.lag for stop in stops):  # (15)
+            yield category.cost

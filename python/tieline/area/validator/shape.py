@@ -1,0 +1,57 @@
+"""Whether a plan covers the right items and periods, and keeps the past."""
+
+import numpy as np
+
+from tieline.area.inputs import AreaInputs
+from tieline.area.plan import Plan
+from tieline.area.validator.findings import Findings
+from tieline.arrays import Bools, Floats
+
+Rows = tuple[Floats | Bools, ...]
+
+
+def check_shape(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
+    """The other checks may be made only if this one finds nothing."""
+    if plan.area != inputs.name:
+        findings.add("format", "", f"the plan is for {plan.area!r}")
+    rows, current, periods = _rows(plan), _current_items(inputs), inputs.brief.periods
+    earlier = _rows(inputs.past) if inputs.brief.from_period > 0 else {}
+    for item in sorted(current - rows.keys()):
+        findings.add("missing", item, "is missing")
+    for item in sorted(rows.keys() - current - earlier.keys()):
+        findings.add("unknown", item, "does not belong to the area")
+    for item, series in rows.items():
+        if any(row.shape != (periods,) or not np.isfinite(row).all() for row in series):
+            findings.add("format", item, f"must have a finite number for each of {periods} periods")
+
+
+def check_past(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
+    """The past must equal the base plan's exactly. What a plan does not name is idle."""
+    start = inputs.brief.from_period
+    if start == 0:
+        return
+    now, before, current = _rows(plan), _rows(inputs.past), _current_items(inputs)
+    idle = (np.zeros(inputs.brief.periods),)
+    for item in now | before:
+        new, old = np.array(now.get(item, idle)), np.array(before.get(item, idle))
+        changed = np.flatnonzero((new != old)[:, :start].any(axis=0))
+        if changed.size:
+            findings.add("past", item, "differs from the base version", int(changed[0]))
+        if item not in current:
+            findings.forbid("unknown", [item], (new != 0).any(axis=0), "is used but is gone")
+
+
+def _current_items(inputs: AreaInputs) -> set[str]:
+    return {
+        *(f"flows/{tie.name}" for tie in inputs.brief.ties),
+        *(f"thermal/{name}" for name in inputs.file.thermal_generators),
+        *(f"renewable/{name}" for name in inputs.file.renewable_generators),
+    }
+
+
+def _rows(plan: Plan) -> dict[str, Rows]:
+    return {
+        **{f"flows/{name}": (mw,) for name, mw in plan.flows_mw.items()},
+        **{f"thermal/{n}": (u.on, u.output_mw, u.reserve_mw) for n, u in plan.thermal.items()},
+        **{f"renewable/{name}": (mw,) for name, mw in plan.renewable_mw.items()},
+    }

@@ -1,0 +1,85 @@
+"""The rules of an area as a whole: renewables, ties, balance, reserve and lines."""
+
+import numpy as np
+
+from tieline.area.inputs import AreaInputs
+from tieline.area.plan import Plan
+from tieline.area.validator.findings import Findings
+from tieline.arrays import Floats
+from tieline.study.network import Network
+from tieline.v1 import border_pb2
+
+
+def check_system(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
+    file = inputs.file
+    for name, farm in file.renewable_generators.items():
+        item, mw = [f"renewable/{name}"], plan.renewable_mw[name]
+        under = farm.power_output_minimum.clip(min=0) - mw
+        findings.limit("renewable", item, under, "runs under its minimum")
+        findings.limit("renewable", item, mw - farm.power_output_maximum, "exceeds its forecast")
+    for tie in inputs.brief.ties:
+        check_flow(findings, tie, plan.flows_mw[tie.name])
+
+    imbalance = np.abs(surplus_mw(inputs, plan))
+    missing = file.reserves - sum(plan.thermal[name].reserve_mw for name in file.thermal_generators)
+    findings.limit("balance", [""], imbalance, "supply misses demand")
+    findings.limit("reserve", [""], missing, "reserve is short")
+    if file.network is not None and file.network.lines:
+        _check_lines(findings, file.network, _injections_mw(inputs, file.network, plan))
+
+
+def check_flow(findings: Findings, tie: border_pb2.Tie, flow_mw: Floats) -> None:
+    """Check one party's figures for a tie against the tie's limits and ramp."""
+    item, start = [f"flows/{tie.name}"], findings.from_period
+    lowest, highest = -np.array(tie.reverse_limit_mw), np.array(tie.limit_mw)
+    beyond = np.maximum(flow_mw - highest, lowest - flow_mw)
+    findings.limit("tie_limit", item, beyond, "exceeds its limit")
+    if not tie.ramp_mw:
+        return
+    initial = tie.flow_t0_mw if tie.HasField("flow_t0_mw") else flow_mw[0]
+    change, ramp = np.abs(np.diff(flow_mw, prepend=initial)), np.array(tie.ramp_mw)
+    if start > 0 and beyond[start - 1] > 0:
+        # Today's limits exclude the past: the tie has tripped, and moves as far as it must.
+        last = flow_mw[start - 1]
+        ramp[start] = max(ramp[start], last - highest[start], lowest[start] - last)
+    findings.limit("tie_ramp", item, change - ramp, "exceeds its ramp")
+
+
+def surplus_mw(inputs: AreaInputs, plan: Plan) -> Floats:
+    """Generation and imports, less demand."""
+    feeds = [*_generation_mw(inputs, plan), *_imports_mw(inputs, plan)]
+    return sum((mw for _, mw in feeds), -inputs.file.demand)
+
+
+def _generation_mw(inputs: AreaInputs, plan: Plan) -> list[tuple[str, Floats]]:
+    return [
+        *((name, plan.thermal[name].output_mw) for name in inputs.file.thermal_generators),
+        *((name, plan.renewable_mw[name]) for name in inputs.file.renewable_generators),
+    ]
+
+
+def _imports_mw(inputs: AreaInputs, plan: Plan) -> list[tuple[str, Floats]]:
+    return [
+        (tie.name, plan.flows_mw[tie.name] * (1.0 if tie.to_area == inputs.name else -1.0))
+        for tie in inputs.brief.ties
+    ]
+
+
+def _injections_mw(inputs: AreaInputs, network: Network, plan: Plan) -> Floats:
+    """[bus, period]."""
+    at = {bus: -share * inputs.file.demand for bus, share in network.load_share.items()}
+    for name, mw in _generation_mw(inputs, plan):
+        at[network.generator_bus[name]] += mw
+    for name, mw in _imports_mw(inputs, plan):
+        at[network.tie_bus[name]] += mw
+    return np.array(list(at.values()))
+
+
+def _check_lines(findings: Findings, network: Network, injections_mw: Floats) -> None:
+    """A DC power flow, in which the first bus has angle zero and takes up any imbalance."""
+    lines = network.lines.values()
+    incidence = network.incidence()[:, 1:]
+    flow_per_angle = incidence / np.array([[line.reactance] for line in lines])
+    angles = np.linalg.solve(incidence.T @ flow_per_angle, injections_mw[1:])
+    excess = np.abs(flow_per_angle @ angles) - np.array([line.limit_mw for line in lines])
+    findings.limit("line_limit", [f"lines/{n}" for n in network.lines], excess, "is overloaded")

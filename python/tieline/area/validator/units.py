@@ -1,0 +1,121 @@
+"""The rules of thermal units. Numbers such as (17) are equations of pglib-uc's MODEL.pdf."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tieline.area.inputs import AreaInputs
+from tieline.area.plan import Plan
+from tieline.area.validator.findings import Findings
+from tieline.arrays import Bools, Floats
+from tieline.study.area_file import ThermalGenerator
+
+
+@dataclass(frozen=True)
+class _Fleet:
+    """The units' plans as tables [unit, period], each beside the same one period earlier."""
+
+    items: list[str]
+    generators: list[ThermalGenerator]
+    on: Bools
+    output_mw: Floats
+    reserve_mw: Floats
+    was_on: Bools
+    was_output_mw: Floats
+    was_reserve_mw: Floats
+
+    def column(self, figure: Callable[[ThermalGenerator], float]) -> Floats:
+        return np.array([figure(generator) for generator in self.generators], dtype=float)[:, None]
+
+
+def check_units(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
+    if not inputs.file.thermal_generators:
+        return
+    fleet = _tabulate(inputs, plan)
+    if inputs.brief.from_period > 0:
+        _allow_for_events(fleet, inputs.brief.from_period)
+    _check_commitment(findings, fleet, inputs.brief.from_period)
+    _check_output(findings, fleet)
+    _check_ramps(findings, fleet)
+
+
+def _tabulate(inputs: AreaInputs, plan: Plan) -> _Fleet:
+    generators = inputs.file.thermal_generators
+    plans = [plan.thermal[name] for name in generators]
+    on = np.array([unit.on for unit in plans], dtype=bool)
+    output = np.array([unit.output_mw for unit in plans], dtype=float)
+    reserve = np.array([unit.reserve_mw for unit in plans], dtype=float)
+
+    def earlier(table: NDArray[Any], initial: list[Any]) -> NDArray[Any]:
+        return np.column_stack([initial, table[:, :-1]])
+
+    return _Fleet(
+        [f"thermal/{name}" for name in generators],
+        list(generators.values()),
+        on,
+        output,
+        reserve,
+        earlier(on, [unit.unit_on_t0 for unit in generators.values()]),
+        earlier(output, [unit.power_output_t0 * unit.unit_on_t0 for unit in generators.values()]),
+        earlier(reserve, [0.0] * len(plans)),
+    )
+
+
+def _allow_for_events(fleet: _Fleet, start: int) -> None:
+    """Today's data may contradict the past: a unit may have tripped, or jumped to a new range."""
+    for row, unit in enumerate(fleet.generators):
+        if unit.power_output_maximum == 0 and not fleet.on[row, start]:
+            fleet.generators[row] = unit.model_copy(update={"must_run": False})
+            fleet.was_on[row, start] = False
+            fleet.was_output_mw[row, start] = 0
+        elif fleet.was_on[row, start]:
+            fleet.was_output_mw[row, start] = np.clip(
+                fleet.was_output_mw[row, start],
+                unit.power_output_minimum - unit.ramp_up_limit,
+                unit.power_output_maximum + unit.ramp_down_limit,
+            )
+
+
+def _check_commitment(findings: Findings, fleet: _Fleet, start: int) -> None:
+    on, was_on, items = fleet.on, fleet.was_on, fleet.items
+    period = np.arange(on.shape[1])
+    first_began = -fleet.column(lambda g: g.time_up_t0 if g.unit_on_t0 else g.time_down_t0)
+    began = np.maximum.accumulate(np.where(on != was_on, period, first_began), axis=1)
+    earlier_began = np.hstack([first_began, began[:, :-1]])  # the spell that the last period was in
+    warming = was_on & (period - earlier_began < fleet.column(lambda g: g.time_up_minimum))
+    resting = ~was_on & (period - earlier_began < fleet.column(lambda g: g.time_down_minimum))
+    findings.forbid("min_up", items, warming & ~on, "stops too soon after starting")  # (4), (13)
+    findings.forbid("min_down", items, resting & on, "starts too soon after stopping")  # (5), (14)
+
+    excused = resting & (earlier_began < start) & (start > 0)  # the past left it no choice
+    obliged = fleet.column(lambda g: g.must_run) == 1
+    findings.forbid("must_run", items, obliged & ~on & ~excused, "must run but is off")  # (11)
+
+
+def _check_output(findings: Findings, fleet: _Fleet) -> None:
+    """(10), (17), (18)."""
+    on, items = fleet.on, fleet.items
+    held = fleet.output_mw + fleet.reserve_mw
+    was_held = fleet.was_output_mw + fleet.was_reserve_mw
+    under = on * fleet.column(lambda g: g.power_output_minimum) - fleet.output_mw
+    over = held - on * fleet.column(lambda g: g.power_output_maximum)
+    starting = (on & ~fleet.was_on) * (held - fleet.column(lambda g: g.ramp_startup_limit))
+    stopping = (fleet.was_on & ~on) * (was_held - fleet.column(lambda g: g.ramp_shutdown_limit))
+    findings.limit("output", items, under, "runs under its minimum")
+    findings.limit("output", items, over, "output and reserve exceed its capacity")
+    findings.limit("reserve", items, -fleet.reserve_mw, "holds less than no reserve")
+    findings.limit("startup_limit", items, starting, "exceeds its start-up limit")
+    findings.limit("shutdown_limit", items, stopping, "exceeded its shut-down limit")
+
+
+def _check_ramps(findings: Findings, fleet: _Fleet) -> None:
+    """(8), (9), (19), (20). The jump between zero and the minimum takes no ramp."""
+    jump = (fleet.on.astype(float) - fleet.was_on) * fleet.column(lambda g: g.power_output_minimum)
+    rise = fleet.output_mw - fleet.was_output_mw - jump
+    up = rise + fleet.reserve_mw - fleet.column(lambda g: g.ramp_up_limit)
+    down = -rise - fleet.column(lambda g: g.ramp_down_limit)
+    findings.limit("ramp_up", fleet.items, up, "rise and reserve exceed its ramp")
+    findings.limit("ramp_down", fleet.items, down, "fall exceeds its ramp")
