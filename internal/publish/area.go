@@ -84,11 +84,13 @@ type standing struct {
 	installed uint64
 	prepared  []string
 	joined    []string
+	restored  bool
 }
 
 func (a Area) standing(ctx context.Context) (s standing, err error) {
 	err = store.Read(ctx, a.Store,
-		store.Count(installedKey, &s.installed), store.Names(preparedPrefix, &s.prepared), store.Names(joinedPrefix, &s.joined))
+		store.Count(installedKey, &s.installed), store.Has(store.RestoredKey, &s.restored),
+		store.Names(preparedPrefix, &s.prepared), store.Names(joinedPrefix, &s.joined))
 	return s, err
 }
 

@@ -19,6 +19,9 @@ const (
 // Follow catches up with the coordinator if its agenda shows a decision that the area has missed.
 func (a Area) Follow(ctx context.Context, agenda *pb.Agenda) error {
 	s, err := a.standing(ctx)
+	if err == nil && s.restored {
+		return a.reconcile(ctx, s)
+	}
 	over := func(run string) bool { return !slices.Contains(agenda.OpenRuns, run) }
 	if err == nil && (s.installed < agenda.LatestVersion || slices.ContainsFunc(s.joined, over)) {
 		_, err = a.catchUp(ctx, s)

@@ -681,7 +681,7 @@ class Decisions(_message.Message):
     def endings(self) -> _containers.RepeatedCompositeFieldContainer[Global___Decisions.Ending]: ...
     @_builtins.property
     def open_runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """The publishing runs that were undecided when an Inquiry was answered."""
+        """The runs that were undecided when an Inquiry was answered."""
 
     def __init__(
         self,
@@ -769,8 +769,11 @@ class Recollection(_message.Message):
     INSTALLED_VERSION_FIELD_NUMBER: _builtins.int
     INSTALLED_FIELD_NUMBER: _builtins.int
     PREPARED_FIELD_NUMBER: _builtins.int
+    RESTORED_FIELD_NUMBER: _builtins.int
     highest_epoch: _builtins.int
     installed_version: _builtins.int
+    restored: _builtins.bool
+    """The area has been restored from a backup too, and may have forgotten some."""
     @_builtins.property
     def installed(self) -> _containers.RepeatedCompositeFieldContainer[Global___Holding]:
         """The first few versions after the one asked for."""
@@ -786,10 +789,11 @@ class Recollection(_message.Message):
         installed_version: _builtins.int = ...,
         installed: _abc.Iterable[Global___Holding] | None = ...,
         prepared: _abc.Iterable[Global___Holding] | None = ...,
+        restored: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "prepared", b"prepared"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "prepared", b"prepared", "restored", b"restored"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1417,7 +1417,7 @@ type Decisions struct {
 	// Consecutive versions, with the area's own ties only. A long gap takes several inquiries.
 	Versions []*Version          `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
 	Endings  []*Decisions_Ending `protobuf:"bytes,3,rep,name=endings,proto3" json:"endings,omitempty"`
-	// The publishing runs that were undecided when an Inquiry was answered.
+	// The runs that were undecided when an Inquiry was answered.
 	OpenRuns      []string `protobuf:"bytes,4,rep,name=open_runs,json=openRuns,proto3" json:"open_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1614,7 +1614,9 @@ type Recollection struct {
 	// The first few versions after the one asked for.
 	Installed []*Holding `protobuf:"bytes,3,rep,name=installed,proto3" json:"installed,omitempty"`
 	// The undecided plans, which would all follow `installed_version`.
-	Prepared      []*Holding `protobuf:"bytes,4,rep,name=prepared,proto3" json:"prepared,omitempty"`
+	Prepared []*Holding `protobuf:"bytes,4,rep,name=prepared,proto3" json:"prepared,omitempty"`
+	// The area has been restored from a backup too, and may have forgotten some.
+	Restored      bool `protobuf:"varint,5,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1675,6 +1677,13 @@ func (x *Recollection) GetPrepared() []*Holding {
 		return x.Prepared
 	}
 	return nil
+}
+
+func (x *Recollection) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 // Holding is the public side of a plan that an area has stored.
@@ -1917,12 +1926,13 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04void\x18\x04 \x01(\bR\x04void\x12\x18\n" +
 	"\arepeats\x18\x05 \x01(\x04R\arepeats\"-\n" +
 	"\x06Recall\x12#\n" +
-	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xc4\x01\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xe0\x01\n" +
 	"\fRecollection\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12+\n" +
 	"\x11installed_version\x18\x02 \x01(\x04R\x10installedVersion\x121\n" +
 	"\tinstalled\x18\x03 \x03(\v2\x13.tieline.v1.HoldingR\tinstalled\x12/\n" +
-	"\bprepared\x18\x04 \x03(\v2\x13.tieline.v1.HoldingR\bprepared\"]\n" +
+	"\bprepared\x18\x04 \x03(\v2\x13.tieline.v1.HoldingR\bprepared\x12\x1a\n" +
+	"\brestored\x18\x05 \x01(\bR\brestored\"]\n" +
 	"\aHolding\x12-\n" +
 	"\aversion\x18\x01 \x01(\v2\x13.tieline.v1.VersionR\aversion\x12#\n" +
 	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties*Z\n" +

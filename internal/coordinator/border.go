@@ -1,0 +1,163 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/identity"
+	"tieline/internal/machine"
+	"tieline/internal/publish"
+	"tieline/internal/replica"
+	"tieline/internal/rpc"
+)
+
+// streamsPerArea leaves room for gateway leaders that have been replaced and do not know it yet.
+const streamsPerArea = 4
+
+var errTermOver = connect.NewError(connect.CodeUnavailable, errors.New("this replica no longer leads"))
+
+// border serves the gateways, and connects their streams to the machine of each term.
+type border struct {
+	name    string
+	replica *replica.Replica
+	ledger  publish.Ledger
+	method  Method
+	trusted []string
+	log     *slog.Logger
+
+	mu      sync.Mutex
+	current *session
+	// began is closed, and replaced, when a term begins.
+	began chan struct{}
+}
+
+// session is one term. The loop guards the machine and the streams.
+type session struct {
+	ctx     context.Context
+	loop    *machine.Loop
+	machine Machine
+	streams map[string][]*stream
+}
+
+type stream struct {
+	outbox rpc.Outbox[pb.Instruction]
+	end    context.CancelFunc
+}
+
+// lead serves one term.
+func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
+	ctx, resign := context.WithCancel(ctx)
+	defer resign()
+	s := &session{ctx: ctx, loop: machine.NewLoop(ctx), streams: map[string][]*stream{}}
+	s.machine, err = Start(ctx, Term{
+		Epoch: term.Epoch, Host: s.loop, Ledger: publish.Ledger{Store: term}, Method: b.method, Send: s.send,
+		Log: b.log.With("epoch", term.Epoch), TrustedAreas: b.trusted, RaiseEpoch: term.RaiseEpoch, Resign: resign,
+	})
+	if err != nil {
+		return err
+	}
+	b.mu.Lock()
+	close(b.began)
+	b.current, b.began = s, make(chan struct{})
+	b.mu.Unlock()
+
+	go s.watch(b.replica.Watch(ctx, publish.OpenPrefix))
+	presence := rpc.Presence{Host: s.loop, Store: term, Leader: b.name, Epoch: term.Epoch}
+	s.loop.Run(func() {
+		s.machine.Tick()
+		presence.Update(slices.Collect(maps.Keys(s.streams)))
+	})
+	return nil
+}
+
+func (s *session) watch(changed <-chan struct{}) {
+	for {
+		select {
+		case <-changed:
+			s.loop.Do(s.machine.Refresh)
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *session) send(area string, instruction *pb.Instruction) {
+	for _, stream := range s.streams[area] {
+		stream.outbox.Post(instruction)
+	}
+}
+
+func (s *session) add(area string, added *stream) {
+	if streams := s.streams[area]; len(streams) >= streamsPerArea {
+		streams[0].end()
+		s.remove(area, streams[0])
+	}
+	s.streams[area] = append(s.streams[area], added)
+	s.machine.Attend(area)
+}
+
+func (s *session) remove(area string, removed *stream) {
+	s.streams[area] = slices.DeleteFunc(s.streams[area], func(other *stream) bool { return other == removed })
+	if len(s.streams[area]) == 0 {
+		delete(s.streams, area)
+	}
+}
+
+// await returns the session once this replica leads, or nil if the context ends first.
+func (b *border) await(ctx context.Context) *session {
+	for {
+		b.mu.Lock()
+		s, began := b.current, b.began
+		b.mu.Unlock()
+		if s != nil && s.ctx.Err() == nil {
+			return s
+		}
+		select {
+		case <-began:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// Attend holds a gateway's stream open until this replica leads, so that a failover costs no time
+// for dialling, and then serves it for that term.
+func (b *border) Attend(ctx context.Context, wire *connect.BidiStream[pb.Report, pb.Instruction]) error {
+	area := identity.FromContext(ctx).Area
+	s := b.await(ctx)
+	if s == nil {
+		return errTermOver
+	}
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	defer context.AfterFunc(s.ctx, end)()
+	attending := &stream{outbox: rpc.NewOutbox[pb.Instruction](), end: end}
+	s.loop.Do(func() { s.add(area, attending) })
+	defer s.loop.Do(func() { s.remove(area, attending) })
+	go func() {
+		defer end()
+		for ctx.Err() == nil {
+			report, err := wire.Receive()
+			if err != nil {
+				return
+			}
+			s.loop.Do(func() { s.machine.Receive(area, report) })
+		}
+	}()
+	_ = attending.outbox.Drain(ctx, wire.Send) // Whatever the cause, the gateway dials again.
+	return errTermOver
+}
+
+func (b *border) Inquire(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
+	if len(inquiry.Runs) > publish.MaxRunsPerInquiry {
+		return nil, rpc.Invalid("runs: at most %d", publish.MaxRunsPerInquiry)
+	}
+	return b.ledger.Decisions(ctx, identity.FromContext(ctx).Area, inquiry)
+}

@@ -1,0 +1,171 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/publish"
+	"tieline/internal/rpc"
+	"tieline/internal/store"
+)
+
+const (
+	// gridPrefix has grid.json under the empty name, and each scenario's grid under its own.
+	gridPrefix = "grid/"
+	// shapeKey fixes the areas and periods once a run has been accepted. An area may answer reads
+	// alone only because no version can commit without it, so none may come or go.
+	shapeKey = "shape"
+
+	maxDeadline = 7 * 24 * time.Hour
+)
+
+// Desk takes grids, runs and cancellations at any replica. It needs no leader: each is one
+// conditional write, which the leader finds in the ledger.
+type Desk struct {
+	Ledger publish.Ledger
+	Now    publish.Clock
+	// Random returns 64 random bits.
+	Random func() uint64
+}
+
+// LoadGrid stores grid.json, or a scenario's version of it.
+func (d Desk) LoadGrid(ctx context.Context, scenario string, grid *pb.Grid) error {
+	if scenario != "" && !validName(scenario) {
+		return rpc.Invalid("scenario: %q is not a usable name", scenario)
+	}
+	sortTies(grid)
+	if err := checkGrid(grid); err != nil {
+		return rpc.Invalid("%s: %w", gridFile(scenario), err)
+	}
+	var shape, base *pb.Grid
+	if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape), store.One(gridPrefix, &base)); err != nil {
+		return err
+	}
+	if scenario != "" {
+		if base == nil {
+			return rpc.Invalid("grid.json: must be loaded before its scenarios")
+		}
+		shape = base
+	}
+	if err := checkShape(scenario, grid, shape); err != nil {
+		return err
+	}
+	_, err := d.Ledger.Store.Write(ctx, store.Change{Put: []store.Entry{store.Record(gridPrefix+scenario, grid)}})
+	return err
+}
+
+func gridFile(scenario string) string {
+	if scenario == "" {
+		return "grid.json"
+	}
+	return "scenarios/" + scenario + "/grid.json"
+}
+
+// checkShape accepts any grid if the other is nil.
+func checkShape(scenario string, grid, other *pb.Grid) error {
+	if other != nil && !proto.Equal(shapeOf(grid), shapeOf(other)) {
+		return rpc.Invalid("%s: areas, periods and period_minutes: must stay %q, %d and %v",
+			gridFile(scenario), other.Areas, other.Periods, other.PeriodMinutes)
+	}
+	return nil
+}
+
+// Submit accepts a run, or returns the one that the request's key has already started.
+func (d Desk) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run, error) {
+	now, deadline := d.Now(), request.Deadline.AsDuration()
+	if deadline <= 0 || deadline > maxDeadline {
+		return nil, rpc.Invalid("deadline: must be positive and at most %v, not %v", maxDeadline, deadline)
+	}
+	if request.Key != "" {
+		if !validName(request.Key) {
+			return nil, rpc.Invalid("key: must be printable, and at most %d bytes long", maxNameBytes)
+		}
+		if run, err := d.Ledger.Submitted(ctx, request); !errors.Is(err, publish.ErrNotFound) {
+			return run, err
+		}
+	}
+	grid, err := d.gridFor(ctx, request)
+	if err == nil {
+		err = d.checkPast(ctx, request, grid)
+	}
+	if err == nil {
+		err = d.fixShape(ctx, request.Scenario, grid)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return d.Ledger.Accept(ctx, &pb.Run{
+		// Ids sort by time of submission, and a restored coordinator cannot repeat one.
+		Id:      fmt.Sprintf("%s-%08x", now.UTC().Format("20060102-150405.000"), uint32(d.Random())),
+		Request: request, Submitted: timestamppb.New(now), Deadline: timestamppb.New(now.Add(deadline)),
+		Progress: &pb.Progress{Stage: pb.Progress_STAGE_QUEUED},
+	}, grid)
+}
+
+func (d Desk) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (grid *pb.Grid, err error) {
+	switch err := store.Read(ctx, d.Ledger.Store, store.One(gridPrefix+request.Scenario, &grid)); {
+	case err != nil:
+		return nil, err
+	case grid == nil && request.Scenario == "":
+		return nil, rpc.Invalid("grid.json: has not been loaded")
+	case grid == nil:
+		return nil, rpc.Invalid("scenario: %q is unknown", request.Scenario)
+	case request.FromPeriod >= grid.Periods:
+		return nil, rpc.Invalid("from_period: must be from 0 to %d, not %d", grid.Periods-1, request.FromPeriod)
+	}
+	return grid, nil
+}
+
+// checkPast checks that an intraday run has a past to keep.
+func (d Desk) checkPast(ctx context.Context, request *pb.SubmitRunRequest, grid *pb.Grid) error {
+	if request.FromPeriod == 0 {
+		return nil
+	}
+	latest, err := d.Ledger.Latest(ctx)
+	if err != nil {
+		return err
+	}
+	base, err := d.Ledger.Base(ctx, latest)
+	if err != nil {
+		return err
+	}
+	if base.Version.Key == nil {
+		return rpc.Invalid("from_period: no version has been committed, so there are no earlier periods to keep")
+	}
+	if _, err := gridAfter(grid, int(request.FromPeriod), base); err != nil {
+		return rpc.Invalid("%w", err)
+	}
+	return nil
+}
+
+func (d Desk) fixShape(ctx context.Context, scenario string, grid *pb.Grid) error {
+	for {
+		var shape *pb.Grid
+		if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape)); err != nil {
+			return err
+		}
+		if shape != nil {
+			return checkShape(scenario, grid, shape)
+		}
+		first := store.Change{If: []store.Condition{store.Absent(shapeKey)}, Put: []store.Entry{store.Record(shapeKey, shapeOf(grid))}}
+		if fixed, err := d.Ledger.Store.Write(ctx, first); err != nil || fixed {
+			return err
+		}
+	}
+}
+
+// Cancel refuses a run, unless it already has an outcome.
+func (d Desk) Cancel(ctx context.Context, id string) (*pb.Run, error) {
+	run, err := d.Ledger.Run(ctx, id)
+	if err != nil || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED {
+		return run, err
+	}
+	outcome, err := d.Ledger.Refuse(ctx, run, publish.Refusal{Kind: pb.Run_REFUSAL_CANCELLED, Reason: "the run was cancelled"}, d.Now)
+	return outcome.GetRun(), err
+}

@@ -1,0 +1,128 @@
+package coordinator
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"unicode"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/publish"
+)
+
+const (
+	maxNameBytes = 200
+	maxPeriods   = 10_000
+)
+
+// checkGrid returns an error that names the first field at fault, as grid.json calls it.
+func checkGrid(grid *pb.Grid) error {
+	if n := grid.GetPeriods(); n < 1 || n > maxPeriods {
+		return fmt.Errorf("periods: must be from 1 to %d, not %d", maxPeriods, n)
+	}
+	if m := grid.PeriodMinutes; !finite(m) || m <= 0 {
+		return fmt.Errorf("period_minutes: must be positive, not %v", m)
+	}
+	if len(grid.Areas) == 0 {
+		return fmt.Errorf("areas: must not be empty")
+	}
+	for i, area := range grid.Areas {
+		if !validName(area) || slices.Contains(grid.Areas[:i], area) {
+			return fmt.Errorf("areas[%d]: %q is repeated, or is not a usable name", i, area)
+		}
+	}
+	for i, tie := range grid.Ties {
+		if !validName(tie.Name) || i > 0 && grid.Ties[i-1].Name == tie.Name {
+			return fmt.Errorf("ties: %q is repeated, or is not a usable name", tie.Name)
+		}
+		if err := checkTie(tie, grid); err != nil {
+			return fmt.Errorf("ties.%s.%w", tie.Name, err)
+		}
+	}
+	return nil
+}
+
+func checkTie(tie *pb.Tie, grid *pb.Grid) error {
+	switch {
+	case !slices.Contains(grid.Areas, tie.FromArea):
+		return fmt.Errorf("from: %q is not an area", tie.FromArea)
+	case !slices.Contains(grid.Areas, tie.ToArea) || tie.ToArea == tie.FromArea:
+		return fmt.Errorf("to: %q is not another area", tie.ToArea)
+	case tie.Kind != pb.Tie_KIND_AC && tie.Kind != pb.Tie_KIND_HVDC:
+		return fmt.Errorf("kind: must be AC or HVDC")
+	case !finite(tie.GetFlowT0Mw()):
+		return fmt.Errorf("flow_t0_mw: must be finite")
+	}
+	if err := checkSeries("limit_mw", tie.LimitMw, grid.Periods); err != nil {
+		return err
+	}
+	if err := checkSeries("reverse_limit_mw", tie.ReverseLimitMw, grid.Periods); err != nil {
+		return err
+	}
+	for period, limit := range tie.LimitMw {
+		if limit < -tie.ReverseLimitMw[period] {
+			return fmt.Errorf("limit_mw[%d]: leaves no flow above the reverse limit", period)
+		}
+	}
+	if len(tie.RampMw) == 0 {
+		return nil
+	}
+	if period := slices.IndexFunc(tie.RampMw, func(mw float64) bool { return mw < 0 }); period >= 0 {
+		return fmt.Errorf("ramp_mw[%d]: must not be negative", period)
+	}
+	return checkSeries("ramp_mw", tie.RampMw, grid.Periods)
+}
+
+func checkSeries(field string, mw []float64, periods uint32) error {
+	if len(mw) != int(periods) {
+		return fmt.Errorf("%s: has %d numbers for %d periods", field, len(mw), periods)
+	}
+	if period := slices.IndexFunc(mw, func(x float64) bool { return !finite(x) }); period >= 0 {
+		return fmt.Errorf("%s[%d]: must be finite", field, period)
+	}
+	return nil
+}
+
+func finite(x float64) bool { return !math.IsNaN(x) && !math.IsInf(x, 0) }
+
+func validName(name string) bool {
+	return name != "" && len(name) <= maxNameBytes && !strings.ContainsFunc(name, unicode.IsControl)
+}
+
+func sortTies(grid *pb.Grid) {
+	slices.SortFunc(grid.GetTies(), func(a, b *pb.Tie) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// shapeOf returns the part of a grid that no scenario may change.
+func shapeOf(grid *pb.Grid) *pb.Grid {
+	return &pb.Grid{Periods: grid.Periods, PeriodMinutes: grid.PeriodMinutes, Areas: slices.Sorted(slices.Values(grid.Areas))}
+}
+
+// gridAfter returns the grid for a run that keeps a version's periods before `from`. A tie that
+// carried power then, and that the scenario has removed, stays with no capacity: its past is kept.
+func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
+	if from == 0 {
+		return grid, nil
+	}
+	grid = proto.CloneOf(grid)
+	for _, old := range base.Basis.GetGrid().GetTies() {
+		past := publish.FlowsOn([]*pb.Tie{old}, base.Version.Flows)[0].Mw[:from]
+		if !slices.ContainsFunc(past, func(mw float64) bool { return mw != 0 }) {
+			continue
+		}
+		i := slices.IndexFunc(grid.Ties, func(tie *pb.Tie) bool { return tie.Name == old.Name })
+		if i < 0 {
+			none := make([]float64, grid.Periods)
+			grid.Ties = append(grid.Ties, &pb.Tie{
+				Name: old.Name, FromArea: old.FromArea, ToArea: old.ToArea, Kind: old.Kind, LimitMw: none, ReverseLimitMw: none,
+			})
+		} else if grid.Ties[i].FromArea != old.FromArea || grid.Ties[i].ToArea != old.ToArea {
+			return nil, fmt.Errorf("grid.json: ties.%s: has other ends than in version %d, whose past is kept", old.Name, base.Version.Number)
+		}
+	}
+	sortTies(grid)
+	return grid, nil
+}

@@ -1,0 +1,217 @@
+// Package coordinator takes runs from submission to their outcome.
+//
+// Leader is the state machine of one term of leadership. It does no I/O (see package machine), and
+// all that it knows can be read again from the ledger by its successor. Service is the shell that
+// serves clients at every replica and connects a Leader to the store and the areas.
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/machine"
+	"tieline/internal/publish"
+)
+
+const (
+	agendaInterval = 250 * time.Millisecond
+	// refreshInterval only backs up the watch on the ledger.
+	refreshInterval = time.Second
+	pruneInterval   = time.Minute
+	// SpentRunsKept is how many refused and what-if runs stay readable, and their keys honoured.
+	SpentRunsKept = 2000
+)
+
+// Term is what a Machine has to work with.
+type Term struct {
+	Epoch uint64
+	Host  machine.Host
+	// Ledger's store must refuse everything once a later epoch has been claimed.
+	Ledger publish.Ledger
+	Method Method
+	// Send must not block. It may lose the instruction.
+	Send func(area string, instruction *pb.Instruction)
+	Log  *slog.Logger
+
+	// The rest is for a Recovery. TrustedAreas stands in for a grid that the backup lacks.
+	TrustedAreas []string
+	// RaiseEpoch makes every later epoch higher than the given one.
+	RaiseEpoch func(ctx context.Context, above uint64) error
+	// Resign ends the term.
+	Resign func()
+}
+
+// Leader drives every open run. Its exported methods are its events.
+type Leader struct {
+	Term
+	sequence uint64
+	// attending has every area that has attended in this term.
+	attending []string
+	// latest is the latest version that this leader knows of. Its Version is nil until the ledger
+	// has been read.
+	latest publish.Base
+	runs   []*run
+
+	refreshing, pruning machine.Chore
+	nextAgenda          time.Time
+}
+
+// Tick says that time has passed. It is also what retries an errand that failed.
+func (l *Leader) Tick() {
+	l.refreshing.Start(l.Host, refreshInterval, l.refresh())
+	l.pruning.Start(l.Host, pruneInterval, l.prune)
+	for _, r := range l.runs {
+		l.guard(r, func() { l.tick(r) })
+	}
+	if !l.Host.Now().Before(l.nextAgenda) {
+		l.announce()
+	}
+}
+
+// Refresh says that a run may have been submitted or cancelled.
+func (l *Leader) Refresh() {
+	l.refreshing.Hasten()
+	l.refreshing.Start(l.Host, refreshInterval, l.refresh())
+}
+
+// Attend says that an area has connected. Its gateway may be a new one, which knows nothing.
+func (l *Leader) Attend(area string) {
+	if !slices.Contains(l.attending, area) {
+		l.attending = append(l.attending, area)
+	}
+	for _, r := range l.runs {
+		if order := r.orders[area]; order != nil {
+			l.Send(area, order)
+		}
+		// Asking again costs a read, and catches an area that has been restored from a backup.
+		delete(r.prepared, area)
+		l.guard(r, func() { l.advance(r) })
+	}
+	l.announce()
+}
+
+// Receive takes a report from an area. One that replies to no open order changes nothing.
+func (l *Leader) Receive(area string, report *pb.Report) {
+	if report.Epoch != l.Epoch {
+		return
+	}
+	for _, r := range l.runs {
+		order := r.orders[area]
+		switch {
+		case order == nil:
+		case report.GetReceipt() != nil:
+			if order.Sequence < report.Sequence && !slices.Contains(report.GetReceipt().OrdersInHand, order.Sequence) {
+				l.Send(area, order)
+			}
+		case report.Sequence == order.Sequence:
+			l.guard(r, func() { l.receive(r, area, report) })
+		}
+	}
+}
+
+// instruct numbers an instruction and sends it.
+func (l *Leader) instruct(area string, instruction *pb.Instruction) *pb.Instruction {
+	l.sequence++
+	instruction.Epoch, instruction.Sequence = l.Epoch, l.sequence
+	l.Send(area, instruction)
+	return instruction
+}
+
+// announce sends every area the agenda.
+func (l *Leader) announce() {
+	if l.latest.Version == nil {
+		return // An empty agenda would make the areas drop their work.
+	}
+	agenda := &pb.Agenda{LatestVersion: l.latest.Version.Number}
+	for _, r := range l.runs {
+		agenda.OpenRuns = append(agenda.OpenRuns, r.Id)
+	}
+	for _, area := range l.attending {
+		l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Agenda{Agenda: agenda}})
+	}
+	l.nextAgenda = l.Host.Now().Add(agendaInterval)
+}
+
+// snapshot is the ledger's agenda, with the parts of it that the leader did not have.
+type snapshot struct {
+	agenda *pb.Agenda
+	latest publish.Base
+	fresh  []*publish.Work
+}
+
+// refresh returns the errand that brings the leader up to date with the ledger.
+func (l *Leader) refresh() machine.Errand {
+	latest, known := l.latest, l.runs
+	return func(ctx context.Context) func() {
+		s, err := readSnapshot(ctx, l.Ledger, latest, known)
+		if err != nil {
+			l.Log.Warn("cannot read the open runs", "error", err)
+			return l.refreshing.Hasten
+		}
+		return func() { l.adopt(s) }
+	}
+}
+
+func readSnapshot(ctx context.Context, ledger publish.Ledger, latest publish.Base, known []*run) (s snapshot, err error) {
+	if s.agenda, err = ledger.Agenda(ctx); err != nil {
+		return s, err
+	}
+	if s.latest = latest; latest.Version == nil || latest.Version.Number != s.agenda.LatestVersion {
+		if s.latest, err = ledger.Base(ctx, s.agenda.LatestVersion); err != nil {
+			return s, err
+		}
+	}
+	for _, id := range s.agenda.OpenRuns {
+		if slices.ContainsFunc(known, func(r *run) bool { return r.Id == id }) {
+			continue
+		}
+		work, err := ledger.Resume(ctx, id)
+		if err != nil {
+			return s, err
+		}
+		if work != nil {
+			s.fresh = append(s.fresh, work)
+		}
+	}
+	return s, nil
+}
+
+// adopt takes up the new runs, and drops those that have been decided.
+func (l *Leader) adopt(s snapshot) {
+	first, before := l.latest.Version == nil, len(l.runs)
+	l.learn(s.latest)
+	l.drop(func(r *run) bool { return !slices.Contains(s.agenda.OpenRuns, r.Id) })
+	dropped := len(l.runs) < before
+	for _, work := range s.fresh {
+		r := newRun(work)
+		l.runs = append(l.runs, r)
+		l.Log.Info("taking up a run", "run", r.Id, "round", r.progress.GetRound())
+		l.guard(r, func() { l.resume(r, work) })
+	}
+	if first || dropped {
+		l.announce()
+	}
+	l.refreshing.Start(l.Host, refreshInterval, l.refresh()) // If it was hastened meanwhile.
+}
+
+// learn notes a version, unless the leader knows a later one.
+func (l *Leader) learn(base publish.Base) {
+	if l.latest.Version == nil || base.Version.Number > l.latest.Version.Number {
+		l.latest = base
+	}
+}
+
+// drop forgets runs. It copies the list, which an errand may be reading.
+func (l *Leader) drop(over func(*run) bool) {
+	l.runs = slices.DeleteFunc(slices.Clone(l.runs), over)
+}
+
+func (l *Leader) prune(ctx context.Context) func() {
+	if err := l.Ledger.Prune(ctx, SpentRunsKept); err != nil {
+		l.Log.Warn("cannot prune old runs", "error", err)
+	}
+	return func() {}
+}

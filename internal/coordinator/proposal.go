@@ -1,0 +1,133 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"tieline/internal/admm"
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/publish"
+)
+
+// followBase moves a publishing run on to a version that overtook it. A day-ahead agreement holds
+// on any base and need only be prepared again. An intraday one was reached on another past.
+func (l *Leader) followBase(r *run) {
+	latest := l.latest.Version.Number
+	if r.Request.WhatIf {
+		return
+	}
+	if r.proposal != nil && r.proposal.Key.BaseVersion != latest {
+		r.withdraw()
+	}
+	if r.Request.FromPeriod > 0 && r.base != latest {
+		warmStart := l.latest.Basis.GetWarmStart()
+		if agreement, _ := r.negotiation.Outcome(); agreement != nil {
+			warmStart = agreement.WarmStart
+		}
+		l.negotiate(r, warmStart)
+	}
+}
+
+func (r *run) withdraw() {
+	r.proposal, r.prepared, r.sealed = nil, nil, false
+	clear(r.orders)
+}
+
+// propose asks each area that has not yet done so to prepare its plan for the agreement.
+func (l *Leader) propose(r *run, agreement *admm.Agreement) {
+	r.progress.Stage, r.progress.WaitingFor = pb.Progress_STAGE_PUBLISH, nil
+	if r.proposal == nil {
+		key := &pb.PlanKey{Run: r.Id, Epoch: l.Epoch, Digest: publish.Digest(agreement.Flows), BaseVersion: l.latest.Version.Number}
+		r.proposal = &records.Proposal{
+			Key: key, Flows: agreement.Flows, GapBound: agreement.GapBound, Progress: proto.CloneOf(r.progress),
+			Basis: &records.Basis{Grid: r.grid, WarmStart: agreement.WarmStart},
+		}
+		r.prepared = map[string]bool{}
+		clear(r.orders)
+	}
+	for _, area := range r.grid.Areas {
+		if r.prepared[area] {
+			continue
+		}
+		r.progress.WaitingFor = append(r.progress.WaitingFor, area)
+		if r.orders[area] == nil {
+			flows := publish.FlowsOn(publish.TiesOf(area, r.grid), agreement.Flows)
+			prepare := &pb.Prepare{Key: r.proposal.Key, State: agreement.States[area], Flows: flows}
+			l.order(r, area, &pb.Order{Want: &pb.Order_Prepare{Prepare: prepare}})
+		}
+	}
+	r.sealed = len(r.progress.WaitingFor) == 0
+}
+
+// count takes an area's vote on the proposal.
+func (r *run) count(area string, vote pb.Vote) {
+	switch vote {
+	case pb.Vote_VOTE_PREPARED:
+		r.prepared[area] = true
+		delete(r.orders, area)
+	case pb.Vote_VOTE_PLAN_LOST:
+		r.withdraw()
+		r.negotiation.Reopen()
+	case pb.Vote_VOTE_PLAN_DIFFERS:
+		r.refuse(pb.Run_REFUSAL_AREA_FAILED, fmt.Sprintf("the plan that %s confirmed does not carry the agreed flows", area), area)
+	}
+}
+
+func (l *Leader) publish(r *run) {
+	proposal := r.proposal
+	l.decide(r, func(ctx context.Context) (*records.Run, error) {
+		return l.Ledger.Publish(ctx, r.Run, proposal, l.Host.Now)
+	})
+}
+
+func (l *Leader) refuse(r *run) {
+	record, refusal := proto.CloneOf(r.Run), *r.refusal
+	record.Progress = r.progress
+	l.decide(r, func(ctx context.Context) (*records.Run, error) {
+		return l.Ledger.Refuse(ctx, record, refusal, l.Host.Now)
+	})
+}
+
+// decide tries to record an outcome. If it cannot tell whether it has, the next tick tries again,
+// and the ledger then returns whatever was recorded first.
+func (l *Leader) decide(r *run, record func(context.Context) (*records.Run, error)) {
+	r.deciding = true
+	l.Host.Go(func(ctx context.Context) func() {
+		outcome, err := record(ctx)
+		return func() {
+			r.deciding = false
+			switch {
+			case err == nil:
+				l.conclude(r, outcome)
+			case errors.Is(err, publish.ErrBaseMoved):
+				l.Refresh()
+			default:
+				l.Log.Warn("cannot record an outcome", "run", r.Id, "error", err)
+			}
+		}
+	})
+}
+
+// conclude tells the areas a run's outcome, and forgets the run.
+func (l *Leader) conclude(r *run, outcome *records.Run) {
+	l.Log.Info("decided", "run", r.Id, "outcome", outcome.Run.Outcome, "latest_version", outcome.Run.LatestVersion,
+		"reason", outcome.Run.Reason)
+	grid := r.grid
+	if p := r.proposal; outcome.Run.Version != 0 && p != nil && proto.Equal(p.Key, outcome.Key) {
+		grid = p.Basis.Grid
+		l.learn(publish.Base{Version: &pb.Version{Number: outcome.Run.Version, Key: p.Key, Flows: p.Flows}, Basis: p.Basis})
+	}
+	for _, area := range grid.Areas {
+		news := publish.News(outcome, publish.TiesOf(area, grid))
+		l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Decisions{Decisions: news}})
+	}
+	l.drop(func(other *run) bool { return other == r })
+	for _, other := range l.runs {
+		l.guard(other, func() { l.advance(other) })
+	}
+	l.announce()
+}

@@ -1,0 +1,102 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/machine"
+	"tieline/internal/store"
+)
+
+const recallInterval = 500 * time.Millisecond
+
+// Machine is what runs during a term: a Leader or a Recovery.
+type Machine interface {
+	Tick()
+	Refresh()
+	Attend(area string)
+	Receive(area string, report *pb.Report)
+}
+
+// Start returns the machine that the state of the ledger calls for.
+func Start(ctx context.Context, term Term) (Machine, error) {
+	var restored bool
+	shape := &pb.Grid{Areas: term.TrustedAreas}
+	if err := store.Read(ctx, term.Ledger.Store, store.Has(store.RestoredKey, &restored), store.One(shapeKey, &shape)); err != nil {
+		return nil, err
+	}
+	if !restored {
+		return &Leader{Term: term}, nil
+	}
+	latest, err := term.Ledger.Latest(ctx)
+	return &Recovery{Term: term, areas: shape.Areas, latest: latest, replies: map[string]*pb.Recollection{}}, err
+}
+
+// Recovery reconciles a coordinator that was restored from a backup. It asks every area what the
+// backup lacks, takes one step with the replies, and ends the term. The next term takes the next
+// step, or finds the ledger reconciled.
+type Recovery struct {
+	Term
+	areas   []string
+	latest  uint64
+	replies map[string]*pb.Recollection
+
+	nextRecall time.Time
+	recovering machine.Chore
+}
+
+// Tick asks the areas that have not replied yet.
+func (r *Recovery) Tick() {
+	var replies []*pb.Recollection
+	var silent []string
+	for _, area := range r.areas {
+		if reply := r.replies[area]; reply != nil {
+			replies = append(replies, reply)
+		} else {
+			silent = append(silent, area)
+		}
+	}
+	if len(silent) == 0 {
+		r.recovering.Start(r.Host, recallInterval, func(ctx context.Context) func() { return r.step(ctx, replies) })
+	} else if now := r.Host.Now(); !now.Before(r.nextRecall) {
+		r.nextRecall = now.Add(recallInterval)
+		r.Log.Info("restored from a backup: waiting to hear from every area", "silent", silent)
+		for _, area := range silent {
+			// The sequence says which question a reply is for.
+			recall := &pb.Instruction_Recall{Recall: &pb.Recall{AfterVersion: r.latest}}
+			r.Send(area, &pb.Instruction{Epoch: r.Epoch, Sequence: r.latest, Body: recall})
+		}
+	}
+}
+
+// step is an errand. The epoch comes first: once the ledger is reconciled, nothing would raise it.
+func (r *Recovery) step(ctx context.Context, replies []*pb.Recollection) func() {
+	var highest uint64
+	for _, reply := range replies {
+		highest = max(highest, reply.HighestEpoch)
+	}
+	var err error
+	if highest >= r.Epoch {
+		err = r.RaiseEpoch(ctx, highest)
+	} else {
+		err = r.Ledger.Recover(ctx, r.latest, replies, r.Host.Now)
+	}
+	if err != nil {
+		r.Log.Warn("cannot reconcile the ledger", "error", err)
+	}
+	return r.Resign
+}
+
+// Receive takes an area's recollection.
+func (r *Recovery) Receive(area string, report *pb.Report) {
+	if report.Epoch == r.Epoch && report.Sequence == r.latest && report.GetRecollection() != nil {
+		r.replies[area] = report.GetRecollection()
+	}
+}
+
+// Attend does nothing: the next recall reaches the area.
+func (r *Recovery) Attend(string) {}
+
+// Refresh does nothing: no run can be submitted yet.
+func (r *Recovery) Refresh() {}

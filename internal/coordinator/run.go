@@ -1,0 +1,259 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tieline/internal/admm"
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/machine"
+	"tieline/internal/publish"
+)
+
+// How often a run that is making progress is checkpointed. Nothing waits for a checkpoint, and the
+// rounds after the last one cost no solves to repeat: the gateways remember their answers.
+const (
+	checkpointInterval       = 250 * time.Millisecond
+	whatIfCheckpointInterval = 2 * time.Second
+)
+
+// run is an undecided run in the leader's memory.
+type run struct {
+	// Run is the record as it was read. It never changes, so errands may read it.
+	*pb.Run
+	// submittedGrid is the scenario's grid, and grid the one being negotiated: see gridAfter.
+	submittedGrid, grid *pb.Grid
+
+	negotiation Negotiation
+	// base is the version that the negotiation started from.
+	base uint64
+	// earlier counts the rounds and solves of negotiations that were given up. The rounds of this
+	// one are numbered from there, so that no round's name gets a second content.
+	earlier  *pb.Progress
+	progress *pb.Progress
+	// nextRound is above every round that has been ordered.
+	nextRound uint32
+	// orders has each area's unanswered order.
+	orders map[string]*pb.Instruction
+
+	// proposal is set while the areas prepare, and sealed once they are known to have done so.
+	proposal *records.Proposal
+	prepared map[string]bool
+	sealed   bool
+	// refusal is set once the leader has made up its mind.
+	refusal  *publish.Refusal
+	deciding bool
+
+	unsaved bool
+	saving  machine.Chore
+}
+
+func newRun(work *publish.Work) *run {
+	return &run{
+		Run: work.Run, submittedGrid: work.Grid, grid: work.Grid,
+		earlier: &pb.Progress{}, progress: work.Run.Progress, orders: map[string]*pb.Instruction{},
+	}
+}
+
+// guard handles an event for one run. A bug in its negotiation refuses that run and no other.
+func (l *Leader) guard(r *run, event func()) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			l.Log.Error("a run panicked", "run", r.Id, "cause", cause, "stack", string(debug.Stack()))
+			r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, "the coordinator met an internal error, which its log describes")
+		}
+	}()
+	event()
+}
+
+func (r *run) refuse(kind pb.Run_Refusal, reason string, areas ...string) {
+	r.refusal = &publish.Refusal{Kind: kind, Reason: reason, Areas: areas}
+	clear(r.orders)
+}
+
+// left is the time that the run still has to get its proposal on disk.
+func (l *Leader) left(r *run) time.Duration {
+	return r.Deadline.AsTime().Sub(l.Host.Now()) - publish.SkewAllowance
+}
+
+// resume starts a run, or continues from where an earlier leader left it.
+func (l *Leader) resume(r *run, work *publish.Work) {
+	if !l.restore(r, work.Checkpoint) {
+		l.negotiate(r, l.latest.Basis.GetWarmStart())
+	}
+	if work.Proposal != nil {
+		r.proposal, r.sealed = work.Proposal, true
+	}
+	l.advance(r)
+}
+
+// restore continues from a checkpoint, if there is one that can be used.
+func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
+	if checkpoint == nil || r.Request.FromPeriod > 0 && checkpoint.BaseVersion != l.latest.Version.Number {
+		return false
+	}
+	negotiation, err := l.Method.Restore(checkpoint.Negotiation)
+	if err == nil {
+		r.grid, err = gridAfter(r.submittedGrid, int(r.Request.FromPeriod), l.latest)
+	}
+	if err != nil {
+		l.Log.Warn("cannot resume from the checkpoint", "run", r.Id, "error", err)
+		return false
+	}
+	r.negotiation, r.base, r.earlier = negotiation, checkpoint.BaseVersion, checkpoint.Earlier
+	return true
+}
+
+// negotiate starts a negotiation from the latest version, in place of any earlier one.
+func (l *Leader) negotiate(r *run, warmStart []byte) {
+	from := int(r.Request.FromPeriod)
+	grid, err := gridAfter(r.submittedGrid, from, l.latest)
+	if err != nil {
+		r.refuse(pb.Run_REFUSAL_BAD_INPUT, err.Error())
+		return
+	}
+	r.earlier = &pb.Progress{Round: max(r.progress.GetRound(), r.nextRound), Solves: r.progress.GetSolves()}
+	r.grid, r.base, r.unsaved = grid, l.latest.Version.Number, true
+	clear(r.orders)
+	problem := admm.Problem{Grid: grid, FromPeriod: from, WarmStart: warmStart}
+	if from > 0 {
+		problem.Past = l.latest.Version.Flows
+	}
+	r.negotiation = l.Method.New(problem)
+}
+
+func (l *Leader) tick(r *run) {
+	if r.refusal == nil && r.proposal == nil {
+		r.negotiation.Tick(l.left(r))
+	}
+	l.advance(r)
+}
+
+// receive takes an area's reply to its open order.
+func (l *Leader) receive(r *run, area string, report *pb.Report) {
+	order := r.orders[area].GetOrder()
+	switch {
+	case order.GetTask() != nil && report.GetAnswer() != nil:
+		err := r.negotiation.Receive(area, order.Round-r.earlier.GetRound(), report.GetAnswer(), l.left(r))
+		if err != nil {
+			l.Log.Warn("rejected an answer", "run", r.Id, "area", area, "round", order.Round, "error", err)
+			return
+		}
+		delete(r.orders, area)
+	case order.GetPrepare() != nil:
+		r.count(area, report.GetVote())
+	}
+	r.unsaved = true
+	l.advance(r)
+}
+
+// advance does whatever the run's state calls for. Calling it again does no harm.
+func (l *Leader) advance(r *run) {
+	if r.deciding {
+		return
+	}
+	if r.refusal == nil {
+		l.followBase(r)
+	}
+	if r.refusal == nil && !r.sealed {
+		l.askAreas(r)
+	}
+	if r.refusal == nil && !l.Host.Now().Before(r.Deadline.AsTime()) {
+		r.refuse(pb.Run_REFUSAL_DEADLINE, missedDeadline(r.progress))
+	}
+	switch {
+	case r.refusal != nil:
+		l.refuse(r)
+	case r.sealed:
+		l.publish(r)
+	default:
+		l.save(r)
+	}
+}
+
+// askAreas orders what the negotiation wants or, once it has reached agreement, the plans.
+func (l *Leader) askAreas(r *run) {
+	agreement, failure := r.negotiation.Outcome()
+	r.progress = r.total(r.negotiation.Progress())
+	switch {
+	case failure != nil:
+		r.refuse(failure.Refusal, failure.Reason, failure.Areas...)
+	case agreement != nil:
+		l.propose(r, agreement)
+	default:
+		l.orderTasks(r)
+	}
+}
+
+func (l *Leader) orderTasks(r *run) {
+	before := r.orders
+	r.orders = make(map[string]*pb.Instruction, len(before))
+	for _, request := range r.negotiation.Requests() {
+		round := r.earlier.GetRound() + request.Round
+		if open := before[request.Area]; open != nil && open.GetOrder().Round == round {
+			r.orders[request.Area] = open
+			continue
+		}
+		r.nextRound = max(r.nextRound, round+1)
+		l.order(r, request.Area, &pb.Order{Round: round, Want: &pb.Order_Task{Task: request.Task}})
+	}
+}
+
+func (l *Leader) order(r *run, area string, want *pb.Order) {
+	want.DeadlineUnixMs = r.Deadline.AsTime().UnixMilli()
+	want.Brief = &pb.Brief{
+		Run: r.Id, Scenario: r.Request.Scenario, WhatIf: r.Request.WhatIf, BaseVersion: r.base,
+		Periods: r.grid.Periods, FromPeriod: r.Request.FromPeriod, Ties: publish.TiesOf(area, r.grid),
+	}
+	r.orders[area] = l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Order{Order: want}})
+}
+
+// total adds the earlier negotiations' rounds and solves to those of this one.
+func (r *run) total(current *pb.Progress) *pb.Progress {
+	total := proto.CloneOf(current)
+	total.Round += r.earlier.GetRound()
+	total.Solves = make(map[string]uint32, len(r.grid.Areas))
+	maps.Copy(total.Solves, r.earlier.GetSolves())
+	for area, solves := range current.Solves {
+		total.Solves[area] += solves
+	}
+	return total
+}
+
+func missedDeadline(progress *pb.Progress) string {
+	stage := strings.ToLower(strings.TrimPrefix(progress.GetStage().String(), "STAGE_"))
+	reason := fmt.Sprintf("the deadline passed in the %s stage, at round %d, with a mismatch of %.2f MW",
+		stage, progress.GetRound(), progress.GetMismatchMw())
+	if waiting := progress.GetWaitingFor(); len(waiting) > 0 {
+		reason += ", waiting for " + strings.Join(waiting, ", ")
+	}
+	return reason
+}
+
+// save checkpoints the run if it has moved on and a checkpoint is due.
+func (l *Leader) save(r *run) {
+	if !r.unsaved || !r.saving.Due(l.Host.Now()) {
+		return
+	}
+	interval := checkpointInterval
+	if r.Request.WhatIf {
+		interval = whatIfCheckpointInterval
+	}
+	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier}
+	progress := r.progress
+	r.unsaved = false
+	r.saving.Start(l.Host, interval, func(ctx context.Context) func() {
+		err := l.Ledger.Save(ctx, r.Id, checkpoint, progress)
+		if err != nil {
+			l.Log.Warn("cannot save a checkpoint", "run", r.Id, "error", err)
+		}
+		return func() { r.unsaved = r.unsaved || err != nil }
+	})
+}

@@ -1,0 +1,126 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"tieline/internal/config"
+	pb "tieline/internal/gen/tieline/v1"
+	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/identity"
+	"tieline/internal/publish"
+	"tieline/internal/replica"
+	"tieline/internal/rpc"
+	"tieline/internal/store"
+)
+
+const (
+	maxRequestBytes = 16 << 20
+	runsListed      = 100
+	maxRunsListed   = 1000
+)
+
+var (
+	dispatchers = []identity.Role{identity.Dispatcher}
+	readers     = []identity.Role{identity.Dispatcher, identity.Reader}
+	gateways    = []identity.Role{identity.Gateway}
+
+	policy = rpc.Policy{
+		api.CoordinatorServiceLoadGridProcedure:    dispatchers,
+		api.CoordinatorServiceSubmitRunProcedure:   dispatchers,
+		api.CoordinatorServiceCancelRunProcedure:   dispatchers,
+		api.CoordinatorServiceGetRunProcedure:      readers,
+		api.CoordinatorServiceListRunsProcedure:    readers,
+		api.CoordinatorServiceGetScheduleProcedure: readers,
+		api.CoordinatorServiceGetStatusProcedure:   readers,
+		api.BorderServiceAttendProcedure:           gateways,
+		api.BorderServiceInquireProcedure:          gateways,
+	}
+)
+
+// Service is one replica of the coordinator. Its methods serve the clients' API, all from the
+// store, so that it does not matter which replica leads.
+type Service struct {
+	node    *config.Node
+	replica *replica.Replica
+	desk    Desk
+	border  *border
+}
+
+// NewService returns a service that does nothing until its Handler is served and it is Run.
+func NewService(node *config.Node, r *replica.Replica, method Method, log *slog.Logger) *Service {
+	ledger := publish.Ledger{Store: store.Reconciled(r)}
+	return &Service{
+		node: node, replica: r,
+		desk: Desk{Ledger: ledger, Now: time.Now, Random: rand.Uint64},
+		border: &border{
+			name: node.Name, replica: r, ledger: ledger, method: method, log: log,
+			trusted: slices.Sorted(maps.Keys(node.TLS.AreaCAs)), began: make(chan struct{}),
+		},
+	}
+}
+
+// Handler serves the clients and the gateways, over gRPC and plain JSON.
+func (s *Service) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(api.NewCoordinatorServiceHandler(s, rpc.Options(maxRequestBytes)))
+	mux.Handle(api.NewBorderServiceHandler(s.border, rpc.Options(maxRequestBytes)))
+	return policy.Guard("", mux)
+}
+
+// Run leads whenever this replica is elected, until the context ends.
+func (s *Service) Run(ctx context.Context) { s.replica.Lead(ctx, s.border.lead) }
+
+func (s *Service) LoadGrid(ctx context.Context, request *pb.LoadGridRequest) (*pb.LoadGridResponse, error) {
+	return &pb.LoadGridResponse{}, s.desk.LoadGrid(ctx, request.Scenario, request.Grid)
+}
+
+func (s *Service) SubmitRun(ctx context.Context, request *pb.SubmitRunRequest) (*pb.SubmitRunResponse, error) {
+	run, err := s.desk.Submit(ctx, request)
+	return &pb.SubmitRunResponse{Run: run}, err
+}
+
+func (s *Service) GetRun(ctx context.Context, request *pb.GetRunRequest) (*pb.GetRunResponse, error) {
+	waiting, cancel := context.WithTimeout(ctx, rpc.Wait(request))
+	defer cancel()
+	changed := s.replica.Watch(waiting, publish.OpenKey(request.Run))
+	for {
+		last := waiting.Err() != nil
+		run, err := s.desk.Ledger.Run(ctx, request.Run)
+		if err != nil || last || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED {
+			return &pb.GetRunResponse{Run: run}, err
+		}
+		select {
+		case <-changed:
+		case <-waiting.Done():
+		}
+	}
+}
+
+func (s *Service) ListRuns(ctx context.Context, request *pb.ListRunsRequest) (*pb.ListRunsResponse, error) {
+	runs, err := s.desk.Ledger.Runs(ctx, int(min(cmp.Or(request.Limit, runsListed), maxRunsListed)))
+	return &pb.ListRunsResponse{Runs: runs}, err
+}
+
+func (s *Service) CancelRun(ctx context.Context, request *pb.CancelRunRequest) (*pb.CancelRunResponse, error) {
+	run, err := s.desk.Cancel(ctx, request.Run)
+	return &pb.CancelRunResponse{Run: run}, err
+}
+
+func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {
+	schedule, err := s.desk.Ledger.Schedule(ctx, request.Version)
+	return &pb.GetScheduleResponse{Schedule: schedule}, err
+}
+
+func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	presence, err := rpc.ReadPresence(ctx, s.desk.Ledger.Store)
+	return &pb.GetStatusResponse{
+		Node: s.node.Name, Leader: presence.GetLeader(), Epoch: presence.GetEpoch(), AttendingAreas: presence.GetNames(),
+	}, err
+}

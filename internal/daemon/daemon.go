@@ -1,0 +1,68 @@
+// Package daemon puts one replica together: its store, its service and its listener.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"tieline/internal/config"
+	"tieline/internal/coordinator"
+	"tieline/internal/gateway"
+	"tieline/internal/identity"
+	"tieline/internal/replica"
+)
+
+// quiet is how long a caller may be silent before it is pinged, and then has to reply.
+const quiet = 10 * time.Second
+
+type service interface {
+	Handler() http.Handler
+	Run(context.Context)
+}
+
+// Serve runs a replica until the context ends. A gateway has no use for the method.
+func Serve(ctx context.Context, node *config.Node, method coordinator.Method, log *slog.Logger, options ...replica.Option) error {
+	listener, err := net.Listen("tcp", node.Listen.API)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	r, err := replica.Start(node, log, options...)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+
+	var s service
+	if node.Role == identity.Coordinator {
+		s = coordinator.NewService(node, r, method, log)
+	} else {
+		s = gateway.NewService(node, r, log)
+	}
+	server := &http.Server{
+		Handler:           s.Handler(),
+		TLSConfig:         node.Credentials.ServerTLS(),
+		ReadHeaderTimeout: quiet,
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: quiet, PingTimeout: quiet},
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+	}
+	ctx, stop := context.WithCancel(ctx)
+	served := make(chan error, 1)
+	go func() {
+		defer stop()
+		served <- server.ServeTLS(listener, "", "")
+	}()
+	log.Info("serving", "api", node.Listen.API)
+	s.Run(ctx)
+
+	// Nothing is drained: every call is safe to repeat at another replica.
+	_ = server.Close()
+	if err := <-served; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"sync"
+)
+
+// A writer holds a megabyte of tables, which is too much to make afresh for each plan.
+var writers = sync.Pool{New: func() any {
+	writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
+	return writer
+}}
+
+func compress(document []byte) []byte {
+	var compressed bytes.Buffer
+	writer := writers.Get().(*gzip.Writer)
+	defer writers.Put(writer)
+	writer.Reset(&compressed)
+	_, _ = writer.Write(document) // A buffer takes everything.
+	_ = writer.Close()
+	return compressed.Bytes()
+}
+
+// decompress returns nothing for a document that is absent.
+func decompress(compressed []byte) ([]byte, error) {
+	if len(compressed) == 0 {
+		return nil, nil
+	}
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(reader)
+}

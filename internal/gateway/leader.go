@@ -1,0 +1,199 @@
+// Package gateway is an area's side of the service: it keeps the private data and plans, turns the
+// coordinator's orders into jobs for the area's workers, and lets only their numbers out.
+//
+// Leader is the state machine of one term of leadership. It does no I/O (see package machine), and
+// its successor needs nothing from it: the coordinator repeats its orders, and all that an answer
+// refers to is stored before the answer leaves. Service is the shell round it.
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/machine"
+	"tieline/internal/publish"
+	"tieline/internal/store"
+)
+
+const (
+	// epochKey has the highest of the coordinator's epochs that the area has acted on.
+	epochKey = "coordinator-epoch"
+	// followInterval only backs up the checks made whenever the agenda changes.
+	followInterval = 2 * time.Second
+)
+
+// Term is what a Leader has to work with.
+type Term struct {
+	Name string
+	Host machine.Host
+	// Area's store must refuse everything once another replica leads the group.
+	Area publish.Area
+	// Send must not block. It may lose the report.
+	Send func(*pb.Report)
+	// Random returns 64 random bits.
+	Random func() uint64
+	Log    *slog.Logger
+}
+
+// Leader carries out the coordinator's orders. Its exported methods are its events.
+type Leader struct {
+	Term
+	// epoch is the highest that has been seen. Nothing is done for it until it has been stored.
+	epoch, storedEpoch uint64
+	agenda             *pb.Instruction
+	runs               []*run
+	pool               pool
+
+	raising, following machine.Chore
+}
+
+// NewLeader reads what a leader must know before it hears from the coordinator.
+func NewLeader(ctx context.Context, term Term) (*Leader, error) {
+	l := &Leader{Term: term, pool: pool{now: term.Host.Now}}
+	err := store.Read(ctx, l.Area.Store, store.Count(epochKey, &l.epoch))
+	l.storedEpoch = l.epoch
+	return l, err
+}
+
+// Tick says that time has passed. It is also what retries an errand that failed.
+func (l *Leader) Tick() {
+	l.raiseEpoch()
+	l.follow()
+	l.advanceAll()
+	l.pool.dispatch()
+}
+
+// Receive takes an instruction from the coordinator.
+func (l *Leader) Receive(instruction *pb.Instruction) {
+	if instruction.GetRecall() != nil {
+		l.recall(instruction)
+		return
+	}
+	if instruction.Epoch < l.epoch {
+		return // From a leader that has been replaced, and may not know it yet.
+	}
+	l.epoch = instruction.Epoch
+	l.raiseEpoch()
+	switch body := instruction.Body.(type) {
+	case *pb.Instruction_Agenda:
+		l.takeAgenda(instruction)
+	case *pb.Instruction_Order:
+		l.takeOrder(instruction)
+	case *pb.Instruction_Decisions:
+		l.Host.Go(func(ctx context.Context) func() {
+			_, err := l.Area.Apply(ctx, body.Decisions)
+			return func() { l.warn("cannot apply a decision", err) }
+		})
+	}
+}
+
+// before reports whether one instruction, which may be nil, was issued before another.
+func before(a, b *pb.Instruction) bool {
+	return a.GetEpoch() < b.Epoch || a.GetEpoch() == b.Epoch && a.GetSequence() < b.Sequence
+}
+
+func (l *Leader) raiseEpoch() {
+	epoch := l.epoch
+	if epoch == l.storedEpoch {
+		return
+	}
+	l.raising.Start(l.Host, 0, func(ctx context.Context) func() {
+		if err := store.Raise(ctx, l.Area.Store, epochKey, epoch); err != nil {
+			return func() { l.warn("cannot store the coordinator's epoch", err) }
+		}
+		return func() {
+			l.storedEpoch = epoch
+			l.advanceAll()
+		}
+	})
+}
+
+// takeAgenda stops work on the runs that are over, and says which orders are being worked on.
+func (l *Leader) takeAgenda(instruction *pb.Instruction) {
+	if !before(l.agenda, instruction) {
+		return
+	}
+	agenda, receipt := instruction.GetAgenda(), &pb.Receipt{}
+	if !proto.Equal(agenda, l.agenda.GetAgenda()) {
+		l.following.Hasten()
+	}
+	l.agenda = instruction
+	l.runs = slices.DeleteFunc(l.runs, func(r *run) bool {
+		if r.over = before(r.order, instruction) && !slices.Contains(agenda.OpenRuns, r.id); r.over {
+			l.pool.close(r.claim)
+		} else if r.reply == nil && r.order.Epoch == l.epoch {
+			receipt.OrdersInHand = append(receipt.OrdersInHand, r.order.Sequence)
+		}
+		return r.over
+	})
+	l.Send(&pb.Report{Epoch: instruction.Epoch, Sequence: instruction.Sequence, Body: &pb.Report_Receipt{Receipt: receipt}})
+	l.follow()
+	l.pool.dispatch()
+}
+
+// follow installs the versions and drops the runs that the agenda shows to have been decided.
+func (l *Leader) follow() {
+	agenda := l.agenda.GetAgenda()
+	if agenda == nil {
+		return
+	}
+	l.following.Start(l.Host, followInterval, func(ctx context.Context) func() {
+		err := l.Area.Follow(ctx, agenda)
+		return func() { l.warn("cannot catch up with the coordinator", err) }
+	})
+}
+
+func (l *Leader) takeOrder(instruction *pb.Instruction) {
+	order := instruction.GetOrder()
+	r := l.find(order.GetBrief().GetRun())
+	if r == nil {
+		r = &run{id: order.GetBrief().GetRun(), claim: l.pool.open(order)}
+		l.runs = append(l.runs, r)
+	}
+	switch {
+	case before(r.order, instruction):
+		r.order, r.reply = instruction, nil
+		l.advance(r)
+	case r.reply != nil && !before(instruction, r.order):
+		l.Send(r.reply) // The same order again, so the reply was lost.
+	}
+}
+
+func (l *Leader) find(id string) *run {
+	if i := slices.IndexFunc(l.runs, func(r *run) bool { return r.id == id }); i >= 0 {
+		return l.runs[i]
+	}
+	return nil
+}
+
+func (l *Leader) advanceAll() {
+	for _, r := range l.runs {
+		l.advance(r)
+	}
+}
+
+// recall tells a restored coordinator what this area has that the backup may lack.
+func (l *Leader) recall(instruction *pb.Instruction) {
+	epoch := l.epoch
+	l.Host.Go(func(ctx context.Context) func() {
+		recollection, err := l.Area.Recall(ctx, instruction.GetRecall().AfterVersion)
+		if err != nil {
+			return func() { l.warn("cannot recall the versions", err) }
+		}
+		recollection.HighestEpoch = epoch
+		body := &pb.Report_Recollection{Recollection: recollection}
+		return func() { l.Send(&pb.Report{Epoch: instruction.Epoch, Sequence: instruction.Sequence, Body: body}) }
+	})
+}
+
+// warn logs an error, if there is one, that a later attempt will get past.
+func (l *Leader) warn(message string, err error) {
+	if err != nil {
+		l.Log.Warn(message, "error", err)
+	}
+}

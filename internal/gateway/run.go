@@ -1,0 +1,237 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/publish"
+	"tieline/internal/store"
+)
+
+// run is an open run in the leader's memory.
+type run struct {
+	id string
+	// order is the coordinator's latest, and reply the reply to it once there is one.
+	order *pb.Instruction
+	reply *pb.Report
+	claim *claim
+
+	// joined is set once the run's inputs are fixed and its results have been read.
+	joined bool
+	// results has the stored results, least recently used first. lastState is the newest one's.
+	results   []*records.Result
+	lastState namedState
+	// solving describes the job that the claim offers to the workers, if there is one.
+	solving *records.Result
+	// finished is a result that has yet to be stored.
+	finished *outcome
+
+	// busy is set while an errand is out. A run has one at a time.
+	busy bool
+	over bool
+}
+
+type namedState struct {
+	id    uint64
+	state []byte
+}
+
+// advance does whatever the run's state calls for. Calling it again does no harm.
+func (l *Leader) advance(r *run) {
+	order := r.order.GetOrder()
+	switch {
+	case r.busy || r.over:
+	case r.finished != nil:
+		l.keep(r)
+	case r.reply != nil || r.order.Epoch != l.epoch || l.epoch != l.storedEpoch:
+	case !r.joined:
+		l.join(r)
+	case order.GetPrepare() != nil:
+		l.prepare(r)
+	case order.GetTask() != nil:
+		l.solve(r)
+	}
+}
+
+// errand does I/O for a run, which then advances. After an error it waits for the next tick.
+func (l *Leader) errand(r *run, work func(context.Context) (then func(), err error)) {
+	r.busy = true
+	l.Host.Go(func(ctx context.Context) func() {
+		then, err := work(ctx)
+		return func() {
+			r.busy = false
+			switch {
+			case r.over:
+			case err == nil:
+				then()
+				l.advance(r)
+			case errors.Is(err, publish.ErrRunOver):
+				r.joined, r.finished = false, nil // The next agenda ends it.
+			case !errors.Is(err, publish.ErrBaseMoved): // A new order follows.
+				l.Log.Warn("cannot carry out an order", "run", r.id, "error", err)
+			}
+		}
+	})
+}
+
+// respond sends a reply, unless its order has been replaced or its epoch is over.
+func (l *Leader) respond(r *run, order *pb.Instruction, reply *pb.Report) {
+	if order == r.order && order.Epoch == l.epoch {
+		reply.Epoch, reply.Sequence = order.Epoch, order.Sequence
+		r.reply = reply
+		l.Send(reply)
+	}
+}
+
+func (l *Leader) join(r *run) {
+	brief := r.order.GetOrder().Brief
+	l.errand(r, func(ctx context.Context) (func(), error) {
+		results, err := joinRun(ctx, l.Area.Store, brief)
+		return func() { r.joined, r.results = true, results }, err
+	})
+}
+
+// jobID names a job by its content, so that the name outlives a leader of either group.
+func jobID(order *pb.Order) string {
+	content := store.Record("", order.GetTask()).Value
+	sum := sha256.Sum256(content)
+	return fmt.Sprintf("%s/%x", inputsName(order.Brief), sum[:12])
+}
+
+func inputsName(brief *pb.Brief) string { return fmt.Sprintf("%s/%d", brief.Run, brief.BaseVersion) }
+
+// solve answers a task from the stored results, or has a worker solve it.
+func (l *Leader) solve(r *run) {
+	instruction, order := r.order, r.order.GetOrder()
+	if r.solving != nil && r.solving.Epoch == instruction.Epoch && r.solving.Round == order.Round {
+		return
+	}
+	wanted := &records.Result{Job: jobID(order), Epoch: instruction.Epoch, Round: order.Round, BaseVersion: order.Brief.BaseVersion}
+	if result := r.resultFor(wanted); result != nil {
+		// A job under way stays: a new coordinator that is repeating old rounds will soon want it.
+		l.respond(r, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: result.Answer}})
+		return
+	}
+	from := order.GetTask().FromState
+	switch {
+	case r.solving.GetJob() == wanted.Job:
+		r.solving = wanted
+	case from == 0:
+		l.offer(r, wanted, nil)
+	case from == r.lastState.id:
+		l.offer(r, wanted, r.lastState.state)
+	default:
+		l.fetchState(r, from)
+	}
+}
+
+// resultFor returns the result of the same round, or a solution of the same task for an earlier
+// epoch. A task that comes again in the same epoch is solved again, as its sender intends.
+func (r *run) resultFor(wanted *records.Result) *records.Result {
+	for _, result := range slices.Backward(r.results) {
+		same := result.Epoch == wanted.Epoch && result.Round == wanted.Round
+		reusable := result.Epoch < wanted.Epoch && result.Answer.Status == pb.Answer_STATUS_SOLVED
+		if result.Job == wanted.Job && (same || reusable) {
+			return result
+		}
+	}
+	return nil
+}
+
+func (l *Leader) offer(r *run, wanted *records.Result, state []byte) {
+	order := r.order.GetOrder()
+	if i := r.indexOf(order.GetTask().FromState); i >= 0 {
+		used := r.results[i]
+		r.results = append(slices.Delete(r.results, i, i+1), used)
+	}
+	r.solving = wanted
+	r.claim.job = &pb.Job{Id: wanted.Job, Run: r.id, Inputs: inputsName(order.Brief), Task: order.GetTask(), State: state}
+	l.pool.dispatch()
+}
+
+func (r *run) indexOf(state uint64) int {
+	return slices.IndexFunc(r.results, func(result *records.Result) bool { return result.Answer.State == state })
+}
+
+// fetchState asks the store even for a state that this leader has never heard of. Only a leader
+// that has not been replaced gets a reply, and so only such a one can call a state lost.
+func (l *Leader) fetchState(r *run, id uint64) {
+	instruction := r.order
+	l.errand(r, func(ctx context.Context) (func(), error) {
+		var state []byte
+		var found bool
+		err := store.Read(ctx, l.Area.Store, store.Has(stateKey(r.id, id), &found), store.Bytes(stateKey(r.id, id), &state))
+		if found {
+			return func() { r.lastState = namedState{id, state} }, err
+		}
+		lost := &pb.Report{Body: &pb.Report_Answer{Answer: &pb.Answer{Status: pb.Answer_STATUS_STATE_LOST}}}
+		return func() { l.respond(r, instruction, lost) }, err
+	})
+}
+
+// finish takes a worker's result for the job on offer.
+func (l *Leader) finish(r *run, request *pb.FinishJobRequest) {
+	result := r.solving
+	result.Answer, result.HasPlan = knownFields(request.Answer), len(request.PlanJson) > 0
+	result.Answer.State = l.Random() | 1 // Never 0. A counter or a hash would say something.
+	r.finished = &outcome{result: result, state: request.State, planJSON: request.PlanJson, failure: request.Failure}
+	r.solving, r.claim.job = nil, nil
+	l.advance(r)
+}
+
+// knownFields copies an answer without the fields that the border's schema lacks. Protobuf would
+// otherwise carry across whatever a worker put there.
+func knownFields(answer *pb.Answer) *pb.Answer {
+	known := &pb.Answer{}
+	if answer != nil {
+		known = proto.CloneOf(answer)
+	}
+	known.ProtoReflect().SetUnknown(nil)
+	return known
+}
+
+// keep stores a result. The answer crosses afterwards, so any later leader can honour its state.
+func (l *Leader) keep(r *run) {
+	finished, expired := r.finished, expiredResults(r.results)
+	l.errand(r, func(ctx context.Context) (func(), error) {
+		err := finished.save(ctx, l.Area.Store, r.id, expired)
+		return func() {
+			r.results = slices.DeleteFunc(r.results, func(result *records.Result) bool { return slices.Contains(expired, result) })
+			r.results = append(r.results, finished.result)
+			r.finished, r.lastState = nil, namedState{finished.result.Answer.State, finished.state}
+		}, err
+	})
+}
+
+func (l *Leader) prepare(r *run) {
+	instruction := r.order
+	r.solving, r.claim.job = nil, nil
+	l.errand(r, func(ctx context.Context) (func(), error) {
+		vote, err := l.vote(ctx, instruction.GetOrder().Brief, instruction.GetOrder().GetPrepare())
+		return func() { l.respond(r, instruction, &pb.Report{Body: &pb.Report_Vote{Vote: vote}}) }, err
+	})
+}
+
+// vote checks the confirmed plan against the agreed flows, and prepares it. It is part of an errand.
+func (l *Leader) vote(ctx context.Context, brief *pb.Brief, order *pb.Prepare) (pb.Vote, error) {
+	var result *records.Result
+	var plan []byte
+	err := store.Read(ctx, l.Area.Store,
+		store.One(resultKey(brief.Run, order.State), &result), store.Bytes(planKey(brief.Run, order.State), &plan))
+	if err != nil || plan == nil {
+		return pb.Vote_VOTE_PLAN_LOST, err
+	}
+	samePast := brief.FromPeriod == 0 || brief.WhatIf || result.BaseVersion == order.GetKey().GetBaseVersion()
+	confirmed := result.Answer.Status == pb.Answer_STATUS_SOLVED
+	if !samePast || !confirmed || !publish.Meets(l.Name, brief, result.Answer.ExportsMw, order.Flows) {
+		return pb.Vote_VOTE_PLAN_DIFFERS, nil
+	}
+	return pb.Vote_VOTE_PREPARED, l.Area.Prepare(ctx, brief, order, plan)
+}

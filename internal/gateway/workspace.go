@@ -1,0 +1,134 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/publish"
+	"tieline/internal/store"
+)
+
+// What is kept of a run while it is open, and of the errors in runs that are over.
+const (
+	resultsKept  = 200
+	plansKept    = 20
+	failuresKept = 200
+
+	maxFailureBytes = 64 << 10
+)
+
+// The gateway's own keys. Package publish has the rest.
+const (
+	areaKey       = "area"
+	patchPrefix   = "patch/"
+	failurePrefix = "failure/"
+)
+
+func inputsKey(run string) string    { return publish.Scratch(run) + "inputs" }
+func resultPrefix(run string) string { return publish.Scratch(run) + "result/" }
+
+func resultKey(run string, id uint64) string { return fmt.Sprintf("%s%016x", resultPrefix(run), id) }
+func stateKey(run string, id uint64) string {
+	return fmt.Sprintf("%sstate/%016x", publish.Scratch(run), id)
+}
+func planKey(run string, id uint64) string {
+	return fmt.Sprintf("%splan/%016x", publish.Scratch(run), id)
+}
+
+// joinRun copies the area's files for a run, unless an earlier leader has, and returns the results
+// stored so far. The run keeps these copies, whatever the operator loads later.
+func joinRun(ctx context.Context, s store.Store, brief *pb.Brief) ([]*records.Result, error) {
+	var inputs records.Inputs
+	var joined bool
+	var results []*records.Result
+	err := store.Read(ctx, s,
+		store.Bytes(areaKey, &inputs.AreaGzip), store.Bytes(patchPrefix+brief.Scenario, &inputs.PatchGzip),
+		store.Has(inputsKey(brief.Run), &joined), store.All(store.Under(resultPrefix(brief.Run)), &results))
+	if err != nil || joined {
+		return results, err
+	}
+	_, err = s.Write(ctx, store.Change{
+		If:  []store.Condition{store.Absent(inputsKey(brief.Run))},
+		Put: []store.Entry{store.Record(inputsKey(brief.Run), &inputs), publish.Join(brief.Run)},
+	})
+	return nil, err
+}
+
+// readInputs gathers what a worker builds the problem of a run from.
+func readInputs(ctx context.Context, area publish.Area, name string, brief *pb.Brief) (*pb.GetInputsResponse, error) {
+	var inputs *records.Inputs
+	if err := store.Read(ctx, area.Store, store.One(inputsKey(brief.Run), &inputs)); err != nil {
+		return nil, err
+	}
+	if inputs == nil {
+		return nil, fmt.Errorf("the inputs of run %q: %w", brief.Run, publish.ErrNotFound)
+	}
+	var basePlan []byte
+	var err error
+	if brief.BaseVersion != 0 {
+		// A plan that a restore has lost is no obstacle to a day-ahead run. The worker decides.
+		if _, basePlan, err = area.Plan(ctx, brief.BaseVersion); err != nil && !errors.Is(err, publish.ErrNotFound) {
+			return nil, err
+		}
+	}
+	response := &pb.GetInputsResponse{Area: name, Brief: brief}
+	var errs [3]error
+	response.AreaJson, errs[0] = decompress(inputs.AreaGzip)
+	response.PatchJson, errs[1] = decompress(inputs.PatchGzip)
+	response.BasePlanJson, errs[2] = decompress(basePlan)
+	return response, errors.Join(errs[:]...)
+}
+
+// outcome is all that a worker returned for a job.
+type outcome struct {
+	result          *records.Result
+	state, planJSON []byte
+	failure         string
+}
+
+// save stores the outcome, and deletes some older ones in the same write.
+func (o *outcome) save(ctx context.Context, s store.Store, run string, expired []*records.Result) error {
+	id := o.result.Answer.State
+	change := store.Change{
+		If:  []store.Condition{publish.Joined(run)},
+		Put: []store.Entry{store.Record(resultKey(run, id), o.result), {Key: stateKey(run, id), Value: o.state}},
+	}
+	if o.result.HasPlan {
+		change.Put = append(change.Put, store.Entry{Key: planKey(run, id), Value: compress(o.planJSON)})
+	}
+	for _, result := range expired {
+		old := result.Answer.State
+		change.Delete = append(change.Delete, store.Key(resultKey(run, old)), store.Key(stateKey(run, old)), store.Key(planKey(run, old)))
+	}
+	if o.failure != "" {
+		var failed []string
+		if err := store.Read(ctx, s, store.Names(failurePrefix, &failed)); err != nil {
+			return err
+		}
+		change.PutRecent(failurePrefix, failed, failuresKept, run, []byte(o.failure[:min(len(o.failure), maxFailureBytes)]))
+	}
+	saved, err := s.Write(ctx, change)
+	if err == nil && !saved {
+		return publish.ErrRunOver
+	}
+	return err
+}
+
+// expiredResults returns the results to delete when one more is added.
+func expiredResults(results []*records.Result) (expired []*records.Result) {
+	plans := 0
+	for i, result := range slices.Backward(results) {
+		if result.HasPlan {
+			plans++
+		}
+		recent := len(results)-i < resultsKept
+		if !recent && (!result.HasPlan || plans > plansKept) {
+			expired = append(expired, result)
+		}
+	}
+	return expired
+}

@@ -1,0 +1,194 @@
+package publish
+
+import (
+	"context"
+	"math"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/store"
+)
+
+// reconcile brings an area that was restored from a backup up to date. The versions since the
+// backup get their flows back, but their plans were nowhere else and are lost.
+//
+// The area may also have forgotten a plan that it prepared for a run that is still open. A blank
+// one takes its place, so that the area does not answer alone until that run is decided.
+func (a Area) reconcile(ctx context.Context, s standing) error {
+	decisions, err := a.catchUp(ctx, s)
+	if err != nil {
+		return err
+	}
+	for _, run := range decisions.OpenRuns {
+		blank := store.Entry{Key: preparedKey(&pb.PlanKey{Run: run})}
+		if _, err := a.Store.Write(ctx, store.Change{Put: []store.Entry{Join(run), blank}}); err != nil {
+			return err
+		}
+	}
+	_, err = a.Store.Write(ctx, store.Change{
+		If:     []store.Condition{store.CounterAt(installedKey, decisions.LatestVersion)},
+		Delete: []store.Span{store.Key(store.RestoredKey)},
+	})
+	return err
+}
+
+// Recall returns the public side of what the area holds after a version.
+func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error) {
+	recollection := &pb.Recollection{}
+	var prepared []*records.Prepared
+	err := store.Read(ctx, a.Store, store.Count(installedKey, &recollection.InstalledVersion),
+		store.Has(store.RestoredKey, &recollection.Restored), store.All(store.Under(preparedPrefix), &prepared))
+	if err != nil {
+		return nil, err
+	}
+	for _, plan := range prepared {
+		recollection.Prepared = append(recollection.Prepared, &pb.Holding{Version: plan.Holding.GetVersion(), Ties: plan.Holding.GetTies()})
+	}
+	for n := after; n < recollection.InstalledVersion && len(recollection.Installed) < versionsPerMessage; n++ {
+		holding := &pb.Holding{}
+		var plan *records.Prepared
+		if err := store.Read(ctx, a.Store, store.One(versionKey(n+1), &holding.Version), store.One(planKey(n+1), &plan)); err != nil {
+			return nil, err
+		}
+		holding.Ties = plan.GetHolding().GetTies()
+		recollection.Installed = append(recollection.Installed, holding)
+	}
+	return recollection, nil
+}
+
+// Recover rebuilds the versions after `latest` in a ledger that was restored from a backup, from
+// every area's reply to a Recall. It removes the RestoredKey, unless the areas have more to tell.
+func (l Ledger) Recover(ctx context.Context, latest uint64, areas []*pb.Recollection, now Clock) error {
+	newest := latest
+	for _, area := range areas {
+		newest = max(newest, area.InstalledVersion)
+	}
+	for n := latest; n < min(newest, latest+versionsPerMessage); n++ {
+		if err := l.recoverVersion(ctx, assemble(n+1, areas), now); err != nil {
+			return err
+		}
+	}
+	if newest > latest+versionsPerMessage {
+		return nil
+	}
+	if err := l.passDoubt(ctx, newest, inDoubt(newest, areas)); err != nil {
+		return err
+	}
+	if err := l.refuseOpenRuns(ctx, now); err != nil {
+		return err
+	}
+	_, err := l.Store.Write(ctx, store.Change{Delete: []store.Span{store.Key(store.RestoredKey)}})
+	return err
+}
+
+// assemble joins the areas' parts of a version. The digest in its key proves the result whole;
+// if it is not, because neighbouring areas have lost their disks too, the version is void.
+func assemble(number uint64, areas []*pb.Recollection) Base {
+	void := Base{Version: &pb.Version{Number: number, Void: true}, Basis: &records.Basis{}}
+	var holdings []*pb.Holding
+	for _, area := range areas {
+		holdings = slices.Concat(holdings, area.Installed, area.Prepared)
+	}
+	i := slices.IndexFunc(holdings, func(h *pb.Holding) bool { return h.GetVersion().GetNumber() == number })
+	if i < 0 || holdings[i].Version.Void {
+		return void
+	}
+	version := &pb.Version{Number: number, Key: holdings[i].Version.Key, Repeats: holdings[i].Version.Repeats}
+	var ties []*pb.Tie
+	for _, holding := range holdings {
+		if proto.Equal(holding.GetVersion().GetKey(), version.Key) {
+			version.Flows, ties = append(version.Flows, holding.GetVersion().GetFlows()...), append(ties, holding.Ties...)
+		}
+	}
+	slices.SortFunc(version.Flows, byTie)
+	slices.SortFunc(ties, func(a, b *pb.Tie) int { return strings.Compare(a.Name, b.Name) })
+	version.Flows = slices.CompactFunc(version.Flows, func(a, b *pb.Flow) bool { return a.Tie == b.Tie })
+	ties = slices.CompactFunc(ties, func(a, b *pb.Tie) bool { return a.Name == b.Name })
+	if version.Key != nil && Digest(version.Flows) != version.Key.Digest || len(FlowsOn(ties, version.Flows)) != len(version.Flows) {
+		return void
+	}
+	return Base{Version: version, Basis: &records.Basis{Grid: &pb.Grid{Ties: ties}}}
+}
+
+// recoverVersion appends a version, and gives its run the outcome if the backup has it open.
+func (l Ledger) recoverVersion(ctx context.Context, base Base, now Clock) error {
+	version := base.Version
+	work, err := l.Resume(ctx, version.Key.GetRun())
+	if err != nil {
+		return err
+	}
+	if work == nil {
+		return l.append(ctx, base)
+	}
+	run := work.Run
+	run.Decided, run.Flows, run.GapBound = timestamppb.New(now()), version.Flows, math.Inf(1) // The bound is lost.
+	_, err = l.commit(ctx, run, &records.Proposal{Key: version.Key, Flows: version.Flows, Basis: base.Basis})
+	return err
+}
+
+// append adds consecutive versions that no open run has made.
+func (l Ledger) append(ctx context.Context, bases ...Base) error {
+	change := store.Change{
+		If:  []store.Condition{store.CounterAt(latestKey, bases[0].Version.Number-1)},
+		Put: []store.Entry{store.Counter(latestKey, bases[len(bases)-1].Version.Number)},
+	}
+	for _, base := range bases {
+		number := base.Version.Number
+		change.Put = append(change.Put, store.Record(versionKey(number), base.Version), store.Record(basisKey(number), base.Basis))
+	}
+	appended, err := l.Store.Write(ctx, change)
+	if err == nil && !appended {
+		return ErrBaseMoved
+	}
+	return err
+}
+
+// inDoubt reports whether the lost coordinator may have committed one version more than any area
+// has installed: that is, whether every area may have prepared a plan for it.
+func inDoubt(newest uint64, areas []*pb.Recollection) bool {
+	prepared := func(area *pb.Recollection) bool { return area.InstalledVersion == newest && len(area.Prepared) > 0 }
+	return slices.ContainsFunc(areas, prepared) &&
+		!slices.ContainsFunc(areas, func(area *pb.Recollection) bool { return !prepared(area) && !area.Restored })
+}
+
+// passDoubt moves the latest version past a number that a reader may have seen, but whose content
+// is unknown. The prepared plans cannot fill it, because their run may have been refused. So that
+// number is void, and the next repeats the last version that is known.
+func (l Ledger) passDoubt(ctx context.Context, latest uint64, doubt bool) error {
+	known, err := l.Base(ctx, latest)
+	if err != nil || !doubt && !known.Version.Void {
+		return err
+	}
+	for known.Version.Void {
+		if known, err = l.Base(ctx, known.Version.Number-1); err != nil {
+			return err
+		}
+	}
+	void := Base{Version: &pb.Version{Number: latest + 1, Void: true}, Basis: &records.Basis{}}
+	known.Version.Repeats, known.Version.Number = known.Version.Number, latest+2
+	return l.append(ctx, void, known)
+}
+
+// refuseOpenRuns ends the runs that the backup has open. Any of them may have been refused since.
+func (l Ledger) refuseOpenRuns(ctx context.Context, now Clock) error {
+	agenda, err := l.Agenda(ctx)
+	if err != nil {
+		return err
+	}
+	refusal := Refusal{Kind: pb.Run_REFUSAL_COORDINATOR_FAILED, Reason: "the coordinator was restored from a backup"}
+	for _, id := range agenda.OpenRuns {
+		run, err := l.Run(ctx, id)
+		if err == nil {
+			_, err = l.Refuse(ctx, run, refusal, now)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

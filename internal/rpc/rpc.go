@@ -1,0 +1,83 @@
+// Package rpc is what the coordinator's and the gateways' APIs have in common.
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"tieline/internal/identity"
+	"tieline/internal/publish"
+	"tieline/internal/store"
+)
+
+const (
+	// patience is how long a replica tries to answer before it says that it is unavailable.
+	patience = 4 * time.Second
+	maxWait  = 30 * time.Second
+)
+
+// Wait is how long a request may be held for news, if it is of a kind that can ask for that.
+func Wait(request any) time.Duration {
+	if waiting, ok := request.(interface{ GetWait() *durationpb.Duration }); ok {
+		return min(max(waiting.GetWait().AsDuration(), 0), maxWait)
+	}
+	return 0
+}
+
+// Policy gives the roles that may call each procedure. One that it does not list is closed.
+type Policy map[string][]identity.Role
+
+// Guard lets a call through only if the policy admits the caller, before any of it is read. A
+// gateway gives its area, to which the caller must then belong; the coordinator gives "".
+func (p Policy) Guard(area string, next http.Handler) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return identity.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		caller := identity.FromContext(r.Context())
+		if !caller.Is(p[r.URL.Path]...) || area != "" && caller.Area != area {
+			denied := connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s may not make this call", caller))
+			_ = errorWriter.Write(w, r, denied) // The caller has gone if this fails.
+			return
+		}
+		next.ServeHTTP(w, r)
+	}))
+}
+
+// Options bounds the size and duration of a service's calls, and gives their errors their codes.
+func Options(maxRequestBytes int) connect.HandlerOption {
+	bound := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			ctx, cancel := context.WithTimeout(ctx, patience+Wait(request.Any()))
+			defer cancel()
+			response, err := next(ctx, request)
+			return response, withCode(err)
+		}
+	})
+	// Flows hardly compress, and gzip's tables would cost more than the bytes that they save.
+	const neverCompress = 1 << 30
+	return connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(neverCompress), connect.WithInterceptors(bound))
+}
+
+// Invalid is the error for a request that no retry can mend.
+func Invalid(format string, args ...any) error { return invalid{fmt.Errorf(format, args...)} }
+
+type invalid struct{ error }
+
+// withCode sorts errors into bad input, and those that another replica or a later call may not have.
+func withCode(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.As(err, &invalid{}), errors.Is(err, publish.ErrKeyReused), errors.Is(err, store.ErrTooLarge):
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	case errors.Is(err, publish.ErrNotFound):
+		return connect.NewError(connect.CodeNotFound, err)
+	}
+	return connect.NewError(connect.CodeUnavailable, err)
+}
