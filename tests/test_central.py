@@ -1,7 +1,12 @@
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
+from tieline.area.audit import audit
+from tieline.area.build import study_problem
 from tieline.central import CentralSolution, Outcome, relax_central, solve_central
+from tieline.central.by_area import relax_by_area
+from tieline.generate import Networks, Settings, generate
 from tieline.study import InputError, Result, Study, load_study
 from tieline.study.documents import write_json
 
@@ -19,6 +24,13 @@ def trading_study(folder: Path) -> Study:
 TRADING_COST = (45 * 35 + 45 * 30) + 500 + (70 * 10 + 20 * 30) + (80 * 10 + 10 * 30)
 
 
+@pytest.fixture(params=["in one", "by area"])
+def either_relaxation(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    if request.param == "by area":
+        monkeypatch.setattr("tieline.central.solve.MOST_UNIT_PERIODS_IN_ONE", 0)
+
+
+@pytest.mark.usefixtures("either_relaxation")
 def test_it_finds_the_optimum_worked_out_by_hand(tmp_path: Path) -> None:
     solution = solve_central(trading_study(tmp_path), gap=0)
     assert solution.outcome == Outcome.SOLVED
@@ -28,6 +40,7 @@ def test_it_finds_the_optimum_worked_out_by_hand(tmp_path: Path) -> None:
     assert list(solution.result.flows_mw["link"]) == pytest.approx([25, 50, 60])
 
 
+@pytest.mark.usefixtures("either_relaxation")
 def test_the_relaxation_bounds_the_optimum(tmp_path: Path) -> None:
     relaxed = relax_central(trading_study(tmp_path))
     assert (relaxed.outcome, relaxed.result) == (Outcome.RELAXED, None)
@@ -47,6 +60,7 @@ def test_a_start_that_lacks_an_area_is_bad_input(tmp_path: Path) -> None:
         solve_central(trading_study(tmp_path), start=Result(None, {}, {}))
 
 
+@pytest.mark.usefixtures("either_relaxation")
 def test_out_of_time_it_claims_nothing(tmp_path: Path) -> None:
     solution = solve_central(trading_study(tmp_path), time_limit_s=0)
     assert solution == CentralSolution(Outcome.TIME_LIMIT)
@@ -67,6 +81,7 @@ def test_the_number_of_threads_may_change_between_solves(tmp_path: Path) -> None
         (80.01, Outcome.INFEASIBLE_RELAXATION),
     ],
 )
+@pytest.mark.usefixtures("either_relaxation")
 def test_the_edges_of_feasibility(tmp_path: Path, demand_mw: float, outcome: Outcome) -> None:
     study = two_areas(tmp_path, 2, area(0, generator(50, 100, 10)), area(demand_mw), link=tie(80))
     assert solve_central(study).outcome == outcome
@@ -77,3 +92,23 @@ def test_a_study_with_no_thermal_units_costs_nothing(tmp_path: Path) -> None:
     study = two_areas(tmp_path, 2, area(0, renewable_generators=wind), area(30), link=tie(80))
     solution = solve_central(study)
     assert (solution.outcome, solution.cost, solution.gap) == (Outcome.SOLVED, 0, 0)
+
+
+@pytest.mark.parametrize(("seed", "money_scale"), [(1, 1), (2, 1e-3), (3, 1e3)])
+def test_the_validator_agrees_on_a_generated_study(
+    tmp_path: Path, seed: int, money_scale: float
+) -> None:
+    settings = Settings(3, (3, 6), periods=8, seed=seed, networks=Networks.ALL)
+    generate(tmp_path, replace(settings, money_scale=money_scale))
+    study = load_study(tmp_path)
+    solution = solve_central(study, gap=1e-3)
+
+    assert solution.outcome == Outcome.SOLVED
+    assert solution.result is not None
+    verdict = audit(study, solution.result)
+    assert verdict.violations == ()
+    assert verdict.cost == pytest.approx(solution.cost, rel=1e-8)
+    assert verdict.phantom_mwh < 1e-3
+
+    problems = {name: study_problem(study, name) for name in study.areas}
+    assert relax_by_area(problems, 60).bound == pytest.approx(relax_central(study).bound, rel=1e-2)

@@ -1,11 +1,8 @@
-"""The central solve: all of a study's areas in one model, which no real operator could build.
-
-It is the reference that tests and benchmarks hold Tieline's schedules against.
-"""
+"""The cheapest schedule for a study, with a proof of how much cheaper any could be."""
 
 import time
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import StrEnum
 
 import numpy as np
@@ -16,11 +13,15 @@ from tieline.area.inputs import AreaInputs
 from tieline.area.plan import Plan
 from tieline.area.problem import AreaProblem, InfeasibleAreaError
 from tieline.arrays import Bools, Floats
+from tieline.central.by_area import Relaxed, relax_by_area
 from tieline.solvers.plain.joint import JointModel, JointSolution
-from tieline.solvers.plain.search import Effort
+from tieline.solvers.plain.search import Commitment, Effort
 from tieline.solvers.program import InfeasibleError, TimeLimitError
 from tieline.solvers.relaxation import FREE, Fixings
 from tieline.study import InputError, Result, Study
+
+# The largest study whose relaxation is solved as one linear programme: 300 units for 48 periods.
+MOST_UNIT_PERIODS_IN_ONE = 15_000
 
 
 class Outcome(StrEnum):
@@ -30,7 +31,7 @@ class Outcome(StrEnum):
     TIME_LIMIT = "time_limit"  # with the best schedule so far, if there is one
     RELAXED = "relaxed"  # only the bound was asked for
     INFEASIBLE_RELAXATION = "infeasible_relaxation"  # even if units could be partly on
-    INFEASIBLE_INTEGERS = "infeasible_integers"  # only because they cannot
+    INFEASIBLE_INTEGERS = "infeasible_integers"  # the relaxation was not shown to be
 
 
 @dataclass(frozen=True)
@@ -66,52 +67,93 @@ def solve_central(
     deadline = time.monotonic() + time_limit_s
     try:
         problems = _problems(study)
-        model = JointModel(problems)
         suggestion = _commitment_of(start, problems) if start else None
-        relaxed = model.solve(model.nothing_fixed(), deadline - time.monotonic())
+        relaxed = _relax(problems, deadline - time.monotonic())
     except (InfeasibleAreaError, InfeasibleError):
         return CentralSolution(Outcome.INFEASIBLE_RELAXATION)
     except TimeLimitError:
         return CentralSolution(Outcome.TIME_LIMIT)
 
-    if suggestion is None:
-        with suppress(InfeasibleError):
-            effort = Effort((deadline - time.monotonic()) / 2, gap / 2, threads)
-            suggestion = model.commit(_fix_whole_units(relaxed.on), effort).on
+    model = JointModel(problems)
     try:
         effort = Effort(deadline - time.monotonic(), gap, threads)
-        found = model.commit(model.nothing_fixed(), effort, suggestion)
+        found = _search_outwards(model, relaxed, effort, suggestion)
     except InfeasibleError:
-        return CentralSolution(Outcome.INFEASIBLE_INTEGERS)
-    bound = max(found.bound, relaxed.cost)
+        return CentralSolution(_why_infeasible(model, deadline - time.monotonic()))
     if found.on is None:
-        return CentralSolution(Outcome.TIME_LIMIT, bound)
+        return CentralSolution(Outcome.TIME_LIMIT, found.bound)
     best = model.solve(found.on.astype(np.int8))
-    outcome = (
-        Outcome.SOLVED if best.cost - bound <= (gap + 1e-9) * abs(best.cost) else Outcome.TIME_LIMIT
-    )
     return CentralSolution(
-        outcome, min(bound, best.cost), best.cost, _result(study, problems, best)
+        Outcome.SOLVED if _is_within(gap, best.cost, found.bound) else Outcome.TIME_LIMIT,
+        bound=min(found.bound, best.cost),
+        cost=best.cost,
+        result=_result(study, problems, best),
     )
 
 
 def relax_central(study: Study, time_limit_s: float = 600) -> CentralSolution:
     """Solve only the relaxation, in which units may be partly on, for its bound."""
     try:
-        model = JointModel(_problems(study))
-        return CentralSolution(
-            Outcome.RELAXED, model.solve(model.nothing_fixed(), time_limit_s).cost
-        )
+        return CentralSolution(Outcome.RELAXED, _relax(_problems(study), time_limit_s).bound)
     except (InfeasibleAreaError, InfeasibleError):
         return CentralSolution(Outcome.INFEASIBLE_RELAXATION)
     except TimeLimitError:
         return CentralSolution(Outcome.TIME_LIMIT)
 
 
-def _fix_whole_units(on: Floats) -> Fixings:
-    """Fix each unit that is wholly on or off in every period, and leave the others free."""
-    is_whole = (np.abs(on - on.round()) < 1e-6).all(axis=1, keepdims=True)
-    return np.where(is_whole, on.round(), FREE).astype(np.int8)
+def _relax(problems: dict[str, AreaProblem], time_limit_s: float) -> Relaxed:
+    unit_periods = sum(len(problem.units) * problem.periods for problem in problems.values())
+    if unit_periods > MOST_UNIT_PERIODS_IN_ONE:
+        return relax_by_area(problems, time_limit_s / 2)  # leave time for a search
+    model = JointModel(problems)
+    solution = model.solve(model.nothing_fixed(), time_limit_s)
+    return Relaxed(solution.cost, solution.on)
+
+
+def _search_outwards(
+    model: JointModel, relaxed: Relaxed, effort: Effort, start: Bools | None
+) -> Commitment:
+    """Search near the relaxation first, where good commitments are, and then everywhere."""
+    deadline = time.monotonic() + effort.time_limit_s
+    best = Commitment(None, np.inf, relaxed.bound)
+    for fixings in _neighbourhoods(relaxed.on):
+        if start is not None:
+            fixings = np.where(fixings == start, fixings, FREE)
+        with suppress(InfeasibleError):
+            share = Effort((deadline - time.monotonic()) / 2, effort.gap / 2, effort.threads)
+            found = model.commit(fixings, share, start)
+            if found.objective < best.objective:
+                # Its own bound holds only under these fixings.
+                best, start = replace(found, bound=relaxed.bound), found.on
+        if best.on is not None and _is_within(effort.gap, best.objective, best.bound):
+            return best
+
+    rest = replace(effort, time_limit_s=deadline - time.monotonic())
+    found = model.commit(model.nothing_fixed(), rest, start)
+    best = min(best, found, key=lambda commitment: commitment.objective)
+    return replace(best, bound=max(found.bound, relaxed.bound))
+
+
+def _neighbourhoods(on: Floats) -> list[Fixings]:
+    """Leave free only the periods in which a unit is partly on; then the whole of such units."""
+    is_whole = np.abs(on - on.round()) < 1e-6
+    return [
+        np.where(is_fixed, on.round(), FREE).astype(np.int8)
+        for is_fixed in (is_whole, is_whole.all(axis=1, keepdims=True))
+    ]
+
+
+def _is_within(gap: float, cost: float, bound: float) -> bool:
+    return cost - bound <= (gap + 1e-9) * abs(cost)
+
+
+def _why_infeasible(model: JointModel, time_limit_s: float) -> Outcome:
+    try:
+        with suppress(TimeLimitError):
+            model.solve(model.nothing_fixed(), time_limit_s)
+    except InfeasibleError:
+        return Outcome.INFEASIBLE_RELAXATION
+    return Outcome.INFEASIBLE_INTEGERS
 
 
 def _problems(study: Study) -> dict[str, AreaProblem]:
