@@ -48,7 +48,8 @@ def build_unit(
         must_be_on |= ~must_be_off if from_period > 0 else True
     if (must_be_on & must_be_off).any() or (must_be_on.any() and high < low):
         raise InfeasibleAreaError(f"unit {name} is obliged to run when it cannot")
-    if must_be_on[0] and _within_reach(generator, state) != state:
+    jump_mw = abs(_within_reach(generator, state).output_mw - state.output_mw)
+    if must_be_on[0] and jump_mw > 1e-7:
         raise InfeasibleAreaError(f"unit {name} cannot ramp from power_output_t0 into its range")
     if high < low:
         return None

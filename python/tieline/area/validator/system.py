@@ -4,7 +4,7 @@ import numpy as np
 
 from tieline.area.inputs import AreaInputs
 from tieline.area.plan import Plan
-from tieline.area.validator.findings import Findings
+from tieline.area.validator.findings import TOLERANCE_MW, Findings
 from tieline.arrays import Floats
 from tieline.study.network import Network
 from tieline.v1 import border_pb2
@@ -38,7 +38,7 @@ def check_flow(findings: Findings, tie: border_pb2.Tie, flow_mw: Floats) -> None
         return
     initial = tie.flow_t0_mw if tie.HasField("flow_t0_mw") else flow_mw[0]
     change, ramp = np.abs(np.diff(flow_mw, prepend=initial)), np.array(tie.ramp_mw)
-    if start > 0 and beyond[start - 1] > 0:
+    if start > 0 and beyond[start - 1] > TOLERANCE_MW:
         # Today's limits exclude the past: the tie has tripped, and moves as far as it must.
         last = flow_mw[start - 1]
         ramp[start] = max(ramp[start], last - highest[start], lowest[start] - last)
