@@ -10,13 +10,14 @@ from tieline.generate import Networks, Settings, generate
 from tieline.study import InputError, Result, Study, load_study
 from tieline.study.documents import write_json
 
-from tests.solvers.plain.cases import area, generator, tie, two_areas
+from tests.catalogue.handmade import unit_document
+from tests.solvers.plain.cases import area, tie, two_areas
 
 
 def trading_study(folder: Path) -> Study:
     """North's cheap unit is worth starting only if the south buys, and the tie ramps slowly."""
-    cheap = generator(50, 100, 10, startup=[{"lag": 1, "cost": 500}])
-    north, south = area(20, cheap, generator(0, 100, 35)), area(70, generator(0, 100, 30))
+    cheap = unit_document(50, 100, 10, startup=[{"lag": 1, "cost": 500}])
+    north, south = area(20, cheap, unit_document(0, 100, 35)), area(70, unit_document(0, 100, 30))
     return two_areas(folder, 3, north, south, link=tie(60, ramp_mw=25, flow_t0_mw=0))
 
 
@@ -83,7 +84,9 @@ def test_the_number_of_threads_may_change_between_solves(tmp_path: Path) -> None
 )
 @pytest.mark.usefixtures("either_relaxation")
 def test_the_edges_of_feasibility(tmp_path: Path, demand_mw: float, outcome: Outcome) -> None:
-    study = two_areas(tmp_path, 2, area(0, generator(50, 100, 10)), area(demand_mw), link=tie(80))
+    study = two_areas(
+        tmp_path, 2, area(0, unit_document(50, 100, 10)), area(demand_mw), link=tie(80)
+    )
     assert solve_central(study).outcome == outcome
 
 

@@ -7,26 +7,9 @@ import numpy as np
 from tieline.study import Study, load_study
 from tieline.study.documents import write_json
 
+from tests.catalogue.handmade import unit_document
+
 Json = dict[str, Any]
-
-
-def generator(minimum_mw: float, maximum_mw: float, price: float, **changes: Any) -> Json:
-    """A unit with one price and no limits but its range, off before the horizon."""
-    ramps = ("ramp_up_limit", "ramp_down_limit", "ramp_startup_limit", "ramp_shutdown_limit")
-    return {
-        "must_run": 0,
-        "power_output_minimum": minimum_mw,
-        "power_output_maximum": maximum_mw,
-        **dict.fromkeys(ramps, maximum_mw),
-        "time_up_minimum": 1,
-        "time_down_minimum": 1,
-        "unit_on_t0": 0,
-        "power_output_t0": 0,
-        "time_up_t0": 0,
-        "time_down_t0": 1,
-        "startup": [{"lag": 1, "cost": 0}],
-        "piecewise_production": [{"mw": mw, "cost": mw * price} for mw in (minimum_mw, maximum_mw)],
-    } | changes
 
 
 def awkward_generator(random: np.random.Generator, money: float = 1) -> Json:
@@ -41,7 +24,7 @@ def awkward_generator(random: np.random.Generator, money: float = 1) -> Json:
     steps = random.uniform(5, 30, len(outputs_mw) - 1) * np.diff(outputs_mw)
     costs = money * np.cumsum([draw(0, 300), *steps])
     lags = sorted(random.choice(range(1, 7), draw(1, 3), replace=False).tolist())
-    return generator(
+    return unit_document(
         low,
         high,
         price=0,

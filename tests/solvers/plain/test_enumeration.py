@@ -22,6 +22,7 @@ from tieline.solvers.penalty import prices_only
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.relaxation import FREE, ImpossibleFixingsError
 
+from tests.catalogue.handmade import unit_document
 from tests.solvers.plain.cases import area, awkward_generator, tie, two_areas
 
 PERIODS = 6
@@ -93,3 +94,17 @@ def test_every_pattern_of_an_awkward_unit(tmp_path: Path, seed: int) -> None:
     found = model.commit(terms, np.full((1, PERIODS), FREE, np.int8), time_limit_s=60, gap=0)
     assert found.objective == pytest.approx(min(objectives), abs=1e-3)
     assert model.bound(terms.multipliers, SHORTFALL_PRICE) <= min(objectives) + 1e-3
+
+
+def test_one_old_stop_can_discount_two_starts(tmp_path: Path) -> None:
+    """(15) asks only for some stop within a category's lags. Six periods are too few to show it."""
+    startup = [{"lag": 1, "cost": 300}, {"lag": 3, "cost": 1}, {"lag": 7, "cost": 300}]
+    unit = unit_document(10, 10, 0, startup=startup, unit_on_t0=1, power_output_t0=10, time_up_t0=1)
+    on = np.array([[1, 1, 0, 0, 0, 0, 1, 0, 1]], np.int8)
+    study = two_areas(tmp_path, 9, area((10 * on[0]).tolist(), unit), area(0))
+    inputs = AreaInputs.from_study(study, "north")
+    problem = build_problem(inputs)
+
+    solution = PlainRelaxation(problem).solve(prices_only(np.zeros((0, 9)), SHORTFALL_PRICE), on)
+    assert validate(inputs, assemble_plan(inputs, problem, solution)).cost == 2
+    assert solution.cost == pytest.approx(2)

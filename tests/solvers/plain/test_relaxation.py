@@ -9,7 +9,8 @@ from tieline.solvers.penalty import prices_only
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.relaxation import FREE, OFF, ON, Fixings, ImpossibleFixingsError, Terms
 
-from tests.solvers.plain.cases import area, awkward_generator, generator, tie, two_areas
+from tests.catalogue.handmade import unit_document
+from tests.solvers.plain.cases import area, awkward_generator, tie, two_areas
 
 PERIODS = 8
 
@@ -88,7 +89,7 @@ def test_the_currency_changes_nothing(tmp_path: Path, money: float, units: int) 
 
 
 def test_an_area_that_cannot_balance_reports_its_shortfall(tmp_path: Path) -> None:
-    north = area([50, 130, 10], generator(40, 100, 10, must_run=1), reserves=[60, 0, 0])
+    north = area([50, 130, 10], unit_document(40, 100, 10, must_run=1), reserves=[60, 0, 0])
     problem = study_problem(two_areas(tmp_path, 3, north, area(0)), "north")
     solution = PlainRelaxation(problem).solve(prices_only(np.zeros((0, 3)), 1000), free(problem))
     assert solution.shortfall_mw == pytest.approx([10, 30, 30])
@@ -107,7 +108,7 @@ def test_a_search_out_of_time_returns_its_start(tmp_path: Path) -> None:
 
 
 def test_a_search_refuses_fixings_that_break_a_minimum_time(tmp_path: Path) -> None:
-    north = area(50, generator(40, 100, 10, time_up_minimum=2))
+    north = area(50, unit_document(40, 100, 10, time_up_minimum=2))
     model = PlainRelaxation(study_problem(two_areas(tmp_path, 2, north, area(0)), "north"))
     with pytest.raises(ImpossibleFixingsError):
         model.commit(prices_only(np.zeros((0, 2)), 1000), np.array([[ON, OFF]], np.int8), 60, 0)
