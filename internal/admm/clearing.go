@@ -42,7 +42,7 @@ func (r *Run) clear() {
 	}
 	r.FlowsMW = flows
 	for _, a := range r.Areas {
-		targets := r.own(a, flows)
+		targets := r.exportsOf(a, flows)
 		a.Terms = point{targets, tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
 			return a.Curve.Multipliers[i][t] - a.Penalty.slope(targets, a.Curve.ExportsMW, i, t)
 		})}

@@ -81,7 +81,7 @@ func (r *Run) yield() {
 		return clamp(r.FlowsMW[k][t]+shift[k][t], r.Ties[k].LowMW[t], r.Ties[k].HighMW[t])
 	})
 	for _, a := range r.Areas {
-		a.Terms.ExportsMW = r.own(a, r.FlowsMW)
+		a.Terms.ExportsMW = r.exportsOf(a, r.FlowsMW)
 	}
 }
 
@@ -91,10 +91,12 @@ func (r *Run) yield() {
 // central optimum. A residual is f(x) + λ·x less that bound, so the residuals less Σ λ·x, which is
 // the value of the remaining mismatch, bound the schedule's excess cost.
 func (r *Run) agree() {
-	found := &agreement{FlowsMW: r.meanOfEnds(func(a *area) table { return a.Latest.ExportsMW })}
+	found := &agreement{FlowsMW: r.sumByTie(func(a *area, i, t int) float64 {
+		return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] / 2
+	})}
 	for _, a := range r.Areas {
 		found.States = append(found.States, a.State)
-		found.GapBound += a.Residual - r.own(a, r.Pricing.Prices).dot(a.Latest.ExportsMW)
+		found.GapBound += a.Residual - r.rowsOf(a, r.Pricing.Prices).dot(a.Latest.ExportsMW)
 	}
 	found.GapBound = max(found.GapBound, 0)
 	trace("agreed: gap %.5g = %.5f of traded", found.GapBound, found.GapBound/r.valueTraded())

@@ -52,22 +52,34 @@ func readEnds(problem Problem, area string) []end {
 // capacityMW is the most that a tie ever carries, either way.
 func (k tie) capacityMW() float64 { return max(slices.Max(k.HighMW), -slices.Min(k.LowMW)) }
 
-// own picks an area's rows from a table over all ties, signed as its exports.
-func (r *Run) own(a *area, all table) table {
+// exportsOf turns the flows of all ties into one area's exports.
+func (r *Run) exportsOf(a *area, flowsMW table) table {
 	return tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
-		return a.Ends[i].Sign * all[a.Ends[i].Tie][t]
+		return a.Ends[i].Sign * flowsMW[a.Ends[i].Tie][t]
 	})
 }
 
-// meanOfEnds averages what the two ends of each tie hold, signed as the tie's flow.
-func (r *Run) meanOfEnds(of func(*area) table) table {
-	mean := newTable(len(r.Ties), r.Periods)
+// rowsOf picks one area's rows from a table of multipliers, which are the same at both ends.
+func (r *Run) rowsOf(a *area, multipliers table) table {
+	return tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
+		return multipliers[a.Ends[i].Tie][t]
+	})
+}
+
+// sumByTie adds up a term over the two ends of each tie.
+func (r *Run) sumByTie(term func(a *area, i, t int) float64) table {
+	sum := newTable(len(r.Ties), r.Periods)
 	for _, a := range r.Areas {
-		for i, row := range of(a) {
-			for t, value := range row {
-				mean[a.Ends[i].Tie][t] += a.Ends[i].Sign * value / 2
+		for i, e := range a.Ends {
+			for t := range r.Periods {
+				sum[e.Tie][t] += term(a, i, t)
 			}
 		}
 	}
-	return mean
+	return sum
+}
+
+// meanMultipliers gives each tie the mean of its two ends' multipliers.
+func (r *Run) meanMultipliers() table {
+	return r.sumByTie(func(a *area, i, t int) float64 { return a.Terms.Multipliers[i][t] / 2 })
 }

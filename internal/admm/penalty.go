@@ -97,7 +97,7 @@ func movementBetween(before, after point, t int) movement {
 
 // secantFactor is the ratio of the slope shown to the weight, or 1 if nothing moved.
 func secantFactor(weight, squaredPrice, squaredMW float64) float64 {
-	const stillMW = 0.01
+	stillMW := knob("still", 2)
 	priceAsMW := math.Sqrt(squaredPrice) / weight
 	ratio := (priceAsMW + stillMW) / (math.Sqrt(squaredMW) + stillMW)
 	return clamp(ratio, 1.0/largestSecantFactor, largestSecantFactor)

@@ -25,7 +25,7 @@ type pricing struct {
 // open asks every area for a first answer on its own terms, and takes the money scale from them.
 func (r *Run) open() {
 	if !r.poll(func(a *area) *pb.Task {
-		return &pb.Task{Kind: pb.Task_KIND_PRICE, TargetsMw: r.own(a, r.FlowsMW).flatten()}
+		return &pb.Task{Kind: pb.Task_KIND_PRICE, TargetsMw: r.exportsOf(a, r.FlowsMW).flatten()}
 	}) {
 		return
 	}
@@ -57,7 +57,7 @@ func (r *Run) price() {
 		r.Pricing.NextReach = 3*r.Round/2 + 3
 		r.tryToDisprove(stagePrice)
 	case r.StageRounds > 0 && r.Round >= r.Pricing.NextCheck && r.worthChecking():
-		r.Pricing.Prices = r.meanOfEnds(func(a *area) table { return a.Terms.Multipliers })
+		r.Pricing.Prices = r.meanMultipliers()
 		r.enter(stageBound)
 	default:
 		r.ask(func(a *area) *pb.Task { return a.task(pb.Task_KIND_PRICE) })
@@ -79,7 +79,7 @@ func (r *Run) rescale(a *area, factors func(t int) (net, split float64)) {
 // bound has every area prove a lower bound at the same prices, and applies the stopping test.
 func (r *Run) bound() {
 	if !r.poll(func(a *area) *pb.Task {
-		return &pb.Task{Kind: pb.Task_KIND_BOUND, Multipliers: r.own(a, r.Pricing.Prices).flatten()}
+		return &pb.Task{Kind: pb.Task_KIND_BOUND, Multipliers: r.rowsOf(a, r.Pricing.Prices).flatten()}
 	}) {
 		return
 	}

@@ -43,7 +43,7 @@ func largest(m table) float64 {
 // along one that separates the areas' feasible sets (Banjac et al. 2019). The ordinary prices
 // beside them would only blur it.
 func (r *Run) tryToDisprove(resume stage) {
-	prices := r.meanOfEnds(func(a *area) table { return a.Terms.Multipliers })
+	prices := r.meanMultipliers()
 	size := largest(prices)
 	r.Reaching = reaching{Resume: resume, Direction: tabulate(len(r.Ties), r.Periods, func(k, t int) float64 {
 		if math.Abs(prices[k][t]) <= max(0.05*size, 0.25*runawayFactor*r.TypicalPrice) {
@@ -60,8 +60,8 @@ func (r *Run) reach() {
 	if !r.poll(func(a *area) *pb.Task {
 		return &pb.Task{
 			Kind:        pb.Task_KIND_REACH,
-			TargetsMw:   r.own(a, r.FlowsMW).flatten(),
-			Multipliers: r.own(a, r.Reaching.Direction).flatten(),
+			TargetsMw:   r.exportsOf(a, r.FlowsMW).flatten(),
+			Multipliers: r.rowsOf(a, r.Reaching.Direction).flatten(),
 		}
 	}) {
 		return

@@ -91,17 +91,10 @@ func (a *area) furthestOffMW(t int) float64 {
 
 // mismatchMW is the widest disagreement between the latest answers at the two ends of a tie.
 func (r *Run) mismatchMW() float64 {
-	surplus := newTable(len(r.Ties), r.Periods)
-	for _, a := range r.Areas {
-		for i, row := range a.Latest.ExportsMW {
-			for t, export := range row {
-				surplus[a.Ends[i].Tie][t] += export
-			}
+	return largest(r.sumByTie(func(a *area, i, t int) float64 {
+		if a.Latest.ExportsMW == nil {
+			return 0
 		}
-	}
-	widest := 0.0
-	for _, mw := range surplus.flatten() {
-		widest = max(widest, math.Abs(mw))
-	}
-	return widest
+		return a.Latest.ExportsMW[i][t]
+	}))
 }

@@ -9,7 +9,7 @@ from tieline.solvers.relaxation import Relaxation
 SolverFactory = Callable[[AreaProblem], Relaxation]
 
 BUILT_IN = {
-    "default": "tieline.solvers.plain:PlainRelaxation",
+    "default": "tieline.solvers.columns:ColumnRelaxation",
     "plain": "tieline.solvers.plain:PlainRelaxation",
     "columns": "tieline.solvers.columns:ColumnRelaxation",
 }
