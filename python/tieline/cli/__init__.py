@@ -12,6 +12,8 @@ import sys
 def main() -> None:
     # gRPC would log each refused connection, and those are routine. It reads this on import.
     os.environ.setdefault("GRPC_VERBOSITY", "NONE")
+    # Starting a BLAS thread for each core costs more than any command's own arithmetic.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     logging.basicConfig(format="tieline: %(message)s")
     from tieline.cli import exits
     from tieline.cli.app import app

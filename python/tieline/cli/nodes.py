@@ -22,6 +22,9 @@ def up(
         list[str] | None,
         Option(metavar="[AREA=]SECONDS", help="Make every solver call take at least this long."),
     ] = None,
+    solver: Annotated[
+        str, Option(metavar="NAME", help="columns, plain or MODULE:CLASS.")
+    ] = "default",
 ) -> None:
     """Start a whole cluster on this machine, or those of its nodes that are down."""
     from tieline.cluster import lifecycle
@@ -29,7 +32,8 @@ def up(
     if replicas not in (1, 3, 5):
         raise BadRequestError(f"--replicas: must be 1, 3 or 5, not {replicas}")
     floors_s = options.solve_floors(solve_floor or [])
-    cluster = lifecycle.up(folder, Settings(str(study.resolve()), replicas, workers, floors_s))
+    settings = Settings(str(study.resolve()), replicas, workers, solver, floors_s)
+    cluster = lifecycle.up(folder, settings)
     print(f"{len(cluster.nodes)} nodes are running. {folder / 'cluster.json'} lists them.")
 
 

@@ -9,6 +9,7 @@ from typer import Argument, Exit, Option
 
 from tieline.cli import options
 from tieline.cli.exits import Status
+from tieline.client import BadRequestError
 
 _SHOWN_VIOLATIONS = 20
 
@@ -72,16 +73,24 @@ def check(
     study: options.StudyFolder,
     result: Annotated[Path, Argument(metavar="RESULT", help="A result folder.")],
     scenario: options.Scenario = "",
+    from_period: Annotated[int, Option(metavar="K", help="Check an intraday result.")] = 0,
+    base: Annotated[
+        Path | None, Option(metavar="RESULT", help="The version whose past it must keep.")
+    ] = None,
     as_json: options.Json = False,
 ) -> None:
     """Check a result against its study, and price it. The exit status is 1 if it is invalid."""
     from tieline.area.audit import audit
     from tieline.study import load_study, read_result
 
-    verdict = audit(load_study(study, scenario), read_result(result))
+    if from_period and base is None:
+        raise BadRequestError("--from-period: needs --base")
+    earlier = read_result(base) if base else None
+    verdict = audit(load_study(study, scenario), read_result(result), from_period, earlier)
     violations = [str(violation) for violation in verdict.violations]
     if as_json:
-        print(json.dumps({"valid": not violations, "cost": verdict.cost, "violations": violations}))
+        figures = {"cost": verdict.cost, "mismatch_mw": verdict.mismatch_mw}
+        print(json.dumps({"valid": verdict.valid, **figures, "violations": violations}))
     elif violations:
         print(*violations[:_SHOWN_VIOLATIONS], f"Violations: {len(violations)}.", sep="\n")
     else:

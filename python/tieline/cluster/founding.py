@@ -99,6 +99,7 @@ def _worker_config(cluster: Cluster, node: Node) -> dict[str, object]:
             "key": "node.key",
             "ca": _authority_path(cluster, node, node.area),
         },
+        "solver": cluster.settings.solver,
         "solve_floor_s": floors_s.get(node.area or "", floors_s.get("", 0.0)),
     }
 

@@ -28,6 +28,7 @@ class Settings:
     study: str  # an absolute path
     replicas: int = 3
     workers: int = 1
+    solver: str = "default"
     # By area. The empty name stands for every area that is not named.
     solve_floor_s: dict[str, float] = field(default_factory=dict)
 
