@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/input"
 	"tieline/internal/publish"
-	"tieline/internal/rpc"
 	"tieline/internal/store"
 )
 
@@ -37,11 +37,11 @@ type Desk struct {
 // LoadGrid stores grid.json, or a scenario's version of it.
 func (d Desk) LoadGrid(ctx context.Context, scenario string, grid *pb.Grid) error {
 	if scenario != "" && !validName(scenario) {
-		return rpc.Invalid("scenario: %q is not a usable name", scenario)
+		return input.Errorf("scenario: %q is not a usable name", scenario)
 	}
 	sortTies(grid)
 	if err := checkGrid(grid); err != nil {
-		return rpc.Invalid("%s: %w", gridFile(scenario), err)
+		return input.Errorf("%s: %w", gridFile(scenario), err)
 	}
 	var shape, base *pb.Grid
 	if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape), store.One(gridPrefix, &base)); err != nil {
@@ -49,7 +49,7 @@ func (d Desk) LoadGrid(ctx context.Context, scenario string, grid *pb.Grid) erro
 	}
 	if scenario != "" {
 		if base == nil {
-			return rpc.Invalid("grid.json: must be loaded before its scenarios")
+			return input.Errorf("grid.json: must be loaded before its scenarios")
 		}
 		shape = base
 	}
@@ -70,7 +70,7 @@ func gridFile(scenario string) string {
 // checkShape accepts any grid if the other is nil.
 func checkShape(scenario string, grid, other *pb.Grid) error {
 	if other != nil && !proto.Equal(shapeOf(grid), shapeOf(other)) {
-		return rpc.Invalid("%s: areas, periods and period_minutes: must stay %q, %d and %v",
+		return input.Errorf("%s: areas, periods and period_minutes: must stay %q, %d and %v",
 			gridFile(scenario), other.Areas, other.Periods, other.PeriodMinutes)
 	}
 	return nil
@@ -80,11 +80,11 @@ func checkShape(scenario string, grid, other *pb.Grid) error {
 func (d Desk) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run, error) {
 	now, deadline := d.Now(), request.Deadline.AsDuration()
 	if deadline <= 0 || deadline > maxDeadline {
-		return nil, rpc.Invalid("deadline: must be positive and at most %v, not %v", maxDeadline, deadline)
+		return nil, input.Errorf("deadline: must be positive and at most %v, not %v", maxDeadline, deadline)
 	}
 	if request.Key != "" {
 		if !validName(request.Key) {
-			return nil, rpc.Invalid("key: must be printable, and at most %d bytes long", maxNameBytes)
+			return nil, input.Errorf("key: must be printable, and at most %d bytes long", maxNameBytes)
 		}
 		if run, err := d.Ledger.Submitted(ctx, request); !errors.Is(err, publish.ErrNotFound) {
 			return run, err
@@ -113,11 +113,11 @@ func (d Desk) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (grid *
 	case err != nil:
 		return nil, err
 	case grid == nil && request.Scenario == "":
-		return nil, rpc.Invalid("grid.json: has not been loaded")
+		return nil, input.Errorf("grid.json: has not been loaded")
 	case grid == nil:
-		return nil, rpc.Invalid("scenario: %q is unknown", request.Scenario)
+		return nil, input.Errorf("scenario: %q is unknown", request.Scenario)
 	case request.FromPeriod >= grid.Periods:
-		return nil, rpc.Invalid("from_period: must be from 0 to %d, not %d", grid.Periods-1, request.FromPeriod)
+		return nil, input.Errorf("from_period: must be from 0 to %d, not %d", grid.Periods-1, request.FromPeriod)
 	}
 	return grid, nil
 }
@@ -136,10 +136,10 @@ func (d Desk) checkPast(ctx context.Context, request *pb.SubmitRunRequest, grid 
 		return err
 	}
 	if base.Version.Key == nil {
-		return rpc.Invalid("from_period: no version has been committed, so there are no earlier periods to keep")
+		return input.Errorf("from_period: no version has been committed, so there are no earlier periods to keep")
 	}
 	if _, err := gridAfter(grid, int(request.FromPeriod), base); err != nil {
-		return rpc.Invalid("%w", err)
+		return input.Errorf("%w", err)
 	}
 	return nil
 }

@@ -11,7 +11,8 @@ import (
 
 	"tieline/internal/config"
 	"tieline/internal/coordinator"
-	"tieline/internal/gateway"
+	coordinatorserver "tieline/internal/coordinator/server"
+	gatewayserver "tieline/internal/gateway/server"
 	"tieline/internal/identity"
 	"tieline/internal/replica"
 )
@@ -39,9 +40,9 @@ func Serve(ctx context.Context, node *config.Node, method coordinator.Method, lo
 
 	var s service
 	if node.Role == identity.Coordinator {
-		s = coordinator.NewService(node, r, method, log)
+		s = coordinatorserver.NewService(node, r, method, log)
 	} else {
-		s = gateway.NewService(node, r, log)
+		s = gatewayserver.NewService(node, r, log)
 	}
 	server := &http.Server{
 		Handler:           s.Handler(),

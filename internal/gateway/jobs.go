@@ -8,6 +8,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/publish"
+	"tieline/internal/store"
 )
 
 // ErrNotBriefed means that a new leader cannot tell yet whether a worker's job is still wanted.
@@ -30,27 +31,39 @@ func (l *Leader) Await(worker string, deliver func(*pb.Job)) (giveUp func()) {
 
 // Renew says that a worker is still solving a job, and reports whether it should go on.
 func (l *Leader) Renew(worker, job string) bool {
-	w := l.pool.hear(worker, job)
 	r, err := l.owner(job)
-	if err != nil || r != nil && !(r.claim.whatIf && l.pool.short()) {
-		return true
+	if err == nil && (r == nil || r.claim.whatIf && l.pool.short()) {
+		l.pool.release(worker, job)
+		return false
 	}
-	w.job = ""
-	return false
+	l.pool.hear(worker, job)
+	return true
 }
 
 // Finish takes a worker's result, if its job is still wanted. It does not matter whose lease it is.
 func (l *Leader) Finish(worker string, request *pb.FinishJobRequest) error {
-	w := l.pool.hear(worker, request.Job)
 	r, err := l.owner(request.Job)
 	if err != nil {
+		l.pool.hear(worker, request.Job)
 		return err
 	}
-	if w.job = ""; r != nil {
+	if w := l.pool.release(worker, request.Job); r != nil {
 		r.claim.warm = w
-		l.finish(r, request)
+		l.finish(r, storable(request))
 	}
 	return nil
+}
+
+// storable replaces a result that the store could never take, which would be retried for ever.
+func storable(request *pb.FinishJobRequest) *pb.FinishJobRequest {
+	const planShrinks = 2 // JSON numbers compress at least this many times.
+	if len(request.State)+len(request.PlanJson)/planShrinks <= store.MaxChangeBytes/2 {
+		return request
+	}
+	return &pb.FinishJobRequest{
+		Answer:  &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED},
+		Failure: fmt.Sprintf("a state of %d bytes and a plan of %d are too large to store", len(request.State), len(request.PlanJson)),
+	}
 }
 
 // owner returns the run that wants a job solved, or nil if none does.

@@ -65,14 +65,28 @@ func (p *pool) close(c *claim) {
 	p.claims = slices.DeleteFunc(p.claims, func(other *claim) bool { return other == c })
 }
 
-// hear notes a call from a worker, and the job that it says it holds.
-func (p *pool) hear(name, job string) *worker {
+func (p *pool) worker(name string) *worker {
 	i := slices.IndexFunc(p.workers, func(w *worker) bool { return w.name == name })
 	if i < 0 {
 		i, p.workers = len(p.workers), append(p.workers, &worker{name: name})
 	}
-	w := p.workers[i]
-	w.seen, w.job, w.deliver = p.now(), job, nil
+	p.workers[i].seen = p.now()
+	return p.workers[i]
+}
+
+// hear notes the job that a worker holds, if any.
+func (p *pool) hear(name, job string) *worker {
+	w := p.worker(name)
+	w.job, w.deliver = job, nil
+	return w
+}
+
+// release notes that a worker is done with a job. The call may have been overtaken by its next.
+func (p *pool) release(name, job string) *worker {
+	w := p.worker(name)
+	if w.job == job {
+		w.job = ""
+	}
 	return w
 }
 

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"tieline/internal/identity"
+	"tieline/internal/input"
 	"tieline/internal/publish"
 	"tieline/internal/store"
 )
@@ -64,17 +65,12 @@ func Options(maxRequestBytes int) connect.HandlerOption {
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(neverCompress), connect.WithInterceptors(bound))
 }
 
-// Invalid is the error for a request that no retry can mend.
-func Invalid(format string, args ...any) error { return invalid{fmt.Errorf(format, args...)} }
-
-type invalid struct{ error }
-
 // withCode sorts errors into bad input, and those that another replica or a later call may not have.
 func withCode(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.As(err, &invalid{}), errors.Is(err, publish.ErrKeyReused), errors.Is(err, store.ErrTooLarge):
+	case errors.As(err, &input.Error{}), errors.Is(err, publish.ErrKeyReused), errors.Is(err, store.ErrTooLarge):
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	case errors.Is(err, publish.ErrNotFound):
 		return connect.NewError(connect.CodeNotFound, err)

@@ -1,14 +1,13 @@
-package gateway
+// Package server is the shell round a gateway: its APIs, and its link to the coordinator.
+package server
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 	"log/slog"
 	"net/http"
-	"strings"
 
 	"tieline/internal/config"
+	"tieline/internal/gateway"
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/identity"
@@ -18,11 +17,7 @@ import (
 	"tieline/internal/store"
 )
 
-const (
-	maxRequestBytes = 64 << 20
-	// maxFileGzipBytes leaves room in one write for a run's copy of an area's file and a patch.
-	maxFileGzipBytes = store.MaxChangeBytes / 3
-)
+const maxRequestBytes = 64 << 20
 
 var (
 	operators = []identity.Role{identity.Operator}
@@ -72,28 +67,7 @@ func (s *Service) Handler() http.Handler {
 func (s *Service) Run(ctx context.Context) { s.replica.Lead(ctx, s.office.lead) }
 
 func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {
-	return &pb.LoadAreaResponse{}, LoadArea(ctx, s.area.Store, s.node.Area, request)
-}
-
-// LoadArea stores an area's file or a scenario's patch. What the JSON means is the workers' affair.
-func LoadArea(ctx context.Context, s store.Store, area string, request *pb.LoadAreaRequest) error {
-	key, file := areaKey, "areas/"+area+".json"
-	if request.Scenario != "" {
-		key, file = patchPrefix+request.Scenario, "scenarios/"+request.Scenario+"/"+file
-	}
-	change := store.Change{Delete: []store.Span{store.Key(key)}}
-	if request.Scenario == "" || len(request.Json) > 0 {
-		if err := json.Unmarshal(request.Json, &struct{}{}); err != nil {
-			return rpc.Invalid("%s: is not a JSON object: %w", file, err)
-		}
-		compressed := compress(request.Json)
-		if len(compressed) > maxFileGzipBytes {
-			return rpc.Invalid("%s: takes more than %d bytes when compressed", file, maxFileGzipBytes)
-		}
-		change = store.Change{Put: []store.Entry{{Key: key, Value: compressed}}}
-	}
-	_, err := s.Write(ctx, change)
-	return err
+	return &pb.LoadAreaResponse{}, gateway.LoadArea(ctx, s.area.Store, s.node.Area, request)
 }
 
 func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {
@@ -102,32 +76,12 @@ func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleReques
 }
 
 func (s *Service) GetPlan(ctx context.Context, request *pb.GetPlanRequest) (*pb.GetPlanResponse, error) {
-	return ReadPlan(ctx, s.area, request)
-}
-
-// ReadPlan reads an area's plan for a version or a what-if.
-func ReadPlan(ctx context.Context, area publish.Area, request *pb.GetPlanRequest) (*pb.GetPlanResponse, error) {
-	response := &pb.GetPlanResponse{}
-	var plan []byte
-	var err error
-	if of, ok := request.Of.(*pb.GetPlanRequest_WhatIfRun); ok {
-		plan, err = area.WhatIfPlan(ctx, of.WhatIfRun)
-	} else {
-		response.Version, plan, err = area.Plan(ctx, request.GetVersion())
-	}
-	if err == nil {
-		response.Json, err = decompress(plan)
-	}
-	return response, err
+	return gateway.ReadPlan(ctx, s.area, request)
 }
 
 func (s *Service) GetFailure(ctx context.Context, request *pb.GetFailureRequest) (*pb.GetFailureResponse, error) {
-	var text []byte
-	err := store.Read(ctx, s.area.Store, store.Bytes(failurePrefix+request.Run, &text))
-	if err == nil && text == nil {
-		err = fmt.Errorf("a failure in run %q: %w", request.Run, publish.ErrNotFound)
-	}
-	return &pb.GetFailureResponse{Text: strings.ToValidUTF8(string(text), "")}, err // It may have been cut short.
+	text, err := gateway.ReadFailure(ctx, s.area.Store, request.Run)
+	return &pb.GetFailureResponse{Text: text}, err
 }
 
 func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {

@@ -1,4 +1,4 @@
-package coordinator
+package server
 
 import (
 	"context"
@@ -10,8 +10,10 @@ import (
 
 	"connectrpc.com/connect"
 
+	"tieline/internal/coordinator"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/identity"
+	"tieline/internal/input"
 	"tieline/internal/machine"
 	"tieline/internal/publish"
 	"tieline/internal/replica"
@@ -28,7 +30,7 @@ type border struct {
 	name    string
 	replica *replica.Replica
 	ledger  publish.Ledger
-	method  Method
+	method  coordinator.Method
 	trusted []string
 	log     *slog.Logger
 
@@ -42,7 +44,7 @@ type border struct {
 type session struct {
 	ctx     context.Context
 	loop    *machine.Loop
-	machine Machine
+	machine coordinator.Machine
 	streams map[string][]*stream
 }
 
@@ -56,7 +58,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	ctx, resign := context.WithCancel(ctx)
 	defer resign()
 	s := &session{ctx: ctx, loop: machine.NewLoop(ctx), streams: map[string][]*stream{}}
-	s.machine, err = Start(ctx, Term{
+	s.machine, err = coordinator.Start(ctx, coordinator.Term{
 		Epoch: term.Epoch, Host: s.loop, Ledger: publish.Ledger{Store: term}, Method: b.method, Send: s.send,
 		Log: b.log.With("epoch", term.Epoch), TrustedAreas: b.trusted, RaiseEpoch: term.RaiseEpoch, Resign: resign,
 	})
@@ -157,7 +159,7 @@ func (b *border) Attend(ctx context.Context, wire *connect.BidiStream[pb.Report,
 
 func (b *border) Inquire(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
 	if len(inquiry.Runs) > publish.MaxRunsPerInquiry {
-		return nil, rpc.Invalid("runs: at most %d", publish.MaxRunsPerInquiry)
+		return nil, input.Errorf("runs: at most %d", publish.MaxRunsPerInquiry)
 	}
 	return b.ledger.Decisions(ctx, identity.FromContext(ctx).Area, inquiry)
 }

@@ -1,22 +1,21 @@
-package gateway
+package server
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"tieline/internal/config"
+	"tieline/internal/gateway"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/identity"
 	"tieline/internal/machine"
 	"tieline/internal/publish"
 	"tieline/internal/replica"
 	"tieline/internal/rpc"
-	"tieline/internal/store"
 )
 
 // takeWait is how long TakeJob waits. A worker that waits at a paused leader is idle that long.
@@ -35,13 +34,13 @@ type office struct {
 // session is one term. The loop guards the leader.
 type session struct {
 	loop   *machine.Loop
-	leader *Leader
+	leader *gateway.Leader
 }
 
 // lead serves one term.
 func (o *office) lead(ctx context.Context, term *replica.Term) error {
 	loop, uplink := machine.NewLoop(ctx), o.coordinator.newUplink()
-	leader, err := NewLeader(ctx, Term{
+	leader, err := gateway.NewLeader(ctx, gateway.Term{
 		Name: o.node.Area, Host: loop, Area: publish.Area{Store: term, Inquire: o.coordinator.inquire},
 		Send: uplink.send, Random: rand.Uint64, Log: o.log,
 	})
@@ -61,7 +60,7 @@ func (o *office) lead(ctx context.Context, term *replica.Term) error {
 }
 
 // do gives the leader an event, if this replica has one.
-func (s *session) do(event func(*Leader) error) error {
+func (s *session) do(event func(*gateway.Leader) error) error {
 	err := errNotLeader
 	if s != nil {
 		s.loop.Do(func() { err = event(s.leader) })
@@ -72,7 +71,7 @@ func (s *session) do(event func(*Leader) error) error {
 func (o *office) TakeJob(ctx context.Context, _ *pb.TakeJobRequest) (*pb.TakeJobResponse, error) {
 	s, delivered := o.current.Load(), make(chan *pb.Job, 1)
 	var giveUp func()
-	err := s.do(func(l *Leader) error {
+	err := s.do(func(l *gateway.Leader) error {
 		giveUp = l.Await(identity.FromContext(ctx).Name, func(job *pb.Job) { delivered <- job })
 		return nil
 	})
@@ -98,7 +97,7 @@ func (o *office) TakeJob(ctx context.Context, _ *pb.TakeJobRequest) (*pb.TakeJob
 
 func (o *office) GetInputs(ctx context.Context, request *pb.GetInputsRequest) (*pb.GetInputsResponse, error) {
 	var inputs func(context.Context) (*pb.GetInputsResponse, error)
-	err := o.current.Load().do(func(l *Leader) (err error) {
+	err := o.current.Load().do(func(l *gateway.Leader) (err error) {
 		inputs, err = l.Inputs(request)
 		return err
 	})
@@ -110,21 +109,14 @@ func (o *office) GetInputs(ctx context.Context, request *pb.GetInputsRequest) (*
 
 func (o *office) KeepJob(ctx context.Context, request *pb.KeepJobRequest) (*pb.KeepJobResponse, error) {
 	response := &pb.KeepJobResponse{}
-	return response, o.current.Load().do(func(l *Leader) error {
+	return response, o.current.Load().do(func(l *gateway.Leader) error {
 		response.Wanted = l.Renew(identity.FromContext(ctx).Name, request.Job)
 		return nil
 	})
 }
 
 func (o *office) FinishJob(ctx context.Context, request *pb.FinishJobRequest) (*pb.FinishJobResponse, error) {
-	// A plan compresses to well under a quarter of its size.
-	if size := len(request.State) + len(request.PlanJson)/4; size > store.MaxChangeBytes/2 {
-		request = &pb.FinishJobRequest{
-			Job: request.Job, Answer: &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED},
-			Failure: fmt.Sprintf("a state of %d bytes and a plan of %d are too large to store", len(request.State), len(request.PlanJson)),
-		}
-	}
-	return &pb.FinishJobResponse{}, o.current.Load().do(func(l *Leader) error {
+	return &pb.FinishJobResponse{}, o.current.Load().do(func(l *gateway.Leader) error {
 		return l.Finish(identity.FromContext(ctx).Name, request)
 	})
 }

@@ -1,4 +1,5 @@
-package coordinator
+// Package server is the shell round the coordinator: its APIs for clients and for gateways.
+package server
 
 import (
 	"cmp"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"tieline/internal/config"
+	"tieline/internal/coordinator"
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/identity"
@@ -49,16 +51,16 @@ var (
 type Service struct {
 	node    *config.Node
 	replica *replica.Replica
-	desk    Desk
+	desk    coordinator.Desk
 	border  *border
 }
 
 // NewService returns a service that does nothing until its Handler is served and it is Run.
-func NewService(node *config.Node, r *replica.Replica, method Method, log *slog.Logger) *Service {
+func NewService(node *config.Node, r *replica.Replica, method coordinator.Method, log *slog.Logger) *Service {
 	ledger := publish.Ledger{Store: store.Reconciled(r)}
 	return &Service{
 		node: node, replica: r,
-		desk: Desk{Ledger: ledger, Now: time.Now, Random: rand.Uint64},
+		desk: coordinator.Desk{Ledger: ledger, Now: time.Now, Random: rand.Uint64},
 		border: &border{
 			name: node.Name, replica: r, ledger: ledger, method: method, log: log,
 			trusted: slices.Sorted(maps.Keys(node.TLS.AreaCAs)), began: make(chan struct{}),

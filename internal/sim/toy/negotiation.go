@@ -1,0 +1,171 @@
+// Package toy has a negotiation and a worker with no mathematics in them, for testing all the rest.
+package toy
+
+import (
+	"encoding/json"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"tieline/internal/admm"
+	"tieline/internal/coordinator"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/publish"
+)
+
+// Method negotiates for a number of rounds and then has the areas confirm. The flows depend on
+// every answer, so they differ from run to run.
+func Method(rounds int) coordinator.Method {
+	return coordinator.Method{
+		New: func(problem admm.Problem) coordinator.Negotiation {
+			n := &negotiation{Grid: problem.Grid, From: problem.FromPeriod, Past: problem.Past, RoundsLeft: rounds}
+			for _, name := range problem.Grid.Areas {
+				n.Areas = append(n.Areas, &area{Name: name})
+			}
+			n.askAll()
+			return n
+		},
+		Restore: func(checkpoint []byte) (coordinator.Negotiation, error) {
+			n := &negotiation{}
+			return n, json.Unmarshal(checkpoint, n)
+		},
+	}
+}
+
+type negotiation struct {
+	Grid  *pb.Grid
+	From  int
+	Past  []*pb.Flow
+	Areas []*area
+
+	Round      uint32
+	RoundsLeft int
+	LevelMW    float64
+	Failure    *admm.Failure
+}
+
+type area struct {
+	Name string
+	// Asked is the round of the open request, or 0.
+	Asked    uint32
+	State    uint64
+	Solves   uint32
+	Residual float64
+}
+
+func (n *negotiation) askAll() {
+	n.Round++
+	for _, a := range n.Areas {
+		a.Asked = n.Round
+	}
+}
+
+func (n *negotiation) flows(ties []*pb.Tie) (flows []*pb.Flow) {
+	for _, tie := range ties {
+		flow := &pb.Flow{Tie: tie.Name, Mw: make([]float64, n.Grid.Periods)}
+		for _, past := range publish.FlowsOn([]*pb.Tie{tie}, n.Past) {
+			copy(flow.Mw, past.Mw[:n.From])
+		}
+		for period := n.From; period < len(flow.Mw); period++ {
+			flow.Mw[period] = min(n.LevelMW+float64(period), tie.LimitMw[period])
+		}
+		flows = append(flows, flow)
+	}
+	return flows
+}
+
+func (n *negotiation) Requests() (requests []admm.Request) {
+	for _, a := range n.Areas {
+		if a.Asked == 0 {
+			continue
+		}
+		task := &pb.Task{Kind: pb.Task_KIND_PRICE, FromState: a.State}
+		if n.RoundsLeft == 0 {
+			task.Kind = pb.Task_KIND_CONFIRM
+		}
+		ties := publish.TiesOf(a.Name, n.Grid)
+		for i, flow := range n.flows(ties) {
+			for _, mw := range flow.Mw[n.From:] {
+				task.TargetsMw = append(task.TargetsMw, sign(a.Name, ties[i])*mw)
+			}
+		}
+		requests = append(requests, admm.Request{Area: a.Name, Round: a.Asked, Task: task})
+	}
+	return requests
+}
+
+func sign(area string, tie *pb.Tie) float64 {
+	if tie.ToArea == area {
+		return -1
+	}
+	return 1
+}
+
+func (n *negotiation) Receive(name string, round uint32, answer *pb.Answer, _ time.Duration) error {
+	i := slices.IndexFunc(n.Areas, func(a *area) bool { return a.Name == name && a.Asked == round })
+	if i < 0 || math.IsNaN(answer.Residual) || math.IsInf(answer.Residual, 0) {
+		return errors.New("out of turn, or not finite")
+	}
+	a := n.Areas[i]
+	a.Solves++
+	switch answer.Status {
+	case pb.Answer_STATUS_SOLVED:
+		a.Asked, a.State, a.Residual = 0, answer.State, answer.Residual
+	case pb.Answer_STATUS_BAD_INPUT:
+		n.Failure = &admm.Failure{Refusal: pb.Run_REFUSAL_BAD_INPUT, Reason: "bad input", Areas: []string{name}}
+	default:
+		n.Round++
+		a.Asked, a.State = n.Round, 0
+	}
+	if len(n.waiting()) == 0 && n.RoundsLeft > 0 {
+		for _, a := range n.Areas {
+			n.LevelMW = math.Mod(n.LevelMW+a.Residual, 1000)
+		}
+		n.RoundsLeft--
+		n.askAll()
+	}
+	return nil
+}
+
+func (n *negotiation) waiting() (names []string) {
+	for _, a := range n.Areas {
+		if a.Asked != 0 {
+			names = append(names, a.Name)
+		}
+	}
+	return names
+}
+
+func (n *negotiation) Outcome() (*admm.Agreement, *admm.Failure) {
+	if n.Failure != nil || len(n.waiting()) > 0 {
+		return nil, n.Failure
+	}
+	agreement := &admm.Agreement{Flows: n.flows(n.Grid.Ties), States: map[string]uint64{}}
+	for _, a := range n.Areas {
+		agreement.States[a.Name] = a.State
+	}
+	return agreement, nil
+}
+
+func (n *negotiation) Progress() *pb.Progress {
+	progress := &pb.Progress{Stage: pb.Progress_STAGE_PRICE, Round: n.Round, WaitingFor: n.waiting(), Solves: map[string]uint32{}}
+	for _, a := range n.Areas {
+		progress.Solves[a.Name] = a.Solves
+	}
+	return progress
+}
+
+func (n *negotiation) Tick(time.Duration) {}
+
+func (n *negotiation) Reopen() { n.askAll() }
+
+func (n *negotiation) Checkpoint() []byte { return encode(n) }
+
+func encode(value any) []byte {
+	text, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return text
+}

@@ -1,0 +1,60 @@
+package toy
+
+import (
+	"encoding/json"
+	"hash/crc32"
+	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// Plan is what a toy worker confirms.
+type Plan struct {
+	Run string
+	// Data is the area's file and patch as the worker saw them.
+	Data    string
+	FlowsMW map[string][]float64
+}
+
+// Grid has a tie from each area to the next, and three periods.
+func Grid(areas ...string) *pb.Grid {
+	grid := &pb.Grid{Periods: 3, PeriodMinutes: 60, Areas: areas}
+	limit := slices.Repeat([]float64{2000}, int(grid.Periods))
+	for i := range len(areas) - 1 {
+		from, to := areas[i], areas[i+1]
+		grid.Ties = append(grid.Ties, &pb.Tie{
+			Name: from + "-" + to, FromArea: from, ToArea: to, Kind: pb.Tie_KIND_AC, LimitMw: limit, ReverseLimitMw: limit,
+		})
+	}
+	return grid
+}
+
+// Solve meets any target. Like a real worker, it takes the past from the area's own base plan.
+func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
+	brief, task := inputs.Brief, job.Task
+	var base Plan
+	if len(inputs.AreaJson) == 0 || brief.FromPeriod > 0 && json.Unmarshal(inputs.BasePlanJson, &base) != nil {
+		failure := "unusable files: " + string(inputs.AreaJson)
+		return &pb.FinishJobRequest{Job: job.Id, Answer: &pb.Answer{Status: pb.Answer_STATUS_BAD_INPUT}, Failure: failure}
+	}
+	result := &pb.FinishJobRequest{
+		Job: job.Id, State: inputs.AreaJson,
+		Answer: &pb.Answer{
+			Status: pb.Answer_STATUS_SOLVED, ExportsMw: task.TargetsMw, Residual: float64(crc32.ChecksumIEEE([]byte(job.Run)) % 997),
+		},
+	}
+	if task.Kind == pb.Task_KIND_CONFIRM {
+		plan := Plan{Run: job.Run, Data: string(inputs.AreaJson) + string(inputs.PatchJson), FlowsMW: map[string][]float64{}}
+		width := int(brief.Periods - brief.FromPeriod)
+		for row, tie := range brief.Ties {
+			mw := make([]float64, brief.FromPeriod)
+			copy(mw, base.FlowsMW[tie.Name])
+			for _, export := range task.TargetsMw[row*width:][:width] {
+				mw = append(mw, sign(inputs.Area, tie)*export)
+			}
+			plan.FlowsMW[tie.Name] = mw
+		}
+		result.PlanJson = encode(plan)
+	}
+	return result
+}
