@@ -57,7 +57,7 @@ def assert_feasible(unit: Unit, found: Schedules, masks: Masks) -> None:
     above_mw = output_mw - unit.minimum_mw * on
     rise_mw = np.diff(above_mw, prepend=(unit.initial_mw - unit.minimum_mw) * unit.initially_on)
     loaded_mw = output_mw + reserve_mw - 1e-6
-    assert found.obey(masks).all()
+    assert np.where(on, masks.may_be_on, masks.may_be_off).all()
     assert (above_mw > -1e-6).all() and (reserve_mw >= 0).all()
     assert (loaded_mw <= unit.maximum_mw * on).all()
     assert (loaded_mw[on & ~was_on] <= unit.startup_limit_mw).all()

@@ -16,9 +16,10 @@ from scipy import sparse
 from tieline.area.problem import AreaProblem, Renewable, TieEnd
 from tieline.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.curves import Curves
-from tieline.solvers.columns.fleet import Prices, sum_by_group
+from tieline.solvers.columns.fleet import Prices
 from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.shift_factors import shift_factors
+from tieline.solvers.columns.sums import sum_rows_by_index
 from tieline.solvers.penalty import FIRST_BREAKPOINT_MW
 from tieline.solvers.relaxation import Terms
 
@@ -42,7 +43,10 @@ class Coupling:
         self._renewable_limits_mw = _limits(problem.renewables, periods)
         sites, self._site = np.unique([r.bus for r in problem.renewables], return_inverse=True)
         self._site_limits_mw = np.array(
-            [sum_by_group(limit, self._site, len(sites)) for limit in self._renewable_limits_mw]
+            [
+                sum_rows_by_index(self._site, limit, len(sites))
+                for limit in self._renewable_limits_mw
+            ]
         )
         # Ties and renewable sites are the sources, with a variable for each period.
         self._source_bus = np.append([tie.bus for tie in problem.ties], sites).astype(np.int64)
@@ -82,14 +86,10 @@ class Coupling:
         )
         self._assemble_curves()
 
-    def programme(self, bus_output_mw: Floats, reserve_mw: Floats) -> Separable:
+    def programme(self, supply_mw: Floats) -> Separable:
         """Return the programme that is left when the units give this much."""
-        given = np.zeros(self.matrix.shape[0])
-        given[: 2 * self.periods] = np.append(bus_output_mw.sum(axis=0), reserve_mw)
-        given[self._first_line :] = np.einsum(
-            "rb,br->r", self._factors[self._lines], bus_output_mw[:, self._line_periods]
-        )
-        return Separable(self.curves, self.matrix, -given, self._sources + np.arange(len(given)))
+        rhs = -np.asarray(self.feed @ supply_mw)
+        return Separable(self.curves, self.matrix, rhs, self._sources + np.arange(len(rhs)))
 
     @property
     def unit_rows(self) -> Ints:
@@ -98,37 +98,37 @@ class Coupling:
             np.arange(self.matrix.shape[0]), np.s_[2 * self.periods : self._first_line]
         )
 
-    def unit_entries(self, bus: Ints, output_mw: Floats, reserve_mw: Floats) -> Floats:
-        """Return what each of some schedules feeds into each of `unit_rows`."""
-        flows_mw = output_mw[:, self._line_periods] * self._factors[self._lines].T[bus]
-        return np.hstack([output_mw, reserve_mw, flows_mw])
-
     def prices(self, duals: Floats) -> Prices:
         """Return what units earn at these duals."""
-        periods = self.periods
-        line_duals = np.zeros((len(self._lines), periods))
-        line_duals[np.arange(len(self._lines)), self._line_periods] = duals[self._first_line :]
-        congestion = self._factors[self._lines].T @ line_duals
-        return Prices(duals[:periods] + congestion, duals[periods : 2 * periods])
+        prices = np.asarray(self._feed_transposed @ duals).reshape(-1, self.periods)
+        return Prices(prices[:-1], prices[-1])
 
-    def admissible(self, duals: Floats) -> Floats:
-        """Return the duals without the negative reserve prices that rounding can leave."""
-        duals = duals.copy()
+    def variable_prices(self, duals: Floats) -> Floats:
+        """Return what one more of each variable is worth at these duals."""
+        return np.asarray(self._transposed @ duals)
+
+    def move_to(self, vertex: Vertex) -> None:
+        """Adopt a solution, without the negative reserve prices that rounding can leave."""
+        duals = vertex.duals.copy()
         reserve = duals[self.periods : 2 * self.periods]
         np.maximum(reserve, 0, out=reserve)
-        return duals
+        self.vertex = replace(vertex, duals=duals)
+
+    def cost(self) -> float:
+        """Return what the terms and the shortfall add at `vertex`."""
+        return self.curves.cost(self.vertex.values)
 
     def least_value(self, duals: Floats) -> float:
         """Return these variables' share of the Lagrangian bound."""
-        prices = self.matrix.T @ duals
+        prices = self.variable_prices(duals)
         values = self.curves.best_response(prices)
         return self.curves.cost(values) - float((prices * values).sum())
 
-    def watch_overloads(self, bus_output_mw: Floats) -> bool:
+    def watch_overloads(self, supply_mw: Floats) -> bool:
         """Add rows for the lines that `vertex` overloads most. Return whether there were any."""
         if not self.problem.lines:
             return False
-        injections_mw = bus_output_mw.copy()
+        injections_mw = supply_mw.reshape(-1, self.periods)[:-1].copy()
         sources_mw = self.vertex.values[: self._sources].reshape(-1, self.periods)
         np.add.at(injections_mw, self._source_bus, self._source_sign[:, None] * sources_mw)
         flows_mw = self._factors @ injections_mw
@@ -165,10 +165,10 @@ class Coupling:
 
     def marginal_cost(self) -> Floats:
         net_duals = self.vertex.duals[2 * self.periods : 3 * self.periods]
-        return net_duals - self._by_tie(self.matrix.T @ self.vertex.duals)
+        return net_duals - self._by_tie(self.variable_prices(self.vertex.duals))
 
     def limit_rent(self) -> Floats:
-        return self._by_tie(self.curves.limit_rent(self.matrix.T @ self.vertex.duals))
+        return self._by_tie(self.curves.limit_rent(self.variable_prices(self.vertex.duals)))
 
     def renewable_mw(self) -> Floats:
         """Share each site's output among its renewables, in proportion to their ranges."""
@@ -201,18 +201,39 @@ class Coupling:
         self._assemble_curves()
 
     def _assemble_matrix(self) -> None:
-        periods, sign = self.periods, self._source_sign
-        balance = sparse.kron(sign[None, :], sparse.eye_array(periods), format="coo")
-        reserve = sparse.coo_array((periods, self._sources))
-        factors = self._factors[self._lines][:, self._source_bus] * sign
-        row, source = np.nonzero(factors)
-        lines = sparse.coo_array(
-            (factors[row, source], (row, source * periods + self._line_periods[row])),
-            shape=(len(factors), self._sources),
+        periods, buses = self.periods, len(self.problem.load_share)
+        places = np.arange((buses + 1) * periods)
+        factors = self._factors[self._lines]
+        line, bus = np.nonzero(factors)
+        rows = self._first_line + len(factors)
+        self.feed = sparse.csc_array(
+            (
+                np.append(np.ones(len(places)), factors[line, bus]),
+                (
+                    np.append(
+                        places % periods + periods * (places >= buses * periods),
+                        self._first_line + line,
+                    ),
+                    np.append(places, bus * periods + self._line_periods[line]),
+                ),
+            ),
+            shape=(rows, len(places)),
         )
-        sources = sparse.vstack([balance, reserve, self._tie_rows, lines])
-        self.matrix = sparse.hstack([sources, -sparse.eye_array(sources.shape[0])], format="csc")
-        self.matrix.eliminate_zeros()
+        fed = self.feed[:, places.reshape(-1, periods)[self._source_bus].ravel()].tocoo()
+        ties, levels = self._tie_rows, np.arange(rows)
+        self.matrix = sparse.csc_array(
+            (
+                np.concatenate(
+                    [fed.data * self._source_sign[fed.col // periods], ties.data, -np.ones(rows)]
+                ),
+                (
+                    np.concatenate([fed.row, 2 * periods + ties.row, levels]),
+                    np.concatenate([fed.col, ties.col, self._sources + levels]),
+                ),
+            ),
+            shape=(rows, self._sources + rows),
+        )
+        self._transposed, self._feed_transposed = self.matrix.T, self.feed.T
 
     def _assemble_curves(self) -> None:
         price, ample_mw = OVERLOAD_IN_SHORTFALLS * self._shortfall_price, self._ample_mw

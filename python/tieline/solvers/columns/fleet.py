@@ -95,12 +95,25 @@ class Masks(NamedTuple):
     may_be_on: Bools
     may_be_off: Bools
 
+    @classmethod
+    def of(cls, units: Sequence[Unit], periods: int) -> Self:
+        """Return what the units' own obligations leave open."""
+        return cls(
+            ~np.array([unit.must_be_off for unit in units], np.bool_).reshape(-1, periods),
+            ~np.array([unit.must_be_on for unit in units], np.bool_).reshape(-1, periods),
+        )
+
 
 class Prices(NamedTuple):
     """What a MW earns."""
 
     energy: Floats  # [bus, period]
     reserve: Floats  # [period], never negative
+
+    def values(self, bus: Ints, cost: Floats, output_mw: Floats, reserve_mw: Floats) -> Floats:
+        """Return the cost less the earnings of some schedules."""
+        energy = np.einsum("st,st->s", output_mw, self.energy[bus])
+        return np.asarray(cost - energy - np.einsum("st,t->s", reserve_mw, self.reserve))
 
 
 class Schedules(NamedTuple):
@@ -112,25 +125,9 @@ class Schedules(NamedTuple):
     reserve_mw: Floats  # all that the unit can hold
     cost: Floats
 
-    def take(self, which: Bools | Ints) -> "Schedules":
-        return Schedules._make(field[which] for field in self)
-
-    def join(self, other: "Schedules") -> "Schedules":
-        return Schedules._make(np.concatenate(pair) for pair in zip(self, other, strict=True))
-
-    def obey(self, masks: Masks) -> Bools:
-        allowed = np.where(self.on, masks.may_be_on[self.unit], masks.may_be_off[self.unit])
-        return np.asarray(allowed.all(axis=1))
-
-    def values(self, fleet: Fleet, prices: Prices) -> Floats:
-        """Return each schedule's cost less its earnings."""
-        energy = np.einsum("st,st->s", self.output_mw, prices.energy[fleet.bus[self.unit]])
-        return np.asarray(self.cost - energy - self.reserve_mw @ prices.reserve)
-
-
-def sum_by_group(table: Floats, groups: Ints, count: int) -> Floats:
-    """Add up the rows of a table, [group, period]."""
-    periods = table.shape[1]
-    cells = (groups[:, None] * periods + np.arange(periods)).ravel()
-    sums = np.bincount(cells, table.ravel(), count * periods)
-    return sums.astype(np.float64, copy=False).reshape(count, periods)
+    def updated(self, better: "Schedules") -> "Schedules":
+        """Replace some units' schedules, where there is one for every unit."""
+        result = Schedules._make(field.copy() for field in self)
+        for field, new in zip(result, better, strict=True):
+            field[better.unit] = new
+        return result

@@ -1,159 +1,165 @@
-"""The restricted master: the cheapest mixture of the schedules found so far."""
+"""The restricted master: the cheapest flow through the graph of known schedules.
+
+Mixing whole schedules would take a column for every combination of a unit's choices in the morning
+and in the evening. A flow makes those choices separately, and so needs far fewer passes. This is
+the recombination of Sadykov and Vanderbeck, Column generation for extended formulations, 2013,
+doi:10.1007/s13675-013-0009-9.
+"""
 
 import numpy as np
 from scipy import sparse
 
 from tieline.arrays import Bools, Floats, Ints
+from tieline.solvers.columns.arcs import Arcs, cut_into_arcs
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.curves import Curves
-from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules, sum_by_group
+from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
+from tieline.solvers.columns.graph import Graph, find_known, merge
+from tieline.solvers.columns.mixture import Mixture
 from tieline.solvers.columns.separable import Separable, Simplex, Vertex
+from tieline.solvers.columns.sums import sum_by_index
 
-_IDLE_PASSES = 6  # after which a schedule leaves the programme, until it is its unit's best again
+IDLE_PASSES = 6  # without flow, after which an arc is dropped
 _ROUNDING_MW = 1e-9
-_ROUNDING_WEIGHT = 1e-11
+_ROUNDING_FLOW = 1e-11
+_INERTIA = 1e-7  # in units of money: among equal paths, the one with the flow is best
 
 
 class Master:
-    """A pool of schedules, and their `weights`, which sum to one for each unit."""
+    """The known arcs, and the `mixture` of the last solve. A shallow copy is a snapshot.
 
-    def __init__(self, fleet: Fleet, coupling: Coupling, simplex: Simplex) -> None:
-        self._fleet, self._coupling, self._simplex = fleet, coupling, simplex
-        self._units = len(fleet.bus)
-        table = np.zeros((0, coupling.periods))
-        self.pool = Schedules(np.zeros(0, np.int64), table > 0, table, table, np.zeros(0))
-        self.weights = np.zeros(0)
-        self._basic = self._allowed = np.zeros(0, np.bool_)
-        self._idle = np.zeros(0, np.int64)  # passes since it was last of use
+    Every cell has a *key*, its arc with the most flow. In most cells no other is known, and those
+    stay out of the graph and the programme. Keys go to the right-hand side, and a column is its
+    chain's difference from them.
+    """
 
-    def restrict(self, masks: Masks) -> None:
-        """Give no weight to schedules that break the masks. They stay, in case the masks widen."""
-        self._allowed = self.pool.obey(masks)
+    def __init__(self, fleet: Fleet, schedules: Schedules) -> None:
+        """Start with one schedule for each unit."""
+        self._fleet, self._periods = fleet, schedules.on.shape[1]
+        keys = cut_into_arcs(fleet, schedules)
+        self._keys = keys._replace(flow=keys.flow + 1)
+        self._arcs = keys.take(keys.cell[:0])
+        self._place = fleet.bus[keys.cell // self._periods] * self._periods
+        self._place += keys.cell % self._periods  # each cell's in a flat [bus, period]
+        self.mixture = Mixture.of(self._keys, self._arcs, self._periods)
 
-    def add(self, schedules: Schedules) -> None:
-        """Add schedules that obey the masks."""
-        zeros = np.zeros(len(schedules.unit))
-        self.pool = self.pool.join(schedules)
-        self.weights = np.append(self.weights, zeros)
-        self._basic = np.append(self._basic, zeros > 0)
-        self._allowed = np.append(self._allowed, zeros == 0)
-        self._idle = np.append(self._idle, zeros.astype(np.int64))
+    def add(self, schedules: Schedules) -> bool:
+        """Add at most one schedule for each unit. Return whether any arc was new."""
+        if len(schedules.unit) == 0:
+            return False
+        offered = cut_into_arcs(self._fleet, schedules)
+        is_key = find_known(self._keys, offered, offered.cell, offered.cell + 1)
+        offered = offered.take(np.flatnonzero(~is_key))
+        is_open = np.zeros(len(self._place), np.bool_)
+        is_open[self._arcs.cell] = True
+        arcs = merge(self._arcs, self._keys.take(offered.cell[~is_open[offered.cell]]))
+        self._arcs = merge(arcs, offered)
+        return self._arcs is not arcs
 
-    def trim(self, size: int) -> None:
-        """Keep the schedules in use and the `size` others that were of use most recently."""
-        in_use = self._basic | (self.weights > 0)
-        size += int(in_use.sum())
-        if len(in_use) > size * 1.25:
-            kept = np.sort(np.argsort(np.where(in_use, -1, self._idle), kind="stable")[:size])
-            self.pool, self.weights = self.pool.take(kept), self.weights[kept]
-            self._basic, self._allowed = self._basic[kept], self._allowed[kept]
-            self._idle = self._idle[kept]
-
-    def recall(self, prices: Prices) -> tuple[Floats, bool]:
-        """Bring each unit's best known schedule into the programme.
-
-        Return their values, and whether any had been left out.
-        """
-        values = np.where(self._allowed, self.pool.values(self._fleet, prices), np.inf)
-        least, best = _least_by_unit(self.pool.unit, values, self._units)
-        best = best[np.isfinite(least)]
-        recalled = bool((self._idle[best] > _IDLE_PASSES).any())
-        self._idle[best] = 0
-        return least, recalled
-
-    def solve(self, money_unit: float) -> None:
-        """Find the best weights, and leave the rest of the answer in the coupling's vertex."""
-        coupling, pool = self._coupling, self.pool
-        keys = self._choose_keys()
-        offered = self._basic | (self._allowed & (self._idle <= _IDLE_PASSES))
-        has_choice = np.bincount(pool.unit[offered], minlength=self._units) > 1
-        columns = np.flatnonzero(offered & has_choice[pool.unit])
-
-        start, rows = coupling.vertex, len(coupling.vertex.duals)
-        optimum = self._simplex.solve(
-            self._programme(columns, keys, has_choice),
-            np.append(start.basic, self._basic[columns]),
-            np.append(start.duals, np.zeros(has_choice.sum())),
+    def solve(self, coupling: Coupling, masks: Masks, simplex: Simplex, money_unit: float) -> None:
+        """Find the best flow, and leave the rest of the answer in the coupling's vertex."""
+        graph, arcs, start = Graph(self._arcs), self._arcs, coupling.vertex
+        values = self._values(coupling.prices(start.duals), masks)
+        is_allowed = values < np.inf
+        is_best = graph.best_exits(values - _INERTIA * money_unit * arcs.flow)
+        # Where it changes no dual, start from the tree of best paths, which saves pivots.
+        is_mixed = graph.in_mixed_block()
+        is_basic = graph.sum_along(~np.where(is_mixed, arcs.basic, is_best)) == 0
+        is_full = (is_mixed & (arcs.flow > 0.5))[graph.first_arcs]
+        optimum = simplex.solve(
+            self._programme(coupling, graph, is_allowed),
+            np.append(start.basic, is_basic),
+            np.append(coupling.variable_prices(start.duals), np.where(is_full, np.inf, -np.inf)),
             money_unit,
         )
-        values, weights = np.split(optimum.values, [len(start.values)])
-        basic, self._basic[columns] = np.split(optimum.basic, [len(start.values)])
-        coupling.vertex = Vertex(values, basic, coupling.admissible(optimum.duals[:rows]))
-        self.weights[:] = 0
-        self.weights[keys] = 1
-        self.weights[columns] = np.where(weights > _ROUNDING_WEIGHT, weights, 0)
-        self.weights *= self._allowed
-        self.weights /= np.bincount(pool.unit, self.weights)[pool.unit]
-        self._idle += 1
-        self._idle[self._basic | (self.weights > 0)] = 0
 
-    def cost(self) -> float:
-        return float((self.weights * self.pool.cost).sum())
+        variables, rows = len(start.values), len(start.duals)
+        coupling.move_to(
+            Vertex(optimum.values[:variables], optimum.basic[:variables], optimum.duals[:rows])
+        )
+        flow = optimum.values[variables:][graph.chain]
+        flow *= is_allowed & (flow > _ROUNDING_FLOW)
+        basic = np.ones(len(flow), np.bool_)
+        basic[graph.first_arcs] = optimum.basic[variables:]
+        idle = np.where(flow > 0, 0, arcs.idle + 1)
+        kept = graph.survivors((idle > IDLE_PASSES) & ~basic & ~is_best, basic)
+        arcs = arcs._replace(flow=flow, basic=basic, idle=idle)
+        self._adopt(arcs.take(np.flatnonzero(kept & ~graph.is_only_way())))
 
-    def mixed(self, table: Floats | Bools, groups: Ints, count: int) -> Floats:
-        """Return the weighted sum of one of the pool's tables, for each of `count` groups."""
-        used = np.flatnonzero(self.weights)
-        return sum_by_group(table[used] * self.weights[used, None], groups[used], count)
+    def _adopt(self, arcs: Arcs) -> None:
+        """Take on a flow, without the rounding in its sum over each cell."""
+        is_first = np.diff(arcs.cell, prepend=-1) > 0
+        first, group = np.flatnonzero(is_first), np.cumsum(is_first) - 1
+        self._arcs = arcs._replace(flow=arcs.flow / np.add.reduceat(arcs.flow, first)[group])
+        winners = np.flatnonzero(arcs.flow == np.maximum.reduceat(arcs.flow, first)[group])
+        first[group[winners]] = winners
+        self._keys = Arcs._make(field.copy() for field in self._keys)
+        for field, heaviest in zip(self._keys, self._arcs.take(first), strict=True):
+            field[arcs.cell[first]] = heaviest
+        self.mixture = Mixture.of(self._keys, self._arcs, self._periods)
 
-    def bus_output_mw(self) -> Floats:
-        buses = len(self._coupling.problem.load_share)
-        return self.mixed(self.pool.output_mw, self._fleet.bus[self.pool.unit], buses)
+    def _values(self, prices: Prices, masks: Masks) -> Floats:
+        """Return each arc's cost less its earnings, or infinity if the masks forbid it."""
+        arcs, cell = self._arcs, self._arcs.cell
+        energy = prices.energy.ravel()[self._place[cell]] * arcs.output_mw
+        reserve = prices.reserve[cell % self._periods] * arcs.reserve_mw
+        allowed = np.where(arcs.on, masks.may_be_on.ravel()[cell], masks.may_be_off.ravel()[cell])
+        return np.where(allowed, arcs.cost - energy - reserve, np.inf)
 
-    def _choose_keys(self) -> Ints:
-        """Return a basic schedule for each unit, the heaviest.
-
-        Where a unit has only one, or none, its place in the basis can go to any other without
-        changing a dual. It goes to the heaviest that is allowed, so that the others can retire.
-        """
-        unit = self.pool.unit
-        is_mixed = (np.bincount(unit[self._basic], minlength=self._units) > 1)[unit]
-        eligible = np.where(is_mixed, self._basic, self._allowed)
-        rank = np.where(eligible, self._idle - self.weights, np.inf)
-        _, keys = _least_by_unit(unit, rank, self._units)
-        self._basic &= is_mixed
-        self._basic[keys] = True
-        return keys
-
-    def _programme(self, columns: Ints, keys: Ints, has_choice: Bools) -> Separable:
-        """Keys go to the right-hand side. A column is a schedule less its key, and so is sparse."""
-        coupling, pool, bus = self._coupling, self.pool, self._fleet.bus
-        buses = len(coupling.problem.load_share)
+    def _programme(self, coupling: Coupling, graph: Graph, is_allowed: Bools) -> Separable:
+        keys, arcs = self._keys, self._arcs
+        places = coupling.feed.shape[1] - self._periods
+        reserve_mw = keys.reserve_mw.reshape(-1, self._periods).sum(axis=0)
         base = coupling.programme(
-            sum_by_group(pool.output_mw[keys], bus, buses), pool.reserve_mw[keys].sum(axis=0)
+            np.append(sum_by_index(self._place, keys.output_mw, places), reserve_mw)
         )
-        unit = pool.unit[columns]
-        key = keys[unit]
-        entries = coupling.unit_entries(
-            bus[unit],
-            pool.output_mw[columns] - pool.output_mw[key],
-            pool.reserve_mw[columns] - pool.reserve_mw[key],
-        )
-        # The last entry of each column is in its unit's row, which sums the weights to one.
-        entries = np.column_stack([entries, np.ones(len(columns))])
-        column, place = np.nonzero(np.abs(entries) > _ROUNDING_MW)
-        ends = np.searchsorted(column, np.arange(len(columns)), side="right")
-        row = np.append(coupling.unit_rows, 0)[place]
-        row[ends - 1] = len(base.rhs) + np.cumsum(has_choice)[unit] - 1
-
-        left, rhs = base.matrix, np.append(base.rhs, np.ones(has_choice.sum()))
+        fed = (coupling.feed @ self._changes(graph, places)).tocoo()
+        left, (junctions, supply, first_exits) = base.matrix.tocoo(), _conservation(graph)
+        rows, variables = left.shape
         matrix = sparse.csc_array(
             (
-                np.append(left.data, entries[column, place]),
-                np.append(left.indices, row).astype(np.int32),
-                np.append(left.indptr, left.nnz + ends).astype(np.int32),
+                np.concatenate([left.data, fed.data, junctions.data]),
+                (
+                    np.concatenate([left.row, fed.row, rows + junctions.row]),
+                    np.concatenate([left.col, variables + fed.col, variables + junctions.col]),
+                ),
             ),
-            shape=(len(rhs), left.shape[1] + len(columns)),
+            shape=(rows + len(supply), variables + fed.shape[1]),
         )
-        upper = self._allowed[columns].astype(np.float64)
-        weights = Curves.linear(0 * upper, upper, pool.cost[columns] - pool.cost[key])
-        slacks = np.append(base.slacks, left.shape[1] + np.searchsorted(columns, keys[has_choice]))
-        return Separable(Curves.stack(base.curves, weights), matrix, rhs, slacks)
+        upper = (graph.sum_along(~is_allowed) == 0).astype(np.float64)
+        flows = Curves.linear(0 * upper, upper, graph.sum_along(arcs.cost - keys.cost[arcs.cell]))
+        return Separable(
+            Curves.stack(base.curves, flows),
+            matrix,
+            np.append(base.rhs, supply),
+            np.append(base.slacks, variables + first_exits),
+        )
+
+    def _changes(self, graph: Graph, places: int) -> sparse.csc_array:
+        """Return what each chain supplies beyond the keys, in the order of `Coupling.feed`."""
+        keys, arcs, cell = self._keys, self._arcs, self._arcs.cell
+        change_mw = np.append(
+            arcs.output_mw - keys.output_mw[cell], arcs.reserve_mw - keys.reserve_mw[cell]
+        )
+        place = np.append(self._place[cell], places + cell % self._periods)
+        real = np.abs(change_mw) > _ROUNDING_MW
+        return sparse.csc_array(
+            (change_mw[real], (place[real], np.tile(graph.chain, 2)[real])),
+            shape=(places + self._periods, len(graph.first_arcs)),
+        )
 
 
-def _least_by_unit(unit: Ints, values: Floats, units: int) -> tuple[Floats, Ints]:
-    """Return each unit's least value, and the index of a schedule that has it."""
-    least, index = np.full(units, np.inf), np.zeros(units, np.int64)
-    np.minimum.at(least, unit, values)
-    winners = np.flatnonzero(values == least[unit])
-    index[unit[winners]] = winners
-    return least, index
+def _conservation(graph: Graph) -> tuple[sparse.coo_array, Floats, Ints]:
+    """Return a row for each node at which chains begin, its right-hand side, and its first chain.
+
+    What leaves a node is what enters it, or simply 1 at a bottleneck.
+    """
+    chains = np.arange(len(graph.first_arcs))
+    tail, head = graph.tail[graph.first_arcs], np.zeros_like(chains)
+    np.maximum.at(head, graph.chain, graph.head)
+    is_first = np.diff(tail, prepend=-1) > 0
+    nodes, inner = tail[is_first], chains[~graph.is_bottleneck[head]]
+    rows = np.append(np.cumsum(is_first) - 1, np.searchsorted(nodes, head[inner]))
+    signs = np.repeat([1.0, -1.0], [len(chains), len(inner)])
+    matrix = sparse.coo_array((signs, (rows, np.append(chains, inner))), (len(nodes), len(chains)))
+    return matrix, graph.is_bottleneck[nodes].astype(np.float64), chains[is_first]

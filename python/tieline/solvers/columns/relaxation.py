@@ -1,34 +1,61 @@
 """Dantzig-Wolfe decomposition by unit: the master sets prices, and each unit answers them."""
 
-from dataclasses import replace
-from itertools import islice
+from collections import deque
+from copy import copy, deepcopy
+from dataclasses import fields, replace
+from itertools import count
+from typing import NamedTuple
 
 import numpy as np
 
 from tieline.area.problem import AreaProblem
-from tieline.arrays import Floats
+from tieline.arrays import Bools, Floats
 from tieline.solvers.columns.coupling import Coupling
-from tieline.solvers.columns.fleet import Fleet, Masks
+from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 from tieline.solvers.columns.master import Master
-from tieline.solvers.columns.predictor import predict
+from tieline.solvers.columns.predictor import Predictor
 from tieline.solvers.columns.separable import Simplex
+from tieline.solvers.columns.start_cost import last_stop_decides, start_cost
+from tieline.solvers.columns.sums import sum_rows_by_index
 from tieline.solvers.columns.unit_dp import cheapest_schedules
 from tieline.solvers.money import money_unit, typical_price
 from tieline.solvers.penalty import prices_only
-from tieline.solvers.relaxation import OFF, ON, Fixings, ImpossibleFixingsError, Solution, Terms
+from tieline.solvers.relaxation import (
+    FREE,
+    OFF,
+    ON,
+    Fixings,
+    ImpossibleFixingsError,
+    Solution,
+    Terms,
+)
 
-_MOST_PASSES = 400
+_MOST_PASSES = 200
 _PREDICTOR_PASSES, _PREDICTOR_PASSES_KEPT = 30, 10
+_REMEMBERED_SOLVES = 4
 _LEAST_GAIN_MW = 1e-6  # valued at the typical price: what a new schedule must save
 _ROUNDING_MW = 1e-6
-_SPARE_SCHEDULES = 1500
+
+
+class _Snapshot(NamedTuple):
+    """Where a solve ended."""
+
+    fixings: Fixings
+    master: Master
+    coupling: Coupling
+
+    def distance(self, fixings: Fixings) -> int:
+        """Count the fixings to release, and then those to make."""
+        changed = self.fixings != fixings
+        return int((self.fixings[changed] != FREE).sum() + (fixings[changed] != FREE).sum())
 
 
 class ColumnRelaxation:
     """The Relaxation in which a unit may mix its feasible schedules: their convex hull.
 
     A solve ends when its objective is proven to be within `tolerance` of the optimum, relative to
-    the money at stake. The attribute may be changed between calls.
+    the money at stake. The attribute may be changed between calls. Of the last few solves with
+    the same terms, each starts from the one with the nearest fixings, so undoing a probe is free.
 
     Shortfall differs from the plain model's in one way: imbalance is shared among the loads, and
     a line may be overloaded instead, each MW of which counts as two of shortfall.
@@ -36,97 +63,143 @@ class ColumnRelaxation:
 
     def __init__(self, problem: AreaProblem, tolerance: float = 1e-7) -> None:
         self.tolerance = tolerance
-        self.passes = 0
-        self._fleet = Fleet.of(problem.units, problem.periods)
-        shape = (len(problem.units), problem.periods)
-        self._own_masks = Masks(
-            ~np.array([unit.must_be_off for unit in problem.units], np.bool_).reshape(shape),
-            ~np.array([unit.must_be_on for unit in problem.units], np.bool_).reshape(shape),
-        )
+        self.passes = 0  # of the master, in all calls so far
+        self._units, self._fleet = problem.units, Fleet.of(problem.units, problem.periods)
+        self._own_masks = Masks.of(problem.units, problem.periods)
         self._own_price = typical_price(problem.units)
+        self._odd_units = [u for u, unit in enumerate(self._units) if not last_stop_decides(unit)]
         self._coupling, self._simplex = Coupling(problem), Simplex()
-        self._master = Master(self._fleet, self._coupling, self._simplex)
-        self._terms: Terms | None = None
+        self._master: Master
+        self._terms: Terms  # those of the snapshots
+        self._snapshots: deque[_Snapshot] = deque(maxlen=_REMEMBERED_SOLVES)
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
         """Minimise cost plus terms."""
-        own = self._own_masks
-        masks = Masks(own.may_be_on & (fixings != OFF), own.may_be_off & (fixings != ON))
-        self._converge(terms, masks)
-        return self._solution()
+        self._optimise(terms, fixings)
+        coupling, mixture = self._coupling, self._master.mixture
+        prices = coupling.prices(coupling.vertex.duals)
+        cost = float(mixture.cost.sum()) - self._overcharge(mixture.on)
+        return Solution(
+            objective=cost + coupling.cost(),
+            cost=cost,
+            exports_mw=coupling.exports_mw(),
+            marginal_cost=coupling.marginal_cost(),
+            limit_rent=coupling.limit_rent(),
+            on=mixture.on.copy(),
+            output_mw=mixture.output_mw.copy(),
+            reserve_mw=mixture.reserve_mw.copy(),
+            renewable_mw=coupling.renewable_mw(),
+            shortfall_mw=coupling.shortfall_mw(),
+            bus_prices=prices.energy,
+            reserve_prices=prices.reserve,
+        )
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         """Return the Lagrangian bound at the best duals found, which needs no trust in HiGHS."""
-        duals = self._converge(prices_only(multipliers, shortfall_price), self._own_masks)
+        masks = self._own_masks
+        nothing_fixed = np.full(masks.may_be_on.shape, FREE, np.int8)
+        duals = self._optimise(prices_only(multipliers, shortfall_price), nothing_fixed)
         prices = self._coupling.prices(duals)
-        known, _ = self._master.recall(prices)
-        _, values = cheapest_schedules(self._fleet.optimistic(), prices, self._own_masks, known)
+        known = self._mixture_values(prices)
+        _, values = cheapest_schedules(self._fleet.optimistic(), prices, masks, known)
         return self._coupling.least_value(duals) + float(values.sum())
 
-    def _converge(self, terms: Terms, masks: Masks) -> Floats:
+    def _optimise(self, terms: Terms, fixings: Fixings) -> Floats:
         """Leave an optimum in the master and the coupling. Return the duals of the best bound."""
+        own = self._own_masks
+        masks = Masks(own.may_be_on & (fixings != OFF), own.may_be_off & (fixings != ON))
+        # An area without costs of its own takes its scale of money from the terms.
+        self._price = self._own_price or terms.shortfall_price / 100 or 1.0
+        if self._snapshots:
+            is_same = _are_equal(terms, self._terms)
+            self._start_warm(terms, fixings, masks, is_same)
+        else:
+            is_same = False
+            self._start_cold(terms, masks)
+        duals = self._converge(terms, masks)
+        if not is_same:
+            self._snapshots.clear()
+            self._terms = deepcopy(terms)
+        self._snapshots.append(_Snapshot(fixings.copy(), self._master, self._coupling))
+        return duals
+
+    def _start_cold(self, terms: Terms, masks: Masks) -> None:
+        """Feed a new master with the units' answers to predicted prices."""
+        coupling = self._coupling = Coupling(self._coupling.problem)
+        coupling.set_terms(terms)
+        duals = np.zeros_like(coupling.vertex.duals)
+        duals[: coupling.periods] = self._own_price or 0
+        coupling.move_to(replace(coupling.vertex, duals=duals))
+        answers = [self._any_schedules(np.ones(len(self._units), np.bool_), masks)]
+        predictor = Predictor(coupling, self._simplex, self._price)
+        for _ in range(_PREDICTOR_PASSES if self._units else 0):
+            last = answers[-1]
+            predictor.step(self._supply_mw(last.output_mw, last.reserve_mw))
+            prices = coupling.prices(coupling.vertex.duals)
+            known = prices.values(self._fleet.bus, last.cost, last.output_mw, last.reserve_mw)
+            better, _ = cheapest_schedules(self._fleet, prices, masks, known)
+            answers = [*answers[1 - _PREDICTOR_PASSES_KEPT :], last.updated(better)]
+        self._master = Master(self._fleet, answers.pop())
+        for answer in answers:
+            self._master.add(answer)
+
+    def _start_warm(self, terms: Terms, fixings: Fixings, masks: Masks, is_same: bool) -> None:
+        """Take up a snapshot, and give every unit a schedule that obeys the masks."""
+        nearest = min(reversed(self._snapshots), key=lambda old: old.distance(fixings))
+        self._master, self._coupling = copy(nearest.master), copy(nearest.coupling)
+        if not is_same:
+            self._coupling.set_terms(terms)
+        self._coupling.forget_slack_lines()
+        self._master.add(self._any_schedules(self._master.mixture.breaks(masks), masks))
+
+    def _any_schedules(self, wanted: Bools, masks: Masks) -> Schedules:
+        """Return the best schedules of the wanted units, however dear."""
+        prices = self._coupling.prices(self._coupling.vertex.duals)
+        cutoffs = np.where(wanted, np.inf, -np.inf)
+        found, values = cheapest_schedules(self._fleet, prices, masks, cutoffs)
+        if (values == np.inf).any():
+            name = self._units[np.argmax(values)].name
+            raise ImpossibleFixingsError(f"no schedule of {name} obeys its fixings")
+        return found
+
+    def _converge(self, terms: Terms, masks: Masks) -> Floats:
+        """Alternate between master and units. Return the duals of the best bound."""
         coupling, master = self._coupling, self._master
-        price = self._own_price or terms.shortfall_price / 100 or 1.0
-        self._prepare(terms, masks, price)
-        best_duals = coupling.vertex.duals
-        bound, _ = self._generate(best_duals, masks, price)
-        for _ in range(_MOST_PASSES):
+        bound, best_duals = -np.inf, coupling.vertex.duals
+        for passes in count(1):
             self.passes += 1
-            master.solve(money_unit(price))
-            overloaded = coupling.watch_overloads(master.bus_output_mw())
-            duals = coupling.vertex.duals
-            best_duals = np.append(best_duals, duals[len(best_duals) :])
-            if not overloaded and self._is_close(bound, terms, price):
+            master.solve(coupling, masks, self._simplex, money_unit(self._price))
+            mixture = master.mixture
+            is_valid = not coupling.watch_overloads(
+                self._supply_mw(mixture.output_mw, mixture.reserve_mw)
+            )
+            if is_valid and (passes > _MOST_PASSES or self._is_close(bound, terms)):
                 break
-            latest, has_news = self._generate(duals, masks, price)
+            if passes > _MOST_PASSES:
+                continue  # only until no line is overloaded unseen
+            duals = coupling.vertex.duals
+            latest, found = self._answer(duals, masks)
             if latest > bound:
                 bound, best_duals = latest, duals
-            if not overloaded and (not has_news or self._is_close(bound, terms, price)):
+            if is_valid and self._is_close(bound, terms):
                 break
-        else:
-            # Out of passes: the answer may be short of optimal, but must not hide an overload.
-            master.solve(money_unit(price))
-            while coupling.watch_overloads(master.bus_output_mw()):
-                master.solve(money_unit(price))
-        return np.append(best_duals, coupling.vertex.duals[len(best_duals) :])
+            if not master.add(found) and is_valid:
+                break
+        return np.pad(best_duals, (0, len(coupling.vertex.duals) - len(best_duals)))
 
-    def _prepare(self, terms: Terms, masks: Masks, price: float) -> None:
-        coupling, master = self._coupling, self._master
-        is_cold = self._terms is None
-        self._terms = terms
-        coupling.set_terms(terms)
-        master.trim(_SPARE_SCHEDULES)
-        master.restrict(masks)
-        if is_cold and len(self._fleet.bus):
-            duals = np.zeros_like(coupling.vertex.duals)
-            duals[: coupling.periods] = self._own_price or 0
-            coupling.vertex = replace(coupling.vertex, duals=duals)
-            self._generate(duals, masks, price)
-            steps = predict(self._fleet, masks, coupling, self._simplex, price)
-            for _ in islice(steps, _PREDICTOR_PASSES - _PREDICTOR_PASSES_KEPT, _PREDICTOR_PASSES):
-                self._generate(coupling.vertex.duals, masks, price)
-        else:
-            coupling.forget_slack_lines()
-
-    def _generate(self, duals: Floats, masks: Masks, price: float) -> tuple[float, bool]:
-        """Offer the master each unit's best answer. Return the bound, and whether any was news."""
+    def _answer(self, duals: Floats, masks: Masks) -> tuple[float, Schedules]:
+        """Return the bound that the duals give, and the schedules that beat the mixture."""
         prices = self._coupling.prices(duals)
-        known, recalled = self._master.recall(prices)
-        cutoffs = known - _LEAST_GAIN_MW * price
+        known = self._mixture_values(prices)
+        cutoffs = known - _LEAST_GAIN_MW * self._price
         found, values = cheapest_schedules(self._fleet, prices, masks, cutoffs)
-        if np.isinf(values).any():
-            unit = self._coupling.problem.units[np.argmax(values)]
-            raise ImpossibleFixingsError(f"no schedule of {unit.name} obeys its fixings")
-        self._master.add(found)
         known[found.unit] = values[found.unit]
-        bound = self._coupling.least_value(duals) + float(known.sum())
-        return bound, recalled or len(found.unit) > 0
+        return self._coupling.least_value(duals) + float(known.sum()), found
 
-    def _is_close(self, bound: float, terms: Terms, price: float) -> bool:
+    def _is_close(self, bound: float, terms: Terms) -> bool:
         coupling = self._coupling
-        cost, exports_mw = self._master.cost(), coupling.exports_mw()
-        gap = cost + coupling.curves.cost(coupling.vertex.values) - bound
-        at_stake = abs(cost) + np.abs(terms.multipliers * exports_mw).sum() + price
+        cost, exports_mw = self._master.mixture.cost.sum(), coupling.exports_mw()
+        at_stake = abs(cost) + np.abs(terms.multipliers * exports_mw).sum() + self._price
         allowed = self.tolerance * at_stake
         # However loose the tolerance, a shortfall or a missed pin must be proven unavoidable.
         for miss_mw, miss_price in (
@@ -135,24 +208,28 @@ class ColumnRelaxation:
         ):
             if miss_mw > _ROUNDING_MW and miss_price > 0:
                 allowed = min(allowed, miss_mw * miss_price / 10)
-        return bool(gap <= allowed)
+        return bool(cost + coupling.cost() - bound <= allowed)
 
-    def _solution(self) -> Solution:
-        coupling, master = self._coupling, self._master
-        pool, units = master.pool, len(self._fleet.bus)
-        prices = coupling.prices(coupling.vertex.duals)
-        cost = master.cost()
-        return Solution(
-            objective=cost + coupling.curves.cost(coupling.vertex.values),
-            cost=cost,
-            exports_mw=coupling.exports_mw(),
-            marginal_cost=coupling.marginal_cost(),
-            limit_rent=coupling.limit_rent(),
-            on=master.mixed(pool.on, pool.unit, units).round(12),
-            output_mw=master.mixed(pool.output_mw, pool.unit, units),
-            reserve_mw=master.mixed(pool.reserve_mw, pool.unit, units),
-            renewable_mw=coupling.renewable_mw(),
-            shortfall_mw=coupling.shortfall_mw(),
-            bus_prices=prices.energy,
-            reserve_prices=prices.reserve,
+    def _mixture_values(self, prices: Prices) -> Floats:
+        mixture = self._master.mixture
+        cost = mixture.cost.sum(axis=1)
+        return prices.values(self._fleet.bus, cost, mixture.output_mw, mixture.reserve_mw)
+
+    def _supply_mw(self, output_mw: Floats, reserve_mw: Floats) -> Floats:
+        """Turn tables by unit into what `Coupling.feed` takes."""
+        buses = len(self._coupling.problem.load_share)
+        by_bus_mw = sum_rows_by_index(self._fleet.bus, output_mw, buses)
+        return np.append(by_bus_mw, reserve_mw.sum(axis=0))
+
+    def _overcharge(self, on: Floats) -> float:
+        """Return what whole schedules were charged too much, by counting only their last stops."""
+        return sum(
+            start_cost(self._units[u], on[u] > 0, stops_counted=1)
+            - start_cost(self._units[u], on[u] > 0)
+            for u in self._odd_units
+            if (on[u] == on[u].round()).all()
         )
+
+
+def _are_equal(one: Terms, other: Terms) -> bool:
+    return all(np.array_equal(getattr(one, f.name), getattr(other, f.name)) for f in fields(Terms))

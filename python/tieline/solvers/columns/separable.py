@@ -46,17 +46,18 @@ class Simplex:
     def __init__(self) -> None:
         self._highs = load_highs(highspy.HighsLp())
 
-    def solve(self, programme: Separable, basic: Bools, duals: Floats, money_unit: float) -> Vertex:
-        """Return an optimum, starting from the basis `basic` whose duals are about `duals`."""
+    def solve(
+        self, programme: Separable, basic: Bools, prices: Floats, money_unit: float
+    ) -> Vertex:
+        """Return an optimum. Start from the basis `basic`, whose duals give about `prices`."""
         curves = programme.curves
-        prices = programme.matrix.T @ duals
         # Each segment is measured away from the best response, so all start at their lower bounds.
         origin = curves.best_response(prices)
         sign = np.where(curves.slope < prices[curves.variable], -1.0, 1.0)
         self._load(programme, origin, sign, money_unit)
         is_basic = np.zeros(len(sign), np.int64)
         is_basic[_nearest_segments(curves, prices)[basic]] = 1
-        self._set_basis(is_basic, len(duals))
+        self._set_basis(is_basic, len(programme.rhs))
         self._run()
 
         solution = self._highs.getSolution()
@@ -117,4 +118,4 @@ def _nearest_segments(curves: Curves, prices: Floats) -> Ints:
     """Return each variable's segment whose slope is nearest its price."""
     stop = curves.first_unprofitable(prices)
     below, above = np.maximum(stop - 1, curves.first), np.minimum(stop, curves.last)
-    return np.where(prices - curves.slope[below] < curves.slope[above] - prices, below, above)
+    return np.where(2 * prices < curves.slope[below] + curves.slope[above], below, above)

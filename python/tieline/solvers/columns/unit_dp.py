@@ -7,35 +7,19 @@ See Frangioni and Gentile, Operations Research 54(4), 2006; reserve is our addit
 
 A *value* is cost less earnings. Output is measured above the minimum. A function is an array of
 knots (MW, value, slope to the right) and a count; a count of zero means infeasible.
-
-All compiled code is in this file, because numba's cache notices changes to one file only.
 """
 
-from collections.abc import Callable
-from typing import NamedTuple, TypeVar, cast
+from typing import NamedTuple
 
 import numpy as np
-from numba import njit
-from numba.extending import register_jitable
 
 from tieline.arrays import Bools, Floats, Ints
+from tieline.solvers.columns.compiled import compiled, helper
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 
 MW, VALUE, SLOPE = 0, 1, 2
 ROUNDING_MW = 1e-6  # by which a limit may be missed, so that data exactly on one is feasible
 BEFORE = -1  # the start of a spell, or the stop, that precedes period 0
-
-_Function = TypeVar("_Function", bound=Callable[..., object])
-
-
-def _cached(function: _Function) -> _Function:
-    """Compile a function that Python calls, and keep it on disk."""
-    return cast(_Function, njit(cache=True)(function))
-
-
-def _compiled(function: _Function) -> _Function:
-    """Compile a function that only compiled code calls."""
-    return register_jitable(function)
 
 
 def cheapest_schedules(
@@ -53,16 +37,9 @@ def cheapest_schedules(
     scratch = _Scratch.sized(shape[1], fleet.curve.shape[1])
     _schedule_fleet(fleet, prices, masks, scratch, values, on, output_mw, reserve_mw)
     better = np.flatnonzero(values < cutoffs)
-    found = Schedules(better, on[better], output_mw[better], reserve_mw[better], values[better])
-    earnings = found.cost - found.values(fleet, prices)
-    return found._replace(cost=found.cost + earnings), values
-
-
-def fill_cache() -> None:
-    """Compile the programme now, so that no solve has to."""
-    nothing = np.zeros((0, 1), np.bool_)
-    prices = Prices(np.zeros((1, 1)), np.zeros(1))
-    cheapest_schedules(Fleet.of((), 1), prices, Masks(nothing, nothing), np.zeros(0))
+    output_mw, reserve_mw = output_mw[better], reserve_mw[better]
+    cost = values[better] - prices.values(fleet.bus[better], np.zeros(1), output_mw, reserve_mw)
+    return Schedules(better, on[better], output_mw, reserve_mw, cost), values
 
 
 class _Unit(NamedTuple):
@@ -106,7 +83,7 @@ class _Scratch(NamedTuple):
         )
 
 
-@_cached
+@compiled
 def _schedule_fleet(
     fleet: Fleet,
     prices: Prices,
@@ -119,6 +96,8 @@ def _schedule_fleet(
 ) -> None:
     """Lower `values` from the cutoffs, and fill in the schedules that do so."""
     for u in range(len(values)):
+        if values[u] == -np.inf:
+            continue
         unit = _Unit(
             fleet.minimum_mw[u],
             fleet.range_mw[u],
@@ -138,7 +117,7 @@ def _schedule_fleet(
                 stop = BEFORE if start == BEFORE else scratch.stop_before[start]
 
 
-@_compiled
+@helper
 def _schedule_unit(
     fleet: Fleet, u: int, unit: _Unit, prices: Prices, masks: Masks, scratch: _Scratch, best: float
 ) -> tuple[float, int]:
@@ -181,7 +160,7 @@ def _schedule_unit(
     return idle_value, idle_since
 
 
-@_compiled
+@helper
 def _bound_rest(
     unit: _Unit,
     curve: Floats,
@@ -207,7 +186,7 @@ def _bound_rest(
         scratch.rest_if_off[t] = off = off if may_be_off[t] else np.inf
 
 
-@_compiled
+@helper
 def _start(
     fleet: Fleet,
     u: int,
@@ -233,7 +212,7 @@ def _start(
     return best, best_stop
 
 
-@_compiled
+@helper
 def _run_spell(
     unit: _Unit,
     curve: Floats,
@@ -279,14 +258,14 @@ def _run_spell(
     return best
 
 
-@_compiled
+@helper
 def _cap_mw(unit: _Unit, starting: bool, stopping: bool) -> float:
     """Return the cap on output plus reserve."""
     cap_mw = unit.startup_cap_mw if starting else unit.range_mw
     return min(cap_mw, unit.shutdown_cap_mw) if stopping else cap_mw
 
 
-@_compiled
+@helper
 def _ramp(
     so_far: Floats, knots: int, unit: _Unit, cap_mw: float, reserve_price: float, out: Floats
 ) -> tuple[int, float]:
@@ -317,7 +296,7 @@ def _ramp(
     return count + 1, best_mw
 
 
-@_compiled
+@helper
 def _produce(
     reachable: Floats,
     knots: int,
@@ -348,7 +327,7 @@ def _produce(
         mw = min(top_mw, reachable[i + 1, MW], curve[j + 1, MW])
 
 
-@_compiled
+@helper
 def _trace_spell(
     unit: _Unit,
     start: int,
@@ -370,19 +349,19 @@ def _trace_spell(
         mw = before_mw
 
 
-@_compiled
+@helper
 def _set_knot(function: Floats, k: int, mw: float, value: float, slope: float) -> None:
     function[k, MW], function[k, VALUE], function[k, SLOPE] = mw, value, slope
 
 
-@_compiled
+@helper
 def _along(function: Floats, k: int, mw: float) -> float:
     """Evaluate the piece that begins at knot k."""
     value: float = function[k, VALUE] + function[k, SLOPE] * (mw - function[k, MW])
     return value
 
 
-@_compiled
+@helper
 def _lowest(function: Floats, knots: int) -> int:
     """Return the knot at which a convex function is least."""
     k = 0

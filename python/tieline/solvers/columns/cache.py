@@ -1,0 +1,32 @@
+"""Compiling ahead of time, so that no run has to wait for it."""
+
+import numpy as np
+
+from tieline.area.problem import AreaProblem, Startup, Unit
+from tieline.solvers.columns.relaxation import ColumnRelaxation
+
+
+def fill_cache() -> None:
+    """Compile everything, or load it from numba's cache, by solving the smallest of areas."""
+    one, no = np.ones(1), np.zeros(1, np.bool_)
+    unit = Unit(
+        name="unit",
+        bus=0,
+        minimum_mw=1,
+        maximum_mw=1,
+        ramp_up_mw=0,
+        ramp_down_mw=0,
+        startup_limit_mw=1,
+        shutdown_limit_mw=1,
+        min_up_periods=1,
+        min_down_periods=1,
+        curve_mw=0 * one,
+        curve_cost=one,
+        startups=(Startup(cost=0, min_lag=1, max_lag=1, always_open=~no, opened_by_stop=no),),
+        initially_on=False,
+        initial_mw=0,
+        must_be_on=no,
+        must_be_off=no,
+    )
+    area = AreaProblem(1, one, 0 * one, one, lines=(), units=(unit,), renewables=(), ties=())
+    ColumnRelaxation(area).bound(np.zeros((0, 1)), shortfall_price=100)

@@ -1,0 +1,22 @@
+"""Numba's decorators, with the types of what they decorate left intact.
+
+The cache notices changes to a function's own file only, so compiled code calls no other file's.
+"""
+
+from collections.abc import Callable
+from typing import TypeVar, cast
+
+from numba import njit
+from numba.extending import register_jitable
+
+_Function = TypeVar("_Function", bound=Callable[..., object])
+
+
+def compiled(function: _Function) -> _Function:
+    """Compile a function that Python calls, and keep it on disk."""
+    return cast(_Function, njit(cache=True)(function))
+
+
+def helper(function: _Function) -> _Function:
+    """Compile a function that only compiled code calls."""
+    return register_jitable(function)
