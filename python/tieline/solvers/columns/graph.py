@@ -67,7 +67,8 @@ class Graph:
         """Mark the arcs of blocks with more basic arcs than a tree has. Only those affect duals."""
         block = np.cumsum(self.is_bottleneck[:-1]) - 1
         nodes, of_arc = np.bincount(block), block[self.tail]
-        return np.take(sum_by_index(of_arc, self.arcs.basic, len(nodes)) > nodes, of_arc)
+        is_mixed: Bools = sum_by_index(of_arc, self.arcs.basic, len(nodes)) > nodes
+        return is_mixed[of_arc]
 
     def is_only_way(self) -> Bools:
         """Mark the arcs that are a block by themselves."""
