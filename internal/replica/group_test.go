@@ -151,12 +151,15 @@ func get(t *testing.T, s store.Store, key string) (string, error) {
 	return string(value), err
 }
 
-func wipe(t *testing.T, dir string) { must(t, os.RemoveAll(dir)) }
+func wipe(t testing.TB, dir string) { must(t, os.RemoveAll(dir)) }
 
 // copyDisk returns a function that puts the directory back as it is now.
 func copyDisk(t *testing.T, dir string) (rollBack func()) {
 	saved := t.TempDir()
-	must(t, os.CopyFS(saved, os.DirFS(dir)))
+	eventually(t, func() error { // a running member may rename a file under the copy
+		wipe(t, saved)
+		return os.CopyFS(saved, os.DirFS(dir))
+	})
 	return func() {
 		wipe(t, dir)
 		must(t, os.CopyFS(dir, os.DirFS(saved)))
@@ -164,7 +167,7 @@ func copyDisk(t *testing.T, dir string) (rollBack func()) {
 }
 
 // eventually allows the two minutes in which a replica must be back.
-func eventually(t *testing.T, try func() error) {
+func eventually(t testing.TB, try func() error) {
 	t.Helper()
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(20 * time.Millisecond) {
 		err := try()
@@ -177,7 +180,7 @@ func eventually(t *testing.T, try func() error) {
 	}
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -47,7 +47,12 @@ func compact(ctx context.Context, e *etcd) error {
 // acknowledging entries but applies none, which a run would notice only on the
 // leader. So the leader just reuses its free pages, unless writes have stopped anyway.
 func (r *Replica) defragment(e *etcd) error {
-	size, used := e.server.Backend().Size(), e.server.Backend().SizeInUse()
+	database := e.server.Backend()
+	if database.Size() <= r.settings.slackBytes {
+		return nil
+	}
+	database.ForceCommit() // pages count as free only at a later commit, which an idle store never makes
+	size, used := database.Size(), database.SizeInUse()
 	wasteful := size-used > max(used, r.settings.slackBytes) && !e.leads()
 	curesAlarm := len(e.server.Alarms()) > 0 && !r.hasRoom(size) && r.hasRoom(used)
 	if !wasteful && !curesAlarm {
