@@ -51,10 +51,12 @@ func joinRun(ctx context.Context, s store.Store, brief *pb.Brief) ([]*records.Re
 	if err != nil || joined {
 		return results, err
 	}
-	_, err = s.Write(ctx, store.Change{
-		If:  []store.Condition{store.Absent(inputsKey(brief.Run))},
-		Put: []store.Entry{store.Record(inputsKey(brief.Run), &inputs), publish.Join(brief.Run)},
-	})
+	change := publish.Join(brief.Run)
+	change.If = append(change.If, store.Absent(inputsKey(brief.Run)))
+	change.Put = append(change.Put, store.Record(inputsKey(brief.Run), &inputs))
+	if joined, err = s.Write(ctx, change); err == nil && !joined {
+		err = publish.ErrRunOver // Or else an earlier attempt has landed, and the next will see that.
+	}
 	return nil, err
 }
 

@@ -19,6 +19,8 @@ const (
 	preparedPrefix = "prepared/"
 	// joinedPrefix has the runs whose outcome the area has yet to hear.
 	joinedPrefix = "joined/"
+	// leftPrefix has the last runs whose outcome it has heard.
+	leftPrefix = "left/"
 	// whatIfPrefix has the plans of evaluated what-ifs.
 	whatIfPrefix = "what-if/"
 )
@@ -28,8 +30,11 @@ func planKey(number uint64) string { return fmt.Sprintf("plan/%012d", number) }
 // Scratch is the prefix of the keys that an area deletes when it hears that a run is over.
 func Scratch(run string) string { return "scratch/" + run + "/" }
 
-// Join is the entry with which an area starts to take part in a run.
-func Join(run string) store.Entry { return store.Entry{Key: joinedPrefix + run} }
+// Join is the change with which an area starts to take part in a run. It fails if the area has
+// already left the run: an order can arrive after the outcome.
+func Join(run string) store.Change {
+	return store.Change{If: []store.Condition{store.Absent(leftPrefix + run)}, Put: []store.Entry{{Key: joinedPrefix + run}}}
+}
 
 // Joined must be a condition of each later write for a run, or a late one would never be deleted.
 func Joined(run string) store.Condition { return store.Exists(joinedPrefix + run) }

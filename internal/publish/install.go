@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// WhatIfsKept is how many evaluated what-ifs an area keeps its plans for.
-	WhatIfsKept = 200
+	// RunsKept is how many finished runs an area remembers, and how many what-if plans.
+	RunsKept = 200
 	// MaxRunsPerInquiry bounds the work that one inquiry makes for the coordinator.
 	MaxRunsPerInquiry = 1000
 )
@@ -86,7 +86,9 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 		Put:    []store.Entry{store.Counter(installedKey, version.Number), store.Record(versionKey(version.Number), version)},
 		Delete: []store.Span{store.Under(preparedPrefix)},
 	}
-	if plan != nil { // Only a void version has none, or one that a restore of this area has lost.
+	if version.Void { // It is never the latest, so the area must not answer alone until it has the next.
+		change.Put, change.Delete = append(change.Put, blank("")), nil
+	} else if plan != nil { // Only a restore of this area can have lost it.
 		change.Put = append(change.Put, store.Entry{Key: planKey(version.Number), Value: plan})
 	}
 	_, err = a.Store.Write(ctx, change)
@@ -96,20 +98,23 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 // leave drops all that the area holds for a run that is over, except an evaluated what-if's plan.
 func (a Area) leave(ctx context.Context, ending *pb.Decisions_Ending) error {
 	run := ending.Run
+	var joined bool
+	var left, whatIfs []string
+	var plan *records.Prepared
+	queries := []store.Query{store.Has(joinedPrefix+run, &joined), store.Names(leftPrefix, &left)}
+	if ending.Evaluated != nil {
+		queries = append(queries, store.One(candidateKey(ending.Evaluated), &plan), store.Names(whatIfPrefix, &whatIfs))
+	}
+	if err := store.Read(ctx, a.Store, queries...); err != nil || !joined {
+		return err
+	}
 	change := store.Change{
 		If:     []store.Condition{Joined(run)},
 		Delete: []store.Span{store.Key(joinedPrefix + run), store.Under(Scratch(run)), store.Under(preparedPrefix + run + "/")},
 	}
-	if ending.Evaluated != nil {
-		var plan *records.Prepared
-		var kept []string
-		err := store.Read(ctx, a.Store, store.One(candidateKey(ending.Evaluated), &plan), store.Names(whatIfPrefix, &kept))
-		if err != nil {
-			return err
-		}
-		if plan != nil {
-			change.PutRecent(whatIfPrefix, kept, WhatIfsKept, run, plan.PlanGzip)
-		}
+	change.PutRecent(leftPrefix, left, RunsKept, run, nil)
+	if plan != nil {
+		change.PutRecent(whatIfPrefix, whatIfs, RunsKept, run, plan.PlanGzip)
 	}
 	_, err := a.Store.Write(ctx, change)
 	return err

@@ -25,8 +25,9 @@ func (a Area) reconcile(ctx context.Context, s standing) error {
 		return err
 	}
 	for _, run := range decisions.OpenRuns {
-		blank := store.Entry{Key: preparedKey(&pb.PlanKey{Run: run})}
-		if _, err := a.Store.Write(ctx, store.Change{Put: []store.Entry{Join(run), blank}}); err != nil {
+		change := Join(run)
+		change.Put = append(change.Put, blank(run))
+		if _, err := a.Store.Write(ctx, change); err != nil {
 			return err
 		}
 	}
@@ -36,6 +37,9 @@ func (a Area) reconcile(ctx context.Context, s standing) error {
 	})
 	return err
 }
+
+// blank is a prepared plan with no content. It stops the area from answering alone.
+func blank(run string) store.Entry { return store.Entry{Key: preparedKey(&pb.PlanKey{Run: run})} }
 
 // Recall returns the public side of what the area holds after a version.
 func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error) {

@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/sim/toy"
+)
+
+var (
+	schedules = flag.Uint64("schedules", 10_000, "how many seeds to simulate")
+	onlySeed  = flag.Uint64("seed", 0, "simulate this seed alone, with a trace")
+)
+
+// storm is how long the faults go on. An undisturbed run takes about a tenth of it.
+const storm = 2 * time.Second
+
+// schedule is one simulation: clients and faults at random for a while, then calm, then an audit.
+type schedule struct {
+	*world
+	submissions []*submission
+}
+
+func simulate(seed uint64, trace func(string, ...any)) *schedule {
+	areas := []string{"north", "south", "west"}[:2+seed%2]
+	s := &schedule{world: newWorld(seed, toy.Method(int(seed/2%3)+1), areas...)}
+	defer s.close()
+	s.trace = trace
+	for _, g := range s.areas {
+		for range 1 + s.IntN(2) {
+			s.hire(g, s.upTo(pick(&s.scheduler, 10*ms, 10*ms, 10*ms, 10*ms, 10*ms, 50*ms, 50*ms, 700*ms)))
+		}
+	}
+	s.load()
+	if s.chance(0.7) { // Intraday runs need a version.
+		s.submissions = append(s.submissions, s.submit(dayAhead(time.Minute)))
+		s.await(s.submissions[0])
+	}
+	s.planClients()
+	s.planFaults()
+	s.runFor(storm)
+	s.weather, s.onStep = weather{}, nil
+	s.finish()
+	return s
+}
+
+// sometime schedules a client's calls during the storm.
+func (s *schedule) sometime(within time.Duration, calls func()) {
+	s.after(s.upTo(within), nil, func() { s.spawn(&process{}, calls) })
+}
+
+func (s *schedule) planClients() {
+	for range 1 + s.IntN(4) {
+		s.sometime(pick(&s.scheduler, 0, storm/2), func() {
+			// Many deadlines fall about when the run would be published.
+			deadline := 250*ms + s.upTo(pick(&s.scheduler, 500*ms, storm, time.Minute, time.Minute))
+			submitted := s.submit(pick(&s.scheduler, dayAhead, dayAhead, intraday, whatIf)(deadline))
+			s.submissions = append(s.submissions, submitted)
+			if s.chance(0.1) {
+				s.sometime(storm/4, func() { s.cancel(submitted) })
+			}
+		})
+	}
+	for range 8 {
+		s.sometime(storm, func() { _, _ = s.read(pick(&s.scheduler, s.groups()...)) })
+	}
+	s.sometime(storm/2, func() { _ = s.loadArea(pick(&s.scheduler, s.areas...)) })
+}
+
+// planFaults leaves out some kinds of fault in each schedule, so that the others get deep into a
+// run (Groce et al., "Swarm Testing", ISSTA 2012).
+func (s *schedule) planFaults() {
+	rate := func() float64 { return pick(&s.scheduler, 0, 0, 0.02, 0.15) }
+	s.weather = weather{loss: rate(), duplication: rate(), delay: rate() / 2, storeErrors: rate(), solverErrors: rate()}
+	for range s.IntN(5) {
+		s.after(s.upTo(storm), nil, s.strike)
+	}
+	restore := func() {}
+	if s.chance(0.1) {
+		lost := pick(&s.scheduler, s.coordinator, pick(&s.scheduler, s.areas...))
+		s.after(s.upTo(storm/4), nil, func() { restore = sync.OnceFunc(s.backUp(lost)) })
+		s.after(storm/4+s.upTo(storm/2), nil, func() { restore() })
+	}
+	atAnyStep, atPublication := rate()/20, rate()
+	s.onStep = func(at step) {
+		publishing := at.kind == readClock || at.report.GetVote() != 0 || at.instruction.GetDecisions() != nil || len(at.change.Delete) > 0
+		if publishing && s.chance(atPublication) || s.chance(atAnyStep) {
+			s.interrupt(at.leader)
+		} else if publishing && s.chance(atPublication) {
+			restore()
+		}
+	}
+}
+
+// finish checks that the service recovers, and then that it has kept every promise.
+func (s *schedule) finish() {
+	for _, submitted := range s.submissions {
+		s.await(submitted)
+	}
+	last := s.submit(dayAhead(time.Minute))
+	if run := s.await(last); run.GetOutcome() != pb.Run_OUTCOME_COMMITTED {
+		s.promises.broken("liveness", "a run after the last fault ended as %v", run)
+	}
+	s.audit(append(s.submissions, last)...)
+	for _, run := range s.promises.outcomes {
+		if run.Refusal == pb.Run_REFUSAL_COORDINATOR_FAILED && !amnesia(s.coordinator) || run.Refusal == pb.Run_REFUSAL_AREA_FAILED {
+			s.promises.broken("liveness", "faults should only cost time, but %v", run)
+		}
+	}
+}
+
+// audit waits for the groups to tidy up, and checks what they hold against what clients were told.
+func (w *world) audit(submissions ...*submission) {
+	for end := w.now + 10*time.Second; w.leftOver() != "" && w.now < end; {
+		w.runFor(50 * ms)
+	}
+	if key := w.leftOver(); key != "" {
+		w.promises.broken(bounded, "%s", key)
+	}
+	w.do(func() { w.promises.audit(submissions) })
+}
+
+func TestSchedules(t *testing.T) {
+	if *onlySeed != 0 {
+		if violations := simulate(*onlySeed, t.Logf).promises.violations; len(violations) > 0 {
+			t.Fatal(strings.Join(violations, "\n"))
+		}
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(2000)) // The live heap is tiny.
+	var next atomic.Uint64
+	var mu sync.Mutex
+	var simulators sync.WaitGroup
+	outcomes := map[string]int{}
+	for range runtime.GOMAXPROCS(0) {
+		simulators.Go(func() {
+			for seed := next.Add(1); seed <= *schedules && !t.Failed(); seed = next.Add(1) {
+				s := simulate(seed, nil)
+				if violations := s.promises.violations; len(violations) > 0 {
+					t.Errorf("seed %d: %s", seed, violations[0])
+				}
+				mu.Lock()
+				for _, submitted := range s.submissions {
+					outcomes[fmt.Sprint(submitted.run.GetOutcome(), " ", submitted.run.GetRefusal())]++
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	simulators.Wait()
+	for _, outcome := range slices.Sorted(maps.Keys(outcomes)) {
+		t.Logf("%8d runs: %s", outcomes[outcome], outcome)
+	}
+}
+
+func TestASeedAlwaysGivesTheSameSchedule(t *testing.T) {
+	for seed := uint64(1); seed <= 30; seed++ {
+		var traces [2]strings.Builder
+		for i := range traces {
+			simulate(seed, func(format string, args ...any) { fmt.Fprintf(&traces[i], format, args...) })
+		}
+		if traces[0].String() != traces[1].String() {
+			t.Errorf("seed %d gave two different traces", seed)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tieline/internal/gateway"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/publish"
+	"tieline/internal/sim/toy"
+)
+
+const renewEvery = 500 * ms
+
+// worker does what the Python worker does, with a toy for a solver.
+type worker struct {
+	process
+	world     *world
+	group     *group
+	solveTime time.Duration
+	// started has the jobs that it has begun to solve.
+	started []*pb.Job
+	// tamper, unless nil, may change a result.
+	tamper func(*pb.FinishJobRequest)
+	inputs map[string]*pb.GetInputsResponse
+}
+
+func (w *world) hire(g *group, solveTime time.Duration) *worker {
+	name := fmt.Sprintf("%s-worker-%d", g.area, len(w.workers))
+	hired := &worker{process: process{name: name}, world: w, group: g, solveTime: solveTime, inputs: map[string]*pb.GetInputsResponse{}}
+	w.workers = append(w.workers, hired)
+	w.spawn(&hired.process, hired.serve)
+	return hired
+}
+
+func (w *world) replace(old *worker, after time.Duration) {
+	if !old.dead {
+		w.logf("%s dies", old.name)
+		old.dead = true
+		w.after(after, nil, func() { w.hire(old.group, old.solveTime) })
+	}
+}
+
+func (k *worker) serve() {
+	for {
+		if job := k.take(); job != nil {
+			k.solve(job)
+		}
+	}
+}
+
+// dial reaches one of the processes that believe they lead, rightly or not, or returns nil.
+func (k *worker) dial() *gateway.Leader {
+	w := k.world
+	w.sleep(w.latency())
+	if len(k.group.leaders) > 0 {
+		if l := pick(&w.scheduler, k.group.leaders...); !l.dead && !w.paused(&l.process) && l.gateway != nil {
+			return l.gateway
+		}
+	}
+	w.sleep(100 * ms)
+	return nil
+}
+
+func (k *worker) take() (job *pb.Job) {
+	w, l := k.world, k.dial()
+	if l == nil {
+		return nil
+	}
+	wake := w.alarm(w.running)
+	giveUp := l.Await(k.name, func(delivered *pb.Job) {
+		job = delivered
+		wake(w.latency())
+	})
+	w.sleep(time.Second)
+	giveUp()
+	return job
+}
+
+func (k *worker) solve(job *pb.Job) {
+	w, inputs := k.world, k.getInputs(job)
+	if inputs == nil {
+		return
+	}
+	k.started = append(k.started, job)
+	left := k.solveTime
+	for ; left > renewEvery; left -= renewEvery {
+		w.sleep(renewEvery)
+		if l := k.dial(); l != nil && !l.Renew(k.name, job.Id) {
+			return
+		}
+	}
+	w.sleep(left)
+	result := k.result(inputs, job)
+	w.promises.solved(inputs, result)
+	for l := k.dial(); l == nil || l.Finish(k.name, result) != nil; l = k.dial() {
+		w.sleep(100 * ms)
+	}
+}
+
+func (k *worker) getInputs(job *pb.Job) *pb.GetInputsResponse {
+	for k.inputs[job.Inputs] == nil {
+		l := k.dial()
+		if l == nil {
+			continue
+		}
+		read, err := l.Inputs(&pb.GetInputsRequest{Run: job.Run, Inputs: job.Inputs})
+		if err == nil {
+			k.inputs[job.Inputs], err = read(ctx)
+		}
+		if errors.Is(err, publish.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			k.world.sleep(100 * ms)
+		}
+	}
+	return k.inputs[job.Inputs]
+}
+
+// result is as indiscreet as a worker can be: it puts the area's file wherever there is room.
+func (k *worker) result(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
+	result := toy.Solve(inputs, job)
+	if k.world.chance(k.world.weather.solverErrors) {
+		failed := &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}
+		result = &pb.FinishJobRequest{Job: job.Id, Answer: failed, Failure: string(inputs.AreaJson)}
+	}
+	const unknownField = 999
+	smuggled := protowire.AppendBytes(protowire.AppendTag(nil, unknownField, protowire.BytesType), inputs.AreaJson)
+	result.Answer.ProtoReflect().SetUnknown(smuggled)
+	if k.tamper != nil {
+		k.tamper(result)
+	}
+	return result
+}
