@@ -41,7 +41,7 @@ type worker struct {
 // pool matches jobs with workers. It is all in memory: workers tell a new leader what they hold.
 type pool struct {
 	now func() time.Time
-	// claims has the publishing runs first, and the earliest deadline first within each kind.
+	// claims has the earliest deadline first.
 	claims  []*claim
 	workers []*worker
 }
@@ -49,15 +49,7 @@ type pool struct {
 func (p *pool) open(order *pb.Order) *claim {
 	c := &claim{whatIf: order.GetBrief().GetWhatIf(), deadlineUnixMs: order.DeadlineUnixMs}
 	p.claims = append(p.claims, c)
-	slices.SortStableFunc(p.claims, func(a, b *claim) int {
-		switch {
-		case a.whatIf == b.whatIf:
-			return cmp.Compare(a.deadlineUnixMs, b.deadlineUnixMs)
-		case a.whatIf:
-			return 1
-		}
-		return -1
-	})
+	slices.SortStableFunc(p.claims, func(a, b *claim) int { return cmp.Compare(a.deadlineUnixMs, b.deadlineUnixMs) })
 	return c
 }
 
@@ -102,29 +94,36 @@ func (c *claim) unattended(live []*worker) bool {
 	return c.job != nil && !slices.ContainsFunc(live, func(w *worker) bool { return w.job == c.job.Id })
 }
 
-// dispatch hands the unattended jobs to waiting workers, in the order of the claims.
-//
-// A publishing run keeps a worker in reserve between its rounds. A what-if that slipped in there
-// would add one of its own solves to every round.
+// dispatch hands the unattended jobs to waiting workers, publishing runs first.
 func (p *pool) dispatch() {
 	live := p.live()
 	free := slices.DeleteFunc(slices.Clone(live), func(w *worker) bool { return w.job != "" })
-	for _, c := range p.claims {
-		if len(free) == 0 {
-			return
-		}
-		needed := c.unattended(live)
-		if !needed && (c.whatIf || c.job != nil) {
-			continue
-		}
+	setAside := func(c *claim) *worker {
 		w := p.choose(c, free)
 		free = slices.DeleteFunc(free, func(other *worker) bool { return other == w })
-		if needed && w != nil && w.deliver != nil {
-			deliver := w.deliver
-			c.warm = p.hear(w.name, c.job.Id)
-			deliver(c.job)
+		return w
+	}
+	serve := func(whatIf bool) {
+		for _, c := range p.claims {
+			if c.whatIf != whatIf || len(free) == 0 || !c.unattended(live) {
+				continue
+			}
+			if w := setAside(c); w != nil && w.deliver != nil {
+				deliver := w.deliver
+				c.warm = p.hear(w.name, c.job.Id)
+				deliver(c.job)
+			}
 		}
 	}
+	serve(false)
+	// A publishing run keeps a worker from the what-ifs between its rounds. One that slipped in
+	// there would add a solve of its own to every round.
+	for _, c := range p.claims {
+		if !c.whatIf && c.job == nil {
+			setAside(c)
+		}
+	}
+	serve(true)
 }
 
 // choose returns the claim's warm worker if it is at hand, or else one that is waiting: if

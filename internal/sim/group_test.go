@@ -156,6 +156,10 @@ func (r replica) Read(_ context.Context, spans []store.Span) ([][]store.Entry, e
 func (r replica) Write(_ context.Context, change store.Change) (bool, error) {
 	w := r.world
 	w.step(step{leader: r.leader, kind: startWrite, change: change})
+	if stall := w.stall; stall > 0 {
+		w.stall = 0
+		w.sleep(stall)
+	}
 	if err := r.reach(); err != nil {
 		return false, err
 	}

@@ -36,7 +36,9 @@ type world struct {
 
 	// onStep may kill or pause the process that takes the step.
 	onStep func(step)
-	trace  func(format string, args ...any)
+	// stall, if onStep sets it, holds up the write that is about to start, and nothing else.
+	stall time.Duration
+	trace func(format string, args ...any)
 }
 
 // weather gives the probabilities of the small faults.

@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/publish"
+)
+
+func TestARestoredCoordinatorRecoversItsVersionsFromTheAreas(t *testing.T) {
+	const versions = 40 // More than one message's worth.
+	s := newStory(t, 1)
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+	restore := s.backUp(s.coordinator)
+	for version := uint64(2); version <= versions; version++ {
+		s.kill(s.coordinator.leader())
+		s.wantCommitted(s.submit(dayAhead(time.Minute)), version)
+	}
+	lostEpoch := s.coordinator.epoch
+
+	restore()
+	s.cutOff(s.west, 2*restoreTakes, 0)
+	s.runFor(2*restoreTakes - time.Second)
+	s.wantNoAnswer(s.coordinator) // West might have a version that the others lack.
+
+	s.wantCommitted(s.submit(intraday(time.Minute)), versions+1)
+	if s.coordinator.epoch <= lostEpoch {
+		t.Errorf("epoch %d is not above %d", s.coordinator.epoch, lostEpoch)
+	}
+}
+
+func TestARestoredCoordinatorPassesOverAVersionInDoubt(t *testing.T) {
+	s := newStory(t, 1)
+	first := s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+	restore := s.backUp(s.coordinator)
+
+	// Version 2 is committed and read, and the coordinator is lost before any area hears of it.
+	run := s.submit(dayAhead(time.Minute))
+	s.until(afterDecision, s.pauseFor(time.Minute))
+	s.cutOffAll(time.Second)
+	s.wantCommitted(run, 2)
+	restore()
+	s.runFor(restoreTakes + 3*time.Second)
+
+	s.wantLatest(3, s.groups()...)
+	var err error
+	s.do(func() { _, err = s.schedule(s.north, 2) })
+	if latest, _ := s.latest(s.coordinator); !errors.Is(err, publish.ErrNotFound) || !slices.Equal(latest.Flows[0].Mw, first.Flows[0].Mw) {
+		t.Errorf("version 2 should be void (%v) and version 3 repeat version 1: %v", err, latest)
+	}
+	s.wantCommitted(s.submit(intraday(time.Minute)), 4)
+}
+
+func (s *story) cutOffAll(d time.Duration) {
+	for _, g := range s.areas {
+		s.cutOff(g, d, d)
+	}
+}
+
+func TestARestoredCoordinatorRefusesTheRunsThatItsBackupHasOpen(t *testing.T) {
+	s := newStory(t, 50)
+	run := s.submit(dayAhead(time.Minute))
+	s.until(ordersRound(25), carryOn)
+	s.backUp(s.coordinator)()
+	s.wantRefused(run, pb.Run_REFUSAL_COORDINATOR_FAILED, 0)
+}
+
+func TestARestoredGatewayAnswersNothingUntilItIsReconciled(t *testing.T) {
+	s := newStory(t, 1)
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+	restore := s.backUp(s.south)
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 2)
+
+	restore()
+	s.cutOff(s.south, 2*restoreTakes, 2*restoreTakes)
+	s.runFor(2*restoreTakes - time.Second)
+	s.wantNoAnswer(s.south)
+	s.runFor(2 * time.Second)
+	s.wantLatest(2, s.south)
+
+	// Its plan for version 2 was nowhere else, so it has no past to keep until a day-ahead run.
+	s.wantRefused(s.submit(intraday(time.Minute)), pb.Run_REFUSAL_BAD_INPUT, 2)
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 3)
+}
+
+func TestARestoredGatewayMayHaveForgottenItsVote(t *testing.T) {
+	s := newStory(t, 1)
+	restore := s.backUp(s.south)
+	run := s.submit(dayAhead(time.Minute))
+	s.until(beforeDecision, func(*leader) { s.stall = 2 * restoreTakes })
+	restore()
+	s.runFor(restoreTakes + 2*time.Second)
+	s.wantLatest(0, s.south)
+
+	s.cutOff(s.south, restoreTakes, restoreTakes)
+	s.wantCommitted(run, 1)
+	s.wantNoAnswer(s.south)
+}
