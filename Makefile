@@ -14,7 +14,7 @@ SHELL := bash
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
-.PHONY: install demo test lint format bench proto requirements clean go
+.PHONY: install demo test simulate lint format bench proto requirements clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
@@ -26,6 +26,9 @@ demo: install ## Start a cluster, commit a schedule for twelve areas, show it an
 test: lint ## Run every linter, type check and test
 	go test ./...
 	pytest --numprocesses $(JOBS)
+
+simulate: go ## Simulate a million schedules of faults
+	go test ./internal/sim -run '^TestSchedules$$' -timeout 0 -v -schedules 1000000
 
 lint: install ## Check formats, types, tidiness, and that the generated code is current
 	! $(GOFMT) -l cmd internal | grep .

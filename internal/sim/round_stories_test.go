@@ -180,7 +180,7 @@ func TestAnAreaThatLosesItsStatesStartsAfresh(t *testing.T) {
 
 func TestAMisbehavingAreaOnlyDelaysItsRun(t *testing.T) {
 	s := newStory(t, 5)
-	s.workers[2].tamper = func(result *pb.FinishJobRequest) { result.Answer.Residual = math.NaN() }
+	s.workers[2].tamper = func(result *pb.FinishJobRequest) { result.Answer.ExcessMw = math.NaN() }
 	run := s.submit(dayAhead(5 * time.Second))
 	s.onStep = func(at step) {
 		if at.kind != endSend || at.instruction == nil {

@@ -51,7 +51,7 @@ type area struct {
 	Asked    uint32
 	State    uint64
 	Solves   uint32
-	Residual float64
+	ExcessMW float64
 }
 
 func (n *negotiation) askAll() {
@@ -104,14 +104,14 @@ func sign(area string, tie *pb.Tie) float64 {
 
 func (n *negotiation) Receive(name string, round uint32, answer *pb.Answer, _ time.Duration) error {
 	i := slices.IndexFunc(n.Areas, func(a *area) bool { return a.Name == name && a.Asked == round })
-	if i < 0 || math.IsNaN(answer.Residual) || math.IsInf(answer.Residual, 0) {
+	if i < 0 || math.IsNaN(answer.ExcessMw) || math.IsInf(answer.ExcessMw, 0) {
 		return errors.New("out of turn, or not finite")
 	}
 	a := n.Areas[i]
 	a.Solves++
 	switch answer.Status {
 	case pb.Answer_STATUS_SOLVED:
-		a.Asked, a.State, a.Residual = 0, answer.State, answer.Residual
+		a.Asked, a.State, a.ExcessMW = 0, answer.State, answer.ExcessMw
 	case pb.Answer_STATUS_BAD_INPUT:
 		n.Failure = &admm.Failure{Refusal: pb.Run_REFUSAL_BAD_INPUT, Reason: "bad input", Areas: []string{name}}
 	default:
@@ -120,7 +120,7 @@ func (n *negotiation) Receive(name string, round uint32, answer *pb.Answer, _ ti
 	}
 	if len(n.waiting()) == 0 && n.RoundsLeft > 0 {
 		for _, a := range n.Areas {
-			n.LevelMW = math.Mod(n.LevelMW+a.Residual, 1000)
+			n.LevelMW = math.Mod(n.LevelMW+a.ExcessMW, 1000)
 		}
 		n.RoundsLeft--
 		n.askAll()

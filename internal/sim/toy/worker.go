@@ -8,6 +8,9 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 )
 
+// price is every area's marginal cost, at any export.
+const price = 30
+
 // Plan is what a toy worker confirms.
 type Plan struct {
 	Run string
@@ -29,7 +32,8 @@ func Grid(areas ...string) *pb.Grid {
 	return grid
 }
 
-// Solve meets any target. Like a real worker, it takes the past from the area's own base plan.
+// Solve meets any target, and can stand in for an area in a real negotiation too. Like a real
+// worker, it takes the past from the area's own base plan.
 func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
 	brief, task := inputs.Brief, job.Task
 	var base Plan
@@ -37,11 +41,10 @@ func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
 		failure := "unusable files: " + string(inputs.AreaJson)
 		return &pb.FinishJobRequest{Job: job.Id, Answer: &pb.Answer{Status: pb.Answer_STATUS_BAD_INPUT}, Failure: failure}
 	}
-	result := &pb.FinishJobRequest{
-		Job: job.Id, State: inputs.AreaJson,
-		Answer: &pb.Answer{
-			Status: pb.Answer_STATUS_SOLVED, ExportsMw: task.TargetsMw, Residual: float64(crc32.ChecksumIEEE([]byte(job.Run)) % 997),
-		},
+	result := &pb.FinishJobRequest{Job: job.Id, State: inputs.AreaJson, Answer: &pb.Answer{Status: pb.Answer_STATUS_SOLVED, Whole: true}}
+	if task.Kind != pb.Task_KIND_BOUND && task.Kind != pb.Task_KIND_REACH {
+		result.Answer.ExportsMw, result.Answer.Multipliers = task.TargetsMw, slices.Repeat([]float64{price}, len(task.TargetsMw))
+		result.Answer.ExcessMw = float64(crc32.ChecksumIEEE([]byte(job.Run)) % 997) // Only the toy negotiation reads it.
 	}
 	if task.Kind == pb.Task_KIND_CONFIRM {
 		plan := Plan{Run: job.Run, Data: string(inputs.AreaJson) + string(inputs.PatchJson), FlowsMW: map[string][]float64{}}
