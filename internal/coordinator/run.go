@@ -141,17 +141,26 @@ func (l *Leader) receive(r *run, area string, report *pb.Report) {
 	order := r.orders[area].GetOrder()
 	switch {
 	case order.GetTask() != nil && report.GetAnswer() != nil:
-		err := r.negotiation.Receive(area, order.Round-r.earlier.GetRound(), report.GetAnswer(), l.left(r))
-		if err != nil {
-			l.Log.Warn("rejected an answer", "run", r.Id, "area", area, "round", order.Round, "error", err)
-			return
-		}
-		delete(r.orders, area)
+		l.answer(r, area, order.Round, report.GetAnswer())
 	case order.GetPrepare() != nil:
 		r.count(area, report.GetVote())
 	}
 	r.unsaved = true
 	l.advance(r)
+}
+
+// answer hands an answer to the negotiation. One that is rejected counts as a failure of the area's
+// solver: waiting for a better one would be in vain, since a gateway answers an order only one way.
+func (l *Leader) answer(r *run, area string, round uint32, answer *pb.Answer) {
+	own := round - r.earlier.GetRound()
+	err := r.negotiation.Receive(area, own, answer, l.left(r))
+	if err != nil {
+		l.Log.Warn("rejected an answer", "run", r.Id, "area", area, "round", round, "error", err)
+		err = r.negotiation.Receive(area, own, &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}, l.left(r))
+	}
+	if err == nil {
+		delete(r.orders, area)
+	}
 }
 
 // advance does whatever the run's state calls for. Calling it again does no harm.

@@ -7,11 +7,14 @@ import (
 	"sync"
 )
 
-// A writer holds a megabyte of tables, which is too much to make afresh for each plan.
-var writers = sync.Pool{New: func() any {
-	writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
-	return writer
-}}
+// Making gzip's tables afresh would cost more than compressing a small plan does.
+var (
+	readers = sync.Pool{New: func() any { return new(gzip.Reader) }}
+	writers = sync.Pool{New: func() any {
+		writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
+		return writer
+	}}
+)
 
 func compress(document []byte) []byte {
 	var compressed bytes.Buffer
@@ -28,8 +31,9 @@ func decompress(compressed []byte) ([]byte, error) {
 	if len(compressed) == 0 {
 		return nil, nil
 	}
-	reader, err := gzip.NewReader(bytes.NewReader(compressed))
-	if err != nil {
+	reader := readers.Get().(*gzip.Reader)
+	defer readers.Put(reader)
+	if err := reader.Reset(bytes.NewReader(compressed)); err != nil {
 		return nil, err
 	}
 	return io.ReadAll(reader)

@@ -7,18 +7,18 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	"tieline/internal/machine"
+	"tieline/internal/replica"
 	"tieline/internal/store"
 )
 
 const presenceKey = "presence"
 
-// Presence publishes who leads a group and who is in touch with that leader. It goes through the
-// store, so that any replica can give the group's status.
+// Presence publishes who is in touch with a leader. It goes through the store, so that any replica
+// can give the group's status.
 type Presence struct {
-	Host   machine.Host
-	Store  store.Store
-	Leader string
-	Epoch  uint64
+	Host  machine.Host
+	Store store.Store
+	Epoch uint64
 
 	written *records.Presence
 	writing machine.Chore
@@ -30,7 +30,7 @@ func (p *Presence) Update(names []string) {
 	if p.written != nil && slices.Equal(p.written.Names, names) {
 		return
 	}
-	record := &records.Presence{Leader: p.Leader, Epoch: p.Epoch, Names: names}
+	record := &records.Presence{Epoch: p.Epoch, Names: names}
 	p.writing.Start(p.Host, 0, func(ctx context.Context) func() {
 		if _, err := p.Store.Write(ctx, store.Change{Put: []store.Entry{store.Record(presenceKey, record)}}); err != nil {
 			record = nil
@@ -39,12 +39,16 @@ func (p *Presence) Update(names []string) {
 	})
 }
 
-// ReadPresence returns what the group's last leader wrote.
-func ReadPresence(ctx context.Context, s store.Store) (*records.Presence, error) {
+// Status returns who leads a replica's group, and who is in touch with that leader. `reconciled` is
+// the replica's store as clients see it.
+func Status(ctx context.Context, r *replica.Replica, reconciled store.Store) (replica.Claim, []string, error) {
 	var presence *records.Presence
-	err := store.Read(ctx, s, store.One(presenceKey, &presence))
-	if err == nil && presence == nil {
-		err = errors.New("the group has no leader yet")
+	if err := store.Read(ctx, reconciled, store.One(presenceKey, &presence)); err != nil {
+		return replica.Claim{}, nil, err
 	}
-	return presence, err
+	claim, err := r.LatestClaim(ctx)
+	if err == nil && (presence == nil || presence.Epoch != claim.Epoch) {
+		err = errors.New("the group is changing its leader")
+	}
+	return claim, presence.GetNames(), err
 }

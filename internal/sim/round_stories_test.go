@@ -178,9 +178,28 @@ func TestAnAreaThatLosesItsStatesStartsAfresh(t *testing.T) {
 	}
 }
 
-func TestAMisbehavingAreaOnlyDelaysItsRun(t *testing.T) {
+func TestAnAnswerThatIsNotFiniteIsAskedForAgain(t *testing.T) {
+	s := newStory(t, 0)
+	s.method = coordinator.ADMM
+	s.kill(s.coordinator.leader())
+	west := s.workers[2]
+	spoil := func(result *pb.FinishJobRequest) { result.Answer.Residual = math.NaN() }
+
+	west.tamper = func(result *pb.FinishJobRequest) {
+		spoil(result)
+		west.tamper = nil
+	}
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+
+	west.tamper = spoil
+	if run := s.wantRefused(s.submit(dayAhead(time.Minute)), pb.Run_REFUSAL_AREA_FAILED, 1); run.AreasAtFault[0] != "west" {
+		t.Errorf("the fault is west's: %v", run)
+	}
+}
+
+func TestReportsThatAreOutOfTurnChangeNothing(t *testing.T) {
 	s := newStory(t, 5)
-	s.workers[2].tamper = func(result *pb.FinishJobRequest) { result.Answer.ExcessMw = math.NaN() }
+	s.workers[2].solveTime = time.Hour
 	run := s.submit(dayAhead(5 * time.Second))
 	s.onStep = func(at step) {
 		if at.kind != endSend || at.instruction == nil {

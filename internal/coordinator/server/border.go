@@ -27,7 +27,6 @@ var errTermOver = connect.NewError(connect.CodeUnavailable, errors.New("this rep
 
 // border serves the gateways, and connects their streams to the machine of each term.
 type border struct {
-	name    string
 	replica *replica.Replica
 	ledger  publish.Ledger
 	method  coordinator.Method
@@ -71,7 +70,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	b.mu.Unlock()
 
 	go s.watch(b.replica.Watch(ctx, publish.OpenPrefix))
-	presence := rpc.Presence{Host: s.loop, Store: term, Leader: b.name, Epoch: term.Epoch}
+	presence := rpc.Presence{Host: s.loop, Store: term, Epoch: term.Epoch}
 	s.loop.Run(func() {
 		s.machine.Tick()
 		presence.Update(slices.Collect(maps.Keys(s.streams)))

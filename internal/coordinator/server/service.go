@@ -62,7 +62,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 		node: node, replica: r,
 		desk: coordinator.Desk{Ledger: ledger, Now: time.Now, Random: rand.Uint64},
 		border: &border{
-			name: node.Name, replica: r, ledger: ledger, method: method, log: log,
+			replica: r, ledger: ledger, method: method, log: log,
 			trusted: slices.Sorted(maps.Keys(node.TLS.AreaCAs)), began: make(chan struct{}),
 		},
 	}
@@ -121,8 +121,6 @@ func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleReques
 }
 
 func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
-	presence, err := rpc.ReadPresence(ctx, s.desk.Ledger.Store)
-	return &pb.GetStatusResponse{
-		Node: s.node.Name, Leader: presence.GetLeader(), Epoch: presence.GetEpoch(), AttendingAreas: presence.GetNames(),
-	}, err
+	claim, names, err := rpc.Status(ctx, s.replica, s.desk.Ledger.Store)
+	return &pb.GetStatusResponse{Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, AttendingAreas: names}, err
 }

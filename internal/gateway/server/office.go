@@ -51,7 +51,7 @@ func (o *office) lead(ctx context.Context, term *replica.Term) error {
 	defer o.current.Store(nil)
 	wait := uplink.attend(ctx, func(instruction *pb.Instruction) { loop.Do(func() { leader.Receive(instruction) }) })
 	defer wait()
-	presence := rpc.Presence{Host: loop, Store: term, Leader: o.node.Name, Epoch: term.Epoch}
+	presence := rpc.Presence{Host: loop, Store: term, Epoch: term.Epoch}
 	loop.Run(func() {
 		leader.Tick()
 		presence.Update(leader.Workers())

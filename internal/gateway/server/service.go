@@ -85,8 +85,6 @@ func (s *Service) GetFailure(ctx context.Context, request *pb.GetFailureRequest)
 }
 
 func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
-	presence, err := rpc.ReadPresence(ctx, s.area.Store)
-	return &pb.GetStatusResponse{
-		Node: s.node.Name, Leader: presence.GetLeader(), Epoch: presence.GetEpoch(), Workers: presence.GetNames(),
-	}, err
+	claim, names, err := rpc.Status(ctx, s.replica, s.area.Store)
+	return &pb.GetStatusResponse{Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, Workers: names}, err
 }

@@ -72,9 +72,8 @@ func (x *Counter) GetValue() uint64 {
 // Presence is who a group's leader is in touch with: areas, or workers.
 type Presence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Names         []string               `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,13 +106,6 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
 	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Presence) GetLeader() string {
-	if x != nil {
-		return x.Leader
-	}
-	return ""
 }
 
 func (x *Presence) GetEpoch() uint64 {
@@ -574,11 +566,10 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\n" +
 	" tieline/records/v1/records.proto\x12\x12tieline.records.v1\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\"\x1f\n" +
 	"\aCounter\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"N\n" +
-	"\bPresence\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"O\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"6\n" +
+	"\bPresence\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"O\n" +
 	"\x03Run\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\"L\n" +
