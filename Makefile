@@ -25,7 +25,7 @@ demo: install ## Start a cluster, commit a schedule for twelve areas, show it an
 
 test: lint ## Run every linter, type check and test
 	go test ./...
-	pytest --numprocesses $(JOBS)
+	pytest --numprocesses $(JOBS) --dist loadgroup
 
 simulate: go ## Simulate a million schedules of faults
 	go test ./internal/sim -run '^TestSchedules$$' -timeout 0 -v -schedules 1000000

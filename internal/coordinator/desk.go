@@ -115,9 +115,9 @@ func (d Desk) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (grid *
 	case grid == nil && request.Scenario == "":
 		return nil, input.Errorf("grid.json: has not been loaded")
 	case grid == nil:
-		return nil, input.Errorf("scenario: %q is unknown", request.Scenario)
+		return nil, input.Errorf("scenario: %q is unknown: scenarios/%[1]s has not been loaded", request.Scenario)
 	case request.FromPeriod >= grid.Periods:
-		return nil, input.Errorf("from_period: must be from 0 to %d, not %d", grid.Periods-1, request.FromPeriod)
+		return nil, input.Errorf("from_period: must be from 0 to %d, not %d (grid.json: periods)", grid.Periods-1, request.FromPeriod)
 	}
 	return grid, nil
 }

@@ -15,8 +15,6 @@ import "errors"
 var (
 	// ErrNotFound means that no such run, version or plan exists, or that it is no longer kept.
 	ErrNotFound = errors.New("not found")
-	// ErrKeyReused means that an idempotency key came back with other parameters.
-	ErrKeyReused = errors.New("the key was already used for a run with other parameters")
 	// ErrBaseMoved means that another version was committed after the one that a plan follows.
 	ErrBaseMoved = errors.New("the base version is no longer the latest")
 	// ErrRunOver means that the area has already heard the run's outcome.

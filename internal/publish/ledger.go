@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/store"
@@ -60,17 +58,13 @@ func (l Ledger) Accept(ctx context.Context, run *pb.Run, grid *pb.Grid) (*pb.Run
 	return l.Submitted(ctx, run.Request)
 }
 
-// Submitted returns the run that an earlier copy of the request started.
+// Submitted returns the run that the request's key started, whatever else the request says.
 func (l Ledger) Submitted(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run, error) {
 	var id []byte
 	if err := store.Read(ctx, l.Store, store.Bytes(keyPrefix+request.Key, &id)); err != nil {
 		return nil, err
 	}
-	run, err := l.Run(ctx, string(id))
-	if err == nil && !proto.Equal(run.Request, request) {
-		return nil, fmt.Errorf("key %q: %w (run %s)", request.Key, ErrKeyReused, run.Id)
-	}
-	return run, err
+	return l.Run(ctx, string(id))
 }
 
 // Run reads a run, with its outcome or its last saved progress.

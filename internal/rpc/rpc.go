@@ -70,7 +70,7 @@ func withCode(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.As(err, &input.Error{}), errors.Is(err, publish.ErrKeyReused), errors.Is(err, store.ErrTooLarge):
+	case errors.As(err, &input.Error{}), errors.Is(err, store.ErrTooLarge):
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	case errors.Is(err, publish.ErrNotFound):
 		return connect.NewError(connect.CodeNotFound, err)

@@ -1,5 +1,6 @@
 """The coordinator, as a dispatcher or a reader sees it."""
 
+import logging
 import time
 import uuid
 from collections.abc import Callable
@@ -10,6 +11,8 @@ from tieline.client.errors import UnavailableError
 from tieline.client.replicas import HEDGE_S, Replicas
 from tieline.v1 import coordinator_pb2 as pb
 from tieline.v1.coordinator_pb2_grpc import CoordinatorServiceStub
+
+log = logging.getLogger(__name__)
 
 # Long enough for a failover on a busy machine.
 PATIENCE_S = 30.0
@@ -52,9 +55,12 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         )
         request.deadline.FromTimedelta(deadline)
         try:
-            return self.call(lambda stub: stub.SubmitRun, request, self._patience_s).run
+            run = self.call(lambda stub: stub.SubmitRun, request, self._patience_s).run
         except UnavailableError as error:
             raise _unknown_outcome(request, error) from None
+        if run.request != request:
+            log.warning("key %s belongs to run %s, whose own options stand", request.key, run.id)
+        return run
 
     def follow(self, run: pb.Run, watch: Callable[[pb.Run], None] = lambda _: None) -> pb.Run:
         """Returns the run once it has an outcome, showing it to `watch` until then."""

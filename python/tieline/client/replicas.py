@@ -115,7 +115,7 @@ class _Race:
                 raise BadRequestError(error.details()) from None
             self._excuses[replica] = _excuse(error)
         # While another attempt is open it may well succeed, so there is less hurry.
-        self._resting_until[replica] = time.monotonic() + (HEDGE_S if self._open else RETRY_S)
+        self._resting_until[replica] = time.monotonic() + (self._hedge_s if self._open else RETRY_S)
         self._hedge_at = 0.0
         return None
 

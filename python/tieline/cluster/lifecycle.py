@@ -63,10 +63,21 @@ def running(folder: Path, settings: Settings) -> Iterator[Cluster]:
 
 
 def _checked_study(settings: Settings) -> loading.Revision:
+    _check_solver(settings.solver)
     revision = loading.Revision.read(Path(settings.study))
     for area in settings.solve_floor_s.keys() - {"", *revision.study.grid.areas}:
         raise BadRequestError(f"--solve-floor: {area!r} is not among the areas of grid.json")
     return revision
+
+
+def _check_solver(name: str) -> None:
+    from tieline.solvers.choice import BUILT_IN, choose_solver  # slow to import
+
+    try:
+        if name not in BUILT_IN:
+            choose_solver(name)
+    except (ImportError, AttributeError, ValueError) as error:
+        raise BadRequestError(f"--solver: {name!r} cannot be loaded: {error}") from None
 
 
 def _reopen(folder: Path, settings: Settings) -> Cluster:

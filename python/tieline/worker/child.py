@@ -25,9 +25,12 @@ _PR_SET_PDEATHSIG = 1
 def main(descriptor: int, solver: str, warm_runs: int) -> None:
     _die_with_parent()
     _yield_to_daemons()
-    # Imported here because it is slow, and because the worker imports this module too.
+    # Imported here because they are slow, and because the worker imports this module too.
     from tieline.area.responder import Responder
+    from tieline.solvers.choice import choose_solver
 
+    # A worker whose solver cannot be loaded must never say that it is ready.
+    choose_solver(solver)
     worker = Connection(descriptor)
 
     @lru_cache(maxsize=warm_runs)

@@ -18,6 +18,8 @@ log = logging.getLogger(__name__)
 
 # Long enough to carry a finished result across a gateway's failover.
 PATIENCE_S = 30.0
+# A leader with no work is as silent as a paused one. This often we ask whether another leads.
+IDLE_HEDGE_S = 1.0
 # How long a solve that is no longer wanted may go on. Killing it costs all the warm state.
 GRACE_S = 1.0
 # A job that crashes this many solver processes is reported as failed.
@@ -51,7 +53,8 @@ class Worker:
         """Waits a few seconds for a job, and does it."""
         # Asking for a job tells the gateway that we are ready for one.
         self._solver()
-        taken = self._gateway.call(lambda stub: stub.TakeJob, pb.TakeJobRequest(), PATIENCE_S)
+        request = pb.TakeJobRequest()
+        taken = self._gateway.call(lambda stub: stub.TakeJob, request, PATIENCE_S, IDLE_HEDGE_S)
         if not taken.HasField("job"):
             return
         started = time.monotonic()

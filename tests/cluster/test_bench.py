@@ -1,0 +1,17 @@
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+from tieline.cluster import Cluster, processes
+
+BENCH = Path(__file__).parents[2] / "bench" / "main_job.py"
+
+
+def test_the_benchmark_reports_a_checked_run_and_stops_its_cluster(tmp_path: Path) -> None:
+    size = "--areas=2", "--generators=5:8", "--periods=6", "--replicas=1"
+    command = [sys.executable, str(BENCH), *size, f"--keep={tmp_path / 'kept'}", "--json"]
+    figures = json.loads(subprocess.check_output(command))
+    assert figures["valid"]
+    assert all(figures[name] > 0 for name in ("seconds", "rounds", "solves", "cost"))
+    assert processes.find(Cluster.open(tmp_path / "kept/cluster").nodes) == {}

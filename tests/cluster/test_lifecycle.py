@@ -1,0 +1,74 @@
+"""Starting and stopping."""
+
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import psutil
+from tieline.cluster import processes
+
+from tests.cluster.rig import BASIN, NORTH, Rig, write_json
+from tests.waiting import eventually
+
+
+def test_down_leaves_no_process_and_up_brings_back_the_versions(tmp_path: Path) -> None:
+    with Rig(tmp_path, 3, "--replicas", 5).running() as rig:
+        assert len(rig.nodes()) == 3 * 5 + 2
+        rig.commit()
+        published = rig.schedule()
+        nodes = [psutil.Process(pid) for pid in rig.pids().values()]
+        everyone = nodes + [child for node in nodes for child in node.children()]
+        nodes[0].suspend()
+        nodes[-1].suspend()
+
+        assert rig("down").status == 0
+        assert not any(map(processes.is_alive, everyone))
+        assert rig("status").status == 4
+
+        # The cluster holds all that it needs.
+        shutil.rmtree(rig.study)
+        rig.up()
+        assert rig.schedule() == published
+        assert rig.run("--scenario", "cold-snap").json()["version"] == 2
+
+
+def test_nodes_started_by_hand_take_part(tmp_path: Path) -> None:
+    with Rig(tmp_path, 4, "--replicas", 1).running() as rig:
+        by_hand = {
+            "coordinator-0": ("tielined", "serve"),
+            f"{NORTH}-worker-0": ("tieline", "worker"),
+        }
+        doomed = [psutil.Process(rig.pids()[name]) for name in by_hand]
+        rig.kill(*by_hand)
+        eventually(lambda: not any(map(processes.is_alive, doomed)))
+        started = {
+            name: subprocess.Popen(
+                [processes.program(program), verb, "node.json"], cwd=rig.folder / "nodes" / name
+            )
+            for name, (program, verb) in by_hand.items()
+        }
+        assert rig.commit() == 1
+        rig.up()
+        assert all(rig.pids()[name] == process.pid for name, process in started.items())
+    assert all(process.poll() is not None for process in started.values())
+
+
+def test_floors_workers_and_a_reloaded_study(tmp_path: Path) -> None:
+    floor_s = 0.1
+    options = "--replicas", 1, "--workers", 2, "--solve-floor", f"{BASIN}={floor_s}"
+    with Rig(tmp_path, 5, *options).running() as rig:
+        workers = [node for node in rig.nodes().values() if node["role"] == "worker"]
+        assert sorted(worker["area"] for worker in workers) == [NORTH, NORTH, BASIN, BASIN]
+
+        path = rig.study / f"areas/{NORTH}.json"
+        area = json.loads(path.read_bytes())
+        write_json(path, area | {"demand": [0.98 * mw for mw in area["demand"]]})
+        write_json(rig.study / "scenarios/new/grid.json", {})
+        rig.run("--scenario", "new").assert_bad_input("tieline load")
+        assert rig("load").status == 0
+
+        out = rig.new_result()
+        report = rig.run("--scenario", "new", "--out", out).json()
+        rig.assert_valid(out)
+        assert report["seconds"] >= floor_s * report["solves"][BASIN] / 2

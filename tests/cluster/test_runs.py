@@ -1,0 +1,172 @@
+"""Every kind of run, on one cluster that has a version to begin with."""
+
+import json
+import shutil
+import subprocess
+from collections.abc import Iterator
+
+import pytest
+from tieline.client import Gateway
+from tieline.cluster import Cluster
+
+from tests.cluster.rig import BASIN, NORTH, PERIODS, Rig, tieline, write_json
+
+pytestmark = pytest.mark.xdist_group("runs")
+
+
+@pytest.fixture(scope="module")
+def rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
+    with Rig(tmp_path_factory.mktemp("runs"), seed=1).running() as rig:
+        assert rig.schedule() == {"version": 0, "flows": {}}
+        rig.run("--from-period", 1).assert_bad_input("from_period")
+        assert rig.commit() == 1
+        yield rig
+
+
+def test_a_run_commits_one_version_everywhere(rig: Rig) -> None:
+    before, out = rig.schedule(), rig.new_result()
+    report = rig.run("--out", out).json()
+    version = before["version"] + 1
+    assert (report["outcome"], report["reason"]) == ("committed", None)
+    assert report["version"] == report["latest_version"] == version
+    assert report["rounds"] > 0
+    assert min(report["solves"][area] for area in (NORTH, BASIN)) > 0
+
+    cost = tieline("check", rig.study, out, "--json").json()["cost"]
+    optimum = tieline("central", rig.study, "--json").json()["cost"]
+    assert cost - optimum <= report["gap_bound"]
+
+    published = json.loads((out / "schedule.json").read_bytes())
+    assert published["version"] == version
+    for node in ("coordinator-2", f"{NORTH}-gateway-1", f"{BASIN}-gateway-2"):
+        assert rig.schedule("--node", node) == published
+    assert rig.schedule("--version", version - 1) == before
+
+
+def test_a_what_if_publishes_nothing(rig: Rig) -> None:
+    before, out = rig.schedule(), rig.new_result()
+    report = rig.run("--what-if", "--scenario", "tie-outage", "--out", out).json()
+    assert (report["outcome"], report["version"]) == ("evaluated", None)
+    assert report["latest_version"] == before["version"]
+    assert json.loads((out / "schedule.json").read_bytes())["version"] is None
+    rig.assert_valid(out, "tie-outage")
+    assert rig.schedule() == before
+
+
+def test_an_intraday_run_keeps_the_past_exactly(rig: Rig) -> None:
+    old, new, now = rig.new_result(), rig.new_result(), 2
+    rig.commit()
+    rig.schedule("--out", old)
+    rig.run("--scenario", "cold-snap", "--from-period", now, "--out", new).json()
+    rig.assert_valid(new, "cold-snap")
+
+    def part(document: object, periods: slice) -> object:
+        if isinstance(document, dict):
+            return {key: part(item, periods) for key, item in document.items() if key != "version"}
+        return document[periods] if isinstance(document, list) else document
+
+    for file in ("schedule.json", f"dispatch/{NORTH}.json", f"dispatch/{BASIN}.json"):
+        was, has = (json.loads((result / file).read_bytes()) for result in (old, new))
+        assert part(has, slice(now)) == part(was, slice(now))
+    assert part(has, slice(now, None)) != part(was, slice(now, None))
+
+
+def test_the_same_key_follows_the_same_run(rig: Rig) -> None:
+    twins = [rig.start_run("--key", "noon") for _ in range(2)]
+    first, second = (twin.wait().json() for twin in twins)
+    assert first == second == rig.run("--key", "noon", deadline="1h").json()
+    assert rig.schedule()["version"] == first["version"]
+
+
+def test_overlapping_runs_commit_one_after_the_other(rig: Rig) -> None:
+    latest = rig.schedule()["version"]
+    outs = {scenario: rig.new_result() for scenario in ("cold-snap", "wind-forecast")}
+    with rig.paused(f"{NORTH}-worker-0"):
+        runs = [rig.start_run("--scenario", s, "--key", s, "--out", outs[s]) for s in outs]
+        for scenario in outs:
+            rig.under_way(scenario)
+    assert {run.wait().json()["version"] for run in runs} == {latest + 1, latest + 2}
+    for scenario, out in outs.items():
+        rig.assert_valid(out, scenario)
+
+
+def test_a_cancelled_run_is_refused(rig: Rig) -> None:
+    with rig.paused(f"{NORTH}-worker-0"):
+        run = rig.start_run("--key", "regretted")
+        run_id = rig.under_way("regretted").id
+        assert rig("runs", "--json").json()["runs"][0]["run"] == run_id
+        assert rig("cancel", run_id).status == 0
+        assert run.wait().json(3)["refusal"] == "cancelled"
+
+
+@pytest.mark.parametrize("refusal", ["deadline", "no_agreement"])
+def test_a_refusal_keeps_the_version_in_every_area(rig: Rig, refusal: str) -> None:
+    before, out = rig.schedule(), rig.new_result()
+    if refusal == "deadline":
+        done = rig.run("--out", out, deadline="5ms")
+    else:
+        famine = {"demand": [1e5] * PERIODS}
+        write_json(rig.study / f"scenarios/famine/areas/{NORTH}.json", famine)
+        done = rig.run("--scenario", "famine", "--out", out)
+    report = done.json(3)
+    assert (report["outcome"], report["refusal"], report["version"]) == ("refused", refusal, None)
+    assert report["reason"]
+    assert report["latest_version"] == before["version"]
+    assert rig.schedule() == before
+    assert rig.versions_by_area() == dict.fromkeys((NORTH, BASIN), before["version"])
+    assert not out.exists()
+
+
+def test_a_changed_scenario_is_loaded_again(rig: Rig) -> None:
+    ties = json.loads((rig.study / "grid.json").read_bytes())["ties"]
+    name = min(ties)
+    for flow_mw in (1, 2):
+        pinned = {"limit_mw": flow_mw, "reverse_limit_mw": -flow_mw, "ramp_mw": None}
+        write_json(rig.study / "scenarios/pinned/grid.json", {"ties": {name: pinned}})
+        rig.run("--scenario", "pinned").json()
+        assert rig.schedule()["flows"][name] == pytest.approx([flow_mw] * PERIODS)
+
+
+def test_bad_requests_start_no_run(rig: Rig) -> None:
+    write_json(rig.study / f"scenarios/torn/areas/{BASIN}.json", {"demand": [1, 2]})
+    runs = rig("runs", "--json").json()
+    rig.run("--scenario", "torn").assert_bad_input(f"torn/areas/{BASIN}.json", "demand")
+    rig.run("--scenario", "heatwave").assert_bad_input("scenarios/heatwave")
+    rig.run("--from-period", PERIODS).assert_bad_input("grid.json", "from_period")
+    rig.run("--out", rig.study / "grid.json").assert_bad_input("--out")
+    rig.run(deadline="0s").assert_bad_input("deadline")
+    rig("schedule", "--version", 999).assert_bad_input("version 999")
+    rig("schedule", "--node", "nobody").assert_bad_input("--node")
+    rig("schedule", "--node", f"{NORTH}-worker-0").assert_bad_input("--node")
+    rig("cancel", "no-such-run").assert_bad_input("no-such-run")
+    rig("up", rig.study, "--replicas", 5).assert_bad_input("settings.json", "replicas")
+    assert "scenario torn is skipped" in rig.up().stderr
+    assert rig("runs", "--json").json() == runs
+
+
+def test_the_text_of_a_private_error_stays_in_its_area(rig: Rig) -> None:
+    write_json(rig.study / "scenarios/smuggled/grid.json", {})
+    assert rig("load").status == 0
+    # The command line would not load this patch, but an operator's own program might.
+    with Gateway(Cluster.open(rig.folder).endpoint(NORTH)) as gateway:
+        gateway.load_area(b'{"thermal_generators": {"SECRET-UNIT": {}}}', "smuggled")
+    done = rig.run("--scenario", "smuggled")
+    done.assert_bad_input(f"{NORTH}.json", "SECRET-UNIT")
+    assert "SECRET-UNIT" not in done.json(2)["reason"]
+    for path in rig.folder.glob("nodes/coordinator-*/node.log"):
+        assert "SECRET-UNIT" not in path.read_text()
+
+
+@pytest.mark.skipif(not shutil.which("curl"), reason="curl is not installed")
+def test_curl_reads_the_schedule_only_with_a_certificate(rig: Rig) -> None:
+    keys, address = rig.folder / "credentials/coordination", rig.nodes()["coordinator-0"]["address"]
+    curl = [
+        *("curl", "--silent", "--fail", "--noproxy", "*", "--cacert", f"{keys}/ca.pem"),
+        *("--header", "Content-Type: application/json", "--data", "{}"),
+        f"https://{address}/tieline.v1.CoordinatorService/GetSchedule",
+    ]
+    assert subprocess.run(curl, capture_output=True).returncode != 0
+    reply = subprocess.check_output(
+        [*curl, "--cert", f"{keys}/reader.pem", "--key", f"{keys}/reader.key"]
+    )
+    assert int(json.loads(reply)["schedule"]["version"]) == rig.schedule()["version"]
