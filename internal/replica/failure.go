@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"strings"
 	"syscall"
 	"time"
 
@@ -13,21 +12,18 @@ import (
 	"go.uber.org/zap/zapcore"
 )
 
-// failureVariable carries the cause of a failure across the restart. A full
-// disk could not.
-const failureVariable = "TIELINED_LAST_FAILURE"
+// failedVariable tells a process that it is the successor of one that failed.
+const failedVariable = "TIELINED_RESTARTED"
 
 // RestartInPlace has the process run itself again, under the same process ID,
 // where etcd would have ended it: on a full or failing disk, say. Without this
 // option the replica panics.
 func RestartInPlace(s *settings) {
-	cause, failed := os.LookupEnv(failureVariable)
-	s.failedBefore = failed
-	s.distrustDisk = failed && !strings.Contains(cause, syscall.ENOSPC.Error())
+	_, s.failedBefore = os.LookupEnv(failedVariable)
 	s.abort = func(cause error) {
 		program, err := os.Executable()
 		if err == nil {
-			err = os.Setenv(failureVariable, fmt.Sprintf("%.1000q", cause))
+			err = os.Setenv(failedVariable, "1")
 		}
 		if err == nil {
 			err = syscall.Exec(program, os.Args, os.Environ())

@@ -62,7 +62,7 @@ func (r *Replica) tryToJoin(ctx context.Context, previous *rejoin.Survey) (*etcd
 	if err != nil {
 		return nil, fmt.Errorf("copying from %s: %w", plan.Source, err)
 	}
-	r.log.Info("joining the group", "log_from", plan.Source, "kept_database", image.Database == own.Database,
+	r.log.Info("joining the group", "state_from", plan.Source,
 		"had_entry", own.Log.Last().Index, "has_entry", image.Log.Last().Index, "override", evidence.Override)
 	return r.installAndStart(image)
 }
@@ -81,19 +81,17 @@ func (r *Replica) inspectDisk() error {
 	return nil
 }
 
-// obtain returns the state that the plan calls for.
-func (r *Replica) obtain(ctx context.Context, plan rejoin.Plan, own disk.Image) (disk.Image, error) {
-	image := own
+// obtain returns the state that the plan calls for. Another member's log comes
+// with its database: a copy of ours that was taken while it was in use can lack
+// records and yet pass inspection.
+func (r *Replica) obtain(ctx context.Context, plan rejoin.Plan, image disk.Image) (disk.Image, error) {
 	if plan.Source != r.node.Name {
-		if r.settings.distrustDisk {
-			own = disk.Image{} // etcd failed on this database, though it passes inspection
-		}
-		transfer, err := r.peers.fetch(ctx, plan.Source, own.Log)
+		transfer, err := r.peers.post(ctx, plan.Source, transferPath)
 		if err != nil {
 			return disk.Image{}, err
 		}
 		defer transfer.Close()
-		if image, err = r.dir.Receive(transfer, own); err != nil {
+		if image, err = r.dir.Receive(transfer); err != nil {
 			return disk.Image{}, err
 		}
 	}

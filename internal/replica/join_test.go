@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	bolt "go.etcd.io/bbolt"
+
 	"tieline/internal/replica"
 )
 
@@ -67,6 +69,29 @@ func TestAMemberReturnsWithAnyDisk(t *testing.T) {
 			g.put("after", "yes")
 		})
 	}
+}
+
+// A copy of a database in use can come out well formed but short of records.
+func TestAMemberReturnsWithASoundDatabaseThatLacksARecord(t *testing.T) {
+	g := startGroup(t, 3)
+	g.put("version", marker)
+	_, _, followers := g.roles()
+	victim := followers[0]
+	g.expect("version", marker, victim)
+	g.stop(victim)
+
+	db, err := bolt.Open(filepath.Join(victim.DataDir, "member/snap/db"), 0o600, nil)
+	must(t, err)
+	must(t, db.Update(func(tx *bolt.Tx) error {
+		records := tx.Bucket([]byte("key")).Cursor()
+		for _, record := records.First(); !bytes.Contains(record, []byte(marker)); {
+			_, record = records.Next()
+		}
+		return records.Delete()
+	}))
+	must(t, db.Close())
+	g.start(victim)
+	g.expect("version", marker, victim)
 }
 
 // The harmed member is one of only two that hold the last write.

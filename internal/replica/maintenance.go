@@ -35,12 +35,12 @@ func Backup(ctx context.Context, node *config.Node, w io.Writer) (rejoin.Report,
 	if source.Member == "" {
 		return source, errors.New("no member with a readable disk answers")
 	}
-	transfer, err := group.fetch(ctx, source.Member, disk.Log{})
+	transfer, err := group.post(ctx, source.Member, transferPath)
 	if err != nil {
 		return source, err
 	}
 	defer transfer.Close()
-	if _, _, err := disk.ReadTransfer(io.TeeReader(transfer, w), io.Discard); err != nil {
+	if _, err := disk.ReadTransfer(io.TeeReader(transfer, w), io.Discard); err != nil {
 		return source, fmt.Errorf("copying from %s: %w", source.Member, err)
 	}
 	return source, nil
@@ -74,7 +74,7 @@ func Override(ctx context.Context, node *config.Node) ([]string, error) {
 		return nil, fmt.Errorf("only %d of %d members answer, and an override needs a majority", len(survey), len(node.Members))
 	}
 	for _, member := range waiting {
-		body, err := group.post(ctx, member, overridePath, nil)
+		body, err := group.post(ctx, member, overridePath)
 		if err != nil {
 			return nil, err
 		}

@@ -78,7 +78,7 @@ func (p peers) survey(ctx context.Context, members []string) rejoin.Survey {
 
 // report returns nil for a member that gives none.
 func (p peers) report(ctx context.Context, member string) *rejoin.Report {
-	body, err := p.post(ctx, member, reportPath, nil)
+	body, err := p.post(ctx, member, reportPath)
 	if err != nil {
 		return nil
 	}
@@ -90,17 +90,8 @@ func (p peers) report(ctx context.Context, member string) *rejoin.Report {
 	return &report
 }
 
-// fetch opens a transfer of what a member has beyond the database under own.
-func (p peers) fetch(ctx context.Context, member string, own disk.Log) (io.ReadCloser, error) {
-	return p.post(ctx, member, transferPath, holding{Generation: own.Generation, Applied: own.Base})
-}
-
-func (p peers) post(ctx context.Context, member, path string, argument any) (io.ReadCloser, error) {
-	body, err := json.Marshal(argument)
-	if err != nil {
-		return nil, err
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.group.PeerURLs[member]+path, bytes.NewReader(body))
+func (p peers) post(ctx context.Context, member, path string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.group.PeerURLs[member]+path, nil)
 	if err != nil {
 		return nil, err
 	}

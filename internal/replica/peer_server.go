@@ -12,7 +12,6 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"tieline/internal/replica/disk"
 	"tieline/internal/replica/rejoin"
@@ -24,13 +23,6 @@ const (
 	transferPath = "/tieline/transfer"
 	overridePath = "/tieline/override"
 )
-
-// holding is what the asker of a transfer has: a database of this generation
-// that has applied this entry. The zero value asks for everything.
-type holding struct {
-	Generation uint64
-	Applied    rejoin.Position
-}
 
 var errStarting = errors.New("starting")
 
@@ -98,7 +90,7 @@ func (r *Replica) serveReport(w http.ResponseWriter, request *http.Request) erro
 		}
 		state = rejoin.Leading
 	}
-	log, err := r.dir.Tail()
+	log, err := r.dir.ReadLog()
 	if err != nil {
 		return err
 	}
@@ -119,24 +111,21 @@ func (r *Replica) report(state rejoin.State, log disk.Log) rejoin.Report {
 	}
 }
 
-// serveTransfer sends the log alone if it continues the asker's database.
-func (r *Replica) serveTransfer(w http.ResponseWriter, request *http.Request) error {
-	var asker holding
-	if err := json.NewDecoder(request.Body).Decode(&asker); err != nil {
-		return err
-	}
+func (r *Replica) serveTransfer(w http.ResponseWriter, _ *http.Request) error {
 	r.files.RLock()
 	defer r.files.RUnlock()
-	held, e := r.held.Load(), r.etcd.Load()
-	if e == nil && (held == nil || held.Database == "") {
+	if e := r.etcd.Load(); e != nil {
+		database := e.server.Backend().Snapshot()
+		defer database.Close()
+		log, err := r.dir.ReadLog() // second, so that it reaches at least as far
+		if err != nil {
+			return err
+		}
+		return disk.Send(w, log, database)
+	}
+	held := r.held.Load()
+	if held == nil || held.Database == "" {
 		return errors.New("no state to send")
-	}
-	log, err := r.dir.LogFrom(asker.Applied.Index)
-	if rest, ok := log.After(asker.Applied); err == nil && ok && log.Generation == asker.Generation {
-		return disk.Send(w, rest, nil)
-	}
-	if e != nil {
-		return r.sendLive(w, e)
 	}
 	database, err := os.Open(held.Database)
 	if err != nil {
@@ -144,17 +133,4 @@ func (r *Replica) serveTransfer(w http.ResponseWriter, request *http.Request) er
 	}
 	defer database.Close()
 	return disk.Send(w, held.Log, database)
-}
-
-func (r *Replica) sendLive(w http.ResponseWriter, e *etcd) error {
-	// In this order the log begins before the snapshot's last entry, and ends after it.
-	backend := e.server.Backend()
-	applied, _ := schema.ReadConsistentIndex(backend.ReadTx())
-	snapshot := backend.Snapshot()
-	defer snapshot.Close()
-	log, err := r.dir.LogFrom(applied)
-	if err != nil {
-		return err
-	}
-	return disk.Send(w, log, snapshot)
 }

@@ -51,7 +51,6 @@ type settings struct {
 	slackBytes     int64 // the free space in a database that is worth a defragmentation
 	abort          func(cause error)
 	failedBefore   bool
-	distrustDisk   bool
 }
 
 // Option changes how a Replica runs.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -76,7 +75,7 @@ func (d *Dir) Inspect() (Image, error) {
 	if !exists(d.path(live)) {
 		return Image{}, ErrEmpty
 	}
-	log, err := d.Tail()
+	log, err := d.ReadLog()
 	if err != nil {
 		return Image{}, fmt.Errorf("the log is damaged: %w", err)
 	}
@@ -97,12 +96,8 @@ func assemble(database string, log Log) (Image, error) {
 	return Image{Database: database, Log: log}, err
 }
 
-// Tail returns the log since its newest snapshot. etcd may be running.
-func (d *Dir) Tail() (Log, error) { return d.LogFrom(math.MaxUint64) }
-
-// LogFrom returns a log that starts at or before index, if the files still
-// reach back so far. etcd may be running.
-func (d *Dir) LogFrom(index uint64) (Log, error) { return readLog(d.path(live, logDir), index) }
+// ReadLog returns the log since its newest snapshot. etcd may be running.
+func (d *Dir) ReadLog() (Log, error) { return readLog(d.path(live, logDir)) }
 
 // Install makes an image the member's state, and returns it in its new place.
 // A crash leaves either the old state or the new: were it ever neither, one

@@ -35,7 +35,7 @@ func (d *Dir) Restore(backup io.Reader, now time.Time) error {
 	if err := d.checkEmpty(); err != nil {
 		return err
 	}
-	image, err := d.Receive(backup, Image{})
+	image, err := d.Receive(backup)
 	if err != nil {
 		return fmt.Errorf("the backup cannot be read: %w", err)
 	}

@@ -3,7 +3,6 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -47,34 +46,21 @@ func (l Log) position(n int) rejoin.Position {
 	return rejoin.Position{Term: l.Entries[n-1].Term, Index: l.Base.Index + uint64(n)}
 }
 
-// After returns what follows p, if the log passes through p.
-func (l Log) After(p rejoin.Position) (Log, bool) {
-	if p.Index < l.Base.Index || p.Index > l.Last().Index {
-		return Log{}, false
-	}
-	n := int(p.Index - l.Base.Index)
-	if l.position(n) != p {
-		return Log{}, false
-	}
-	l.Base, l.Entries = p, l.Entries[n:]
-	return l, true
-}
-
 // continuing returns what remains of the log for a database that has applied p.
 func (l Log) continuing(p rejoin.Position) (Log, error) {
 	if p.Index < l.Base.Index {
 		return Log{}, fmt.Errorf("the database ends at entry %d but the log begins after %d", p.Index, l.Base.Index)
 	}
-	if rest, ok := l.After(p); ok {
-		return rest, nil
+	if n := p.Index - l.Base.Index; n <= uint64(len(l.Entries)) && l.position(int(n)) == p {
+		l.Base, l.Entries = p, l.Entries[n:]
+		return l, nil
 	}
 	// etcd may apply a committed entry before it has saved it to its own log.
 	return Log{Generation: l.Generation, Term: max(l.Term, p.Term), Base: p}, nil
 }
 
-// readLog reads etcd's write-ahead log, which may be in use. The result starts
-// at or before the index from, if the files still reach back so far.
-func readLog(dir string, from uint64) (log Log, err error) {
+// readLog reads etcd's write-ahead log from its newest snapshot. It may be in use.
+func readLog(dir string) (log Log, err error) {
 	defer recoverDamage(&err)
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
 	if err != nil {
@@ -83,21 +69,7 @@ func readLog(dir string, from uint64) (log Log, err error) {
 	if len(snapshots) == 0 {
 		return Log{}, errors.New("the log has no starting point")
 	}
-	newest := snapshots[len(snapshots)-1]
-	for _, start := range slices.Backward(snapshots) {
-		if start.GetIndex() <= from {
-			// A snapshot received from a leader leaves a gap, which rules this start out.
-			log, err := readLogFrom(dir, start)
-			if _, unbroken := log.After(positionOf(newest)); err == nil && unbroken {
-				return log, nil
-			}
-			break
-		}
-	}
-	return readLogFrom(dir, newest)
-}
-
-func readLogFrom(dir string, start *walpb.Snapshot) (Log, error) {
+	start := snapshots[len(snapshots)-1]
 	file, err := wal.OpenForRead(zap.NewNop(), dir, start)
 	if err != nil {
 		return Log{}, err
@@ -111,7 +83,7 @@ func readLogFrom(dir string, start *walpb.Snapshot) (Log, error) {
 	if err := proto.Unmarshal(header, &metadata); err != nil {
 		return Log{}, err
 	}
-	log := Log{Generation: metadata.GetClusterID(), Base: positionOf(start)}
+	log = Log{Generation: metadata.GetClusterID(), Base: rejoin.Position{Term: start.GetTerm(), Index: start.GetIndex()}}
 	for _, entry := range entries {
 		if entry.GetTerm() < log.Last().Term {
 			break // the tail of a deposed leader, overwritten from before the start
@@ -144,8 +116,4 @@ func writeLog(dir string, log Log, group Group) error {
 		err = file.Save(&raftpb.HardState{Term: &log.Term, Vote: &self, Commit: &log.Base.Index}, entries)
 	}
 	return errors.Join(err, file.Close())
-}
-
-func positionOf(snapshot *walpb.Snapshot) rejoin.Position {
-	return rejoin.Position{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}
 }

@@ -5,16 +5,15 @@ import (
 	"compress/gzip"
 	"encoding/gob"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 )
 
 // A transfer, between members or to a backup file, is one gzip stream: a Log,
-// and then the database unless the receiver's own will do. gzip is there for its
-// length and checksum; the large values are compressed already.
+// and then a database. gzip is there for its length and checksum; the large
+// values are compressed already.
 
-// Send writes a transfer. The database may be nil.
+// Send writes a transfer.
 func Send(w io.Writer, log Log, database io.WriterTo) error {
 	stream, err := gzip.NewWriterLevel(w, gzip.NoCompression)
 	if err != nil {
@@ -23,49 +22,36 @@ func Send(w io.Writer, log Log, database io.WriterTo) error {
 	if err := gob.NewEncoder(stream).Encode(log); err != nil {
 		return err
 	}
-	if database != nil {
-		if _, err := database.WriteTo(stream); err != nil {
-			return err
-		}
+	if _, err := database.WriteTo(stream); err != nil {
+		return err
 	}
 	return stream.Close()
 }
 
-// ReadTransfer returns a transfer's log, and copies its database, if any.
-func ReadTransfer(r io.Reader, database io.Writer) (log Log, databaseBytes int64, err error) {
+// ReadTransfer returns a transfer's log, and copies its database.
+func ReadTransfer(r io.Reader, database io.Writer) (Log, error) {
 	stream, err := gzip.NewReader(r)
 	if err != nil {
-		return Log{}, 0, err
+		return Log{}, err
 	}
+	var log Log
 	buffered := bufio.NewReader(stream) // shared, or the decoder would buffer some of the database
 	if err := gob.NewDecoder(buffered).Decode(&log); err != nil {
-		return Log{}, 0, err
+		return Log{}, err
 	}
-	databaseBytes, err = io.Copy(database, buffered)
-	return log, databaseBytes, err
+	_, err = io.Copy(database, buffered)
+	return log, err
 }
 
-// Receive reads and checks a transfer, for Install. One that brings no database
-// must continue own.
-func (d *Dir) Receive(r io.Reader, own Image) (image Image, err error) {
+// Receive reads and checks a transfer, for Install.
+func (d *Dir) Receive(r io.Reader) (Image, error) {
 	file, err := os.OpenFile(d.path(incoming), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return Image{}, err
 	}
-	defer func() {
-		if err != nil {
-			err = errors.Join(err, os.Remove(file.Name()))
-		}
-	}()
-	log, databaseBytes, err := ReadTransfer(r, file)
+	log, err := ReadTransfer(r, file)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return Image{}, err
+		return Image{}, errors.Join(err, os.Remove(file.Name())) // which may be what filled the disk
 	}
-	if databaseBytes > 0 {
-		return assemble(file.Name(), log)
-	}
-	if own.Database == "" || log.Generation != own.Log.Generation || log.Base != own.Log.Base {
-		return Image{}, fmt.Errorf("no database came with the log from entry %d", log.Base.Index)
-	}
-	return Image{Database: own.Database, Log: log}, nil
+	return assemble(file.Name(), log)
 }
