@@ -106,6 +106,10 @@ func (n *Node) loadCredentials() error {
 	if want := (identity.Identity{Area: n.Area, Role: n.Role, Name: n.Name}); n.Credentials.Self != want {
 		return fmt.Errorf("tls.cert: is for %s, but this node is %s", n.Credentials.Self, want)
 	}
+	host, _, _ := net.SplitHostPort(n.Self().Peer)
+	if err := certificate.Leaf.VerifyHostname(host); err != nil {
+		return fmt.Errorf("tls.cert: %w", err)
+	}
 	return nil
 }
 

@@ -22,45 +22,39 @@ func (r *Replica) join(ctx context.Context) *etcd {
 	if r.settings.failedBefore && !sleep(ctx, longestPause) { // a lasting fault must not spin
 		return nil
 	}
-	var previous rejoin.Survey
+	evidence := rejoin.Evidence{Others: r.peers.others()}
 	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
-		e, err := r.tryToJoin(ctx, &previous)
+		e, err := r.tryToJoin(ctx, &evidence)
 		if errors.Is(err, rejoin.ErrAskAgain) {
-			e, err = r.tryToJoin(ctx, &previous)
+			e, err = r.tryToJoin(ctx, &evidence)
 		}
 		if err == nil || ctx.Err() != nil {
 			return e
 		}
-		r.wait(err)
 		if !sleep(ctx, pause) {
 			return nil
 		}
 	}
 }
 
-func (r *Replica) tryToJoin(ctx context.Context, previous *rejoin.Survey) (*etcd, error) {
+// tryToJoin adds a survey to the evidence, and joins if that is enough.
+func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*etcd, error) {
 	if r.held.Load() == nil {
 		if err := r.inspectDisk(); err != nil {
-			return nil, err
+			return nil, r.wait(err)
 		}
 	}
 	own := *r.held.Load()
-	others := r.peers.others()
-	evidence := rejoin.Evidence{
-		Self:     r.reportHeld(own),
-		Others:   others,
-		Override: r.override.Load(),
-		Previous: *previous,
-		Latest:   r.peers.survey(ctx, others),
-	}
-	*previous = evidence.Latest
-	plan, err := rejoin.Decide(evidence)
+	survey, failedCalls := r.peers.survey(ctx, evidence.Others)
+	evidence.Self, evidence.Override = r.reportHeld(own), r.override.Load()
+	evidence.Previous, evidence.Latest = evidence.Latest, survey
+	plan, err := rejoin.Decide(*evidence)
 	if err != nil {
-		return nil, err
+		return nil, r.wait(err, "failed_calls", failedCalls)
 	}
 	image, err := r.obtain(ctx, plan, own)
 	if err != nil {
-		return nil, fmt.Errorf("copying from %s: %w", plan.Source, err)
+		return nil, r.wait(fmt.Errorf("copying from %s: %w", plan.Source, err))
 	}
 	r.log.Info("joining the group", "state_from", plan.Source,
 		"had_entry", own.Log.Last().Index, "has_entry", image.Log.Last().Index, "override", evidence.Override)
@@ -73,8 +67,10 @@ func (r *Replica) inspectDisk() error {
 		return err
 	}
 	image, err := dir.Inspect()
-	if err != nil {
-		r.log.Warn("this replica has no usable state and needs the group's", "cause", err)
+	if errors.Is(err, disk.ErrUnusable) {
+		r.log.Warn("this replica needs the group's state", "cause", err)
+	} else if err != nil {
+		return errors.Join(err, dir.Close())
 	}
 	r.dir = dir
 	r.held.Store(&image)
@@ -105,9 +101,10 @@ func (r *Replica) obtain(ctx context.Context, plan rejoin.Plan, image disk.Image
 func (r *Replica) installAndStart(image disk.Image) (*etcd, error) {
 	r.files.Lock()
 	defer r.files.Unlock()
-	image, err := r.dir.Install(image)
-	if err != nil {
-		return nil, fmt.Errorf("writing to the data directory: %w", err)
+	if err := r.dir.Install(image); errors.Is(err, disk.ErrInterrupted) {
+		r.fail(err)
+	} else if err != nil {
+		return nil, r.wait(fmt.Errorf("writing to the data directory: %w", err))
 	}
 	// From here etcd may change the disk at any time, so the held image would be
 	// a false report. The replica is silent until etcd can speak for it.

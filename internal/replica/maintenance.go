@@ -27,13 +27,14 @@ func Found(node *config.Node) error {
 func Backup(ctx context.Context, node *config.Node, w io.Writer) (rejoin.Report, error) {
 	group := newPeers(node)
 	var source rejoin.Report
-	for _, report := range group.survey(ctx, group.all()) {
+	survey, failedCalls := group.survey(ctx, group.all())
+	for _, report := range survey {
 		if source.State != rejoin.Leading && (report.State == rejoin.Leading || report.Last.Compare(source.Last) > 0) {
 			source = report
 		}
 	}
 	if source.Member == "" {
-		return source, errors.New("no member with a readable disk answers")
+		return source, errors.Join(errors.New("no member with a readable disk answers"), errors.Join(failedCalls...))
 	}
 	transfer, err := group.post(ctx, source.Member, transferPath)
 	if err != nil {
@@ -60,7 +61,7 @@ func Restore(node *config.Node, backup io.Reader) error {
 // silent ones, and returns who was told. It holds until each has joined.
 func Override(ctx context.Context, node *config.Node) ([]string, error) {
 	group := newPeers(node)
-	survey := group.survey(ctx, group.all())
+	survey, _ := group.survey(ctx, group.all())
 	var waiting []string
 	for _, member := range group.all() {
 		switch survey[member].State {

@@ -56,38 +56,45 @@ func (p peers) others() []string {
 	return slices.DeleteFunc(p.all(), func(name string) bool { return name == p.group.Self })
 }
 
-// survey asks members for their reports, and stops at a leader's.
-func (p peers) survey(ctx context.Context, members []string) rejoin.Survey {
+// survey asks members for their reports, and stops at a leader's. It also
+// returns why the silent ones gave none.
+func (p peers) survey(ctx context.Context, members []string) (rejoin.Survey, []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replies := make(chan *rejoin.Report, len(members))
+	reports, failures := make(chan rejoin.Report, len(members)), make(chan error, len(members))
 	for _, member := range members {
-		go func() { replies <- p.report(ctx, member) }()
+		go func() {
+			if report, err := p.report(ctx, member); err != nil {
+				failures <- err
+			} else {
+				reports <- report
+			}
+		}()
 	}
-	survey := rejoin.Survey{}
+	survey, failed := rejoin.Survey{}, []error(nil)
 	for range members {
-		if report := <-replies; report != nil {
-			survey[report.Member] = *report
-			if report.State == rejoin.Leading {
-				break
+		select {
+		case err := <-failures:
+			failed = append(failed, err)
+		case report := <-reports:
+			if survey[report.Member] = report; report.State == rejoin.Leading {
+				return survey, failed
 			}
 		}
 	}
-	return survey
+	return survey, failed
 }
 
-// report returns nil for a member that gives none.
-func (p peers) report(ctx context.Context, member string) *rejoin.Report {
+func (p peers) report(ctx context.Context, member string) (report rejoin.Report, err error) {
 	body, err := p.post(ctx, member, reportPath)
 	if err != nil {
-		return nil
+		return report, err
 	}
 	defer body.Close()
-	var report rejoin.Report
-	if json.NewDecoder(body).Decode(&report) != nil || report.Member != member {
-		return nil
+	if err = json.NewDecoder(body).Decode(&report); err == nil && report.Member != member {
+		err = fmt.Errorf("%s answers at the address of %s", report.Member, member)
 	}
-	return &report
+	return report, err
 }
 
 func (p peers) post(ctx context.Context, member, path string) (io.ReadCloser, error) {

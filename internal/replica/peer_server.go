@@ -83,7 +83,7 @@ func (r *Replica) serveReport(w http.ResponseWriter, request *http.Request) erro
 	}
 	state := rejoin.Voting
 	if e.leads() {
-		ctx, cancel := context.WithTimeout(request.Context(), electionTimeout)
+		ctx, cancel := context.WithTimeout(request.Context(), 2*electionTimeout)
 		defer cancel()
 		if e.commitNothing(ctx) != nil || !e.leads() {
 			return errors.New("leading without a majority")

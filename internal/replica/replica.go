@@ -92,7 +92,7 @@ func (r *Replica) run(ctx context.Context) {
 	if e == nil {
 		return
 	}
-	r.wait(errors.New("catching up, which needs a majority of the group"))
+	_ = r.wait(errors.New("catching up, which needs a majority of the group"))
 	select {
 	case <-e.server.ReadyNotify(): // a write of its own has been committed, and applied here
 		r.log.Info("caught up with the group")
@@ -106,11 +106,12 @@ func (r *Replica) run(ctx context.Context) {
 	}
 }
 
-// wait records why the replica is not ready, and logs each new reason.
-func (r *Replica) wait(reason error) {
+// wait records and returns why the replica is not ready, and logs each new reason.
+func (r *Replica) wait(reason error, details ...any) error {
 	if previous := r.waitingFor.Swap(&reason); (*previous).Error() != reason.Error() {
-		r.log.Info("waiting to join the group", "reason", reason)
+		r.log.With("reason", reason).Info("waiting to join the group", details...)
 	}
+	return reason
 }
 
 // Ready returns nil once the replica has caught up with its group, and until

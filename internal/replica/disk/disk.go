@@ -26,8 +26,11 @@ const (
 	databaseFile = "snap/db"
 )
 
-// ErrEmpty means that a directory holds no state.
-var ErrEmpty = errors.New("the data directory is empty")
+// ErrUnusable means that a state is missing or damaged.
+var ErrUnusable = errors.New("no usable state")
+
+// ErrInterrupted means that a directory must be opened and inspected again.
+var ErrInterrupted = errors.New("replacing the state was interrupted")
 
 // Image is a member's whole state: a database, and the log that continues it.
 type Image struct {
@@ -69,15 +72,14 @@ func (d *Dir) path(parts ...string) string {
 	return filepath.Join(d.folder.Name(), filepath.Join(parts...))
 }
 
-// Inspect checks every file of the stopped member. An error means that the
-// directory is empty (ErrEmpty) or damaged. It cannot tell that it is old.
+// Inspect checks every file of the stopped member. It cannot tell that they are old.
 func (d *Dir) Inspect() (Image, error) {
 	if !exists(d.path(live)) {
-		return Image{}, ErrEmpty
+		return Image{}, fmt.Errorf("%w: the data directory is empty", ErrUnusable)
 	}
 	log, err := d.ReadLog()
 	if err != nil {
-		return Image{}, fmt.Errorf("the log is damaged: %w", err)
+		return Image{}, fmt.Errorf("%w: its log is damaged: %w", ErrUnusable, err)
 	}
 	// A crash can come between logging a leader's snapshot and moving it into place.
 	database := d.path(live, snapshotDir, fmt.Sprintf("%016x.snap.db", log.Base.Index))
@@ -90,7 +92,7 @@ func (d *Dir) Inspect() (Image, error) {
 func assemble(database string, log Log) (Image, error) {
 	applied, err := checkDatabase(database)
 	if err != nil {
-		return Image{}, fmt.Errorf("the database is damaged: %w", err)
+		return Image{}, err
 	}
 	log, err = log.continuing(applied)
 	return Image{Database: database, Log: log}, err
@@ -99,23 +101,23 @@ func assemble(database string, log Log) (Image, error) {
 // ReadLog returns the log since its newest snapshot. etcd may be running.
 func (d *Dir) ReadLog() (Log, error) { return readLog(d.path(live, logDir)) }
 
-// Install makes an image the member's state, and returns it in its new place.
-// A crash leaves either the old state or the new: were it ever neither, one
-// power cut could blank a majority of good disks.
-func (d *Dir) Install(image Image) (Image, error) {
+// Install makes an image the member's state. A crash leaves either the old state
+// or the new: were it ever neither, one power cut could blank a majority of good
+// disks. Any error but ErrInterrupted leaves the old.
+func (d *Dir) Install(image Image) error {
 	err := updateDatabase(image.Database, func(tx *bolt.Tx) error {
 		return cmp.Or(checkMembers(tx, d.group), putMembers(tx, d.group))
 	})
 	if err == nil {
 		err = d.writeDraft(image)
 	}
-	if err == nil {
-		err = d.rename(draft, next)
+	if err != nil {
+		return errors.Join(err, d.finishInstall())
 	}
-	if err = errors.Join(err, d.finishInstall()); err != nil {
-		return Image{}, err
+	if err := cmp.Or(d.rename(draft, next), d.finishInstall()); err != nil {
+		return fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}
-	return Image{Database: d.path(live, databaseFile), Log: image.Log}, nil
+	return nil
 }
 
 func (d *Dir) writeDraft(image Image) error {

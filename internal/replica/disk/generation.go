@@ -24,7 +24,7 @@ func (d *Dir) Found() error {
 		return cmp.Or(createMeta(tx, log.Base), putMembers(tx, d.group))
 	})
 	if err == nil {
-		_, err = d.Install(Image{Database: d.path(incoming), Log: log})
+		err = d.Install(Image{Database: d.path(incoming), Log: log})
 	}
 	return err
 }
@@ -59,7 +59,7 @@ func (d *Dir) Restore(backup io.Reader, now time.Time) error {
 
 	err = updateDatabase(image.Database, func(tx *bolt.Tx) error { return putMembers(tx, d.group) })
 	if err == nil {
-		_, err = d.Install(image)
+		err = d.Install(image)
 	}
 	return err
 }

@@ -49,7 +49,7 @@ func (l Log) position(n int) rejoin.Position {
 // continuing returns what remains of the log for a database that has applied p.
 func (l Log) continuing(p rejoin.Position) (Log, error) {
 	if p.Index < l.Base.Index {
-		return Log{}, fmt.Errorf("the database ends at entry %d but the log begins after %d", p.Index, l.Base.Index)
+		return Log{}, fmt.Errorf("%w: its database ends at entry %d but its log begins after %d", ErrUnusable, p.Index, l.Base.Index)
 	}
 	if n := p.Index - l.Base.Index; n <= uint64(len(l.Entries)) && l.position(int(n)) == p {
 		l.Base, l.Entries = p, l.Entries[n:]
@@ -61,7 +61,11 @@ func (l Log) continuing(p rejoin.Position) (Log, error) {
 
 // readLog reads etcd's write-ahead log from its newest snapshot. It may be in use.
 func readLog(dir string) (log Log, err error) {
-	defer recoverDamage(&err)
+	defer func() {
+		if cause := recover(); cause != nil { // as etcd's reader reports a record that it cannot decode
+			err = fmt.Errorf("%v", cause)
+		}
+	}()
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
 	if err != nil {
 		return Log{}, err
