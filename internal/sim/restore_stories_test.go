@@ -99,3 +99,24 @@ func TestARestoredGatewayMayHaveForgottenItsVote(t *testing.T) {
 	s.wantCommitted(run, 1)
 	s.wantNoAnswer(s.south)
 }
+
+func TestGroupsAreRestoredTogether(t *testing.T) {
+	t.Run("all, from backups of the same version", func(t *testing.T) {
+		s := newStory(t, 1)
+		s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+		for _, g := range s.groups() {
+			s.backUp(g)()
+		}
+		s.runFor(restoreTakes + 3*time.Second)
+		s.wantCommitted(s.submit(intraday(time.Minute)), 2)
+	})
+	t.Run("the coordinator and an area, whose neighbours know all its ties", func(t *testing.T) {
+		s := newStory(t, 1)
+		restoreCoordinator, restoreSouth := s.backUp(s.coordinator), s.backUp(s.south)
+		s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+		restoreCoordinator()
+		restoreSouth()
+		s.runFor(restoreTakes + 3*time.Second)
+		s.wantLatest(1, s.groups()...)
+	})
+}
