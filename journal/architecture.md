@@ -24,8 +24,8 @@ In simulation it is a coroutine (`iter.Pull`) that gives way at every read, writ
 clock. A schedule of a few runs, with faults and a final audit, costs 4 to 6 ms.
 
 The price is a rule that the compiler cannot check: an errand must copy what it needs before it
-starts. The simulator, on one thread, would not notice a breach; the race detector on
-`internal/daemon` would.
+starts. The simulator, on one thread, would not notice a breach. `go test -race
+./internal/daemon` can, and found none.
 
 ## The border
 

@@ -2,6 +2,7 @@
 
 `internal/sim` was written after the service and before any fault had been tried on real processes.
 Seeds are those of the simulator as it then stood; any change to it deals the schedules afresh.
+So each of these bugs is now also a story that fails without its fix.
 
 ## In the service
 
@@ -32,7 +33,7 @@ that caught it when the test was written.
 | A decision is acknowledged before it is durable | 21 | One run with two outcomes |
 | An area in doubt answers alone | 6 | Version 0 after version 1 had been seen |
 | An area votes before its plan is durable | 14 | A version with no plan in one area |
-| No allowance for skew | 57 | A commit on plans stored 174 ms after the deadline |
+| No allowance for skew | 57 | A commit on a proposal stored 174 ms after the deadline |
 | A decision does not compare the base version | 193 | Two contents for version 2 |
 
 ## What it cannot find

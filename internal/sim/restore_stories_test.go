@@ -43,8 +43,9 @@ func TestARestoredCoordinatorPassesOverAVersionInDoubt(t *testing.T) {
 	s.cutOffAll(time.Second)
 	s.wantCommitted(run, 2)
 	restore()
-	s.runFor(restoreTakes + 3*time.Second)
 
+	// North installs the void version and its successor one at a time, and is stopped between them.
+	s.until(func(at step) bool { return at.leader.group == s.north && writes(endWrite, "installed")(at) }, s.pauseFor(time.Second))
 	s.wantLatest(3, s.groups()...)
 	var err error
 	s.do(func() { _, err = s.schedule(s.north, 2) })

@@ -260,3 +260,17 @@ func TestTheTextOfAnErrorStaysInItsArea(t *testing.T) {
 		t.Errorf("south has %q, and the coordinator %v", text, run)
 	}
 }
+
+func TestAnOrderThatArrivesAfterTheOutcomeIsNotCarriedOut(t *testing.T) {
+	s := newStory(t, 2)
+	run := s.submit(dayAhead(time.Minute))
+	var order *pb.Instruction
+	s.until(func(at step) bool { order = at.instruction; return ordersRound(1)(at) && at.area == "north" }, carryOn)
+	s.wantCommitted(run, 1)
+	s.runFor(time.Second)
+
+	s.cutOff(s.north, time.Second, time.Second) // No agenda tells it that the run is over.
+	s.north.leader().gateway.Receive(order)
+	s.runFor(time.Second)
+	s.wantSolves(s.north, 3)
+}
