@@ -16,6 +16,11 @@ import (
 const (
 	maxNameBytes = 200
 	maxPeriods   = 10_000
+	maxAreas     = 1000
+	// maxTies bounds the clearing's dense matrix: no process survives running out of memory.
+	maxTies = 1000
+	// largestNumber is the study files' limit too. Sums and squares of such numbers stay finite.
+	largestNumber = 1e15
 )
 
 // checkGrid returns an error that names the first field at fault, as grid.json calls it.
@@ -26,8 +31,11 @@ func checkGrid(grid *pb.Grid) error {
 	if m := grid.PeriodMinutes; !finite(m) || m <= 0 {
 		return fmt.Errorf("period_minutes: must be positive, not %v", m)
 	}
-	if len(grid.Areas) == 0 {
-		return fmt.Errorf("areas: must not be empty")
+	if n := len(grid.Areas); n < 1 || n > maxAreas {
+		return fmt.Errorf("areas: must be from 1 to %d, not %d", maxAreas, n)
+	}
+	if n := len(grid.Ties); n > maxTies {
+		return fmt.Errorf("ties: must be at most %d, not %d", maxTies, n)
 	}
 	for i, area := range grid.Areas {
 		if !validName(area) || slices.Contains(grid.Areas[:i], area) {
@@ -54,7 +62,7 @@ func checkTie(tie *pb.Tie, grid *pb.Grid) error {
 	case tie.Kind != pb.Tie_KIND_AC && tie.Kind != pb.Tie_KIND_HVDC:
 		return fmt.Errorf("kind: must be AC or HVDC")
 	case !finite(tie.GetFlowT0Mw()):
-		return fmt.Errorf("flow_t0_mw: must be finite")
+		return fmt.Errorf("flow_t0_mw: must be a finite number no larger than %g", largestNumber)
 	}
 	if err := checkSeries("limit_mw", tie.LimitMw, grid.Periods); err != nil {
 		return err
@@ -81,12 +89,12 @@ func checkSeries(field string, mw []float64, periods uint32) error {
 		return fmt.Errorf("%s: has %d numbers for %d periods", field, len(mw), periods)
 	}
 	if period := slices.IndexFunc(mw, func(x float64) bool { return !finite(x) }); period >= 0 {
-		return fmt.Errorf("%s[%d]: must be finite", field, period)
+		return fmt.Errorf("%s[%d]: must be a finite number no larger than %g", field, period, largestNumber)
 	}
 	return nil
 }
 
-func finite(x float64) bool { return !math.IsNaN(x) && !math.IsInf(x, 0) }
+func finite(x float64) bool { return math.Abs(x) <= largestNumber }
 
 func validName(name string) bool {
 	return name != "" && len(name) <= maxNameBytes && !strings.ContainsFunc(name, unicode.IsControl)

@@ -6,10 +6,16 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/machine"
+	"tieline/internal/publish"
 	"tieline/internal/store"
 )
 
-const recallInterval = 500 * time.Millisecond
+const (
+	recallInterval = 500 * time.Millisecond
+	// longestEpochJump keeps an area that names the last epoch there is from using them all up. A
+	// true epoch that is further ahead only takes another term to reach.
+	longestEpochJump = 1 << 32
+)
 
 // Machine is what runs during a term: a Leader or a Recovery.
 type Machine interface {
@@ -48,11 +54,11 @@ type Recovery struct {
 
 // Tick asks the areas that have not replied yet.
 func (r *Recovery) Tick() {
-	var replies []*pb.Recollection
+	replies := publish.Testimony{}
 	var silent []string
 	for _, area := range r.areas {
 		if reply := r.replies[area]; reply != nil {
-			replies = append(replies, reply)
+			replies[area] = reply
 		} else {
 			silent = append(silent, area)
 		}
@@ -71,14 +77,14 @@ func (r *Recovery) Tick() {
 }
 
 // step is an errand. The epoch comes first: once the ledger is reconciled, nothing would raise it.
-func (r *Recovery) step(ctx context.Context, replies []*pb.Recollection) func() {
+func (r *Recovery) step(ctx context.Context, replies publish.Testimony) func() {
 	var highest uint64
 	for _, reply := range replies {
 		highest = max(highest, reply.HighestEpoch)
 	}
 	var err error
 	if highest >= r.Epoch {
-		err = r.RaiseEpoch(ctx, highest)
+		err = r.RaiseEpoch(ctx, min(highest, r.Epoch+longestEpochJump))
 	} else {
 		err = r.Ledger.Recover(ctx, r.latest, replies, r.Host.Now)
 	}

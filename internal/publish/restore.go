@@ -3,10 +3,7 @@ package publish
 import (
 	"context"
 	"math"
-	"slices"
-	"strings"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	records "tieline/internal/gen/tieline/records/v1"
@@ -67,60 +64,39 @@ func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error
 
 // Recover rebuilds the versions after `latest` in a ledger that was restored from a backup, from
 // every area's reply to a Recall. It removes the RestoredKey, unless the areas have more to tell.
-func (l Ledger) Recover(ctx context.Context, latest uint64, areas []*pb.Recollection, now Clock) error {
-	newest := latest
-	for _, area := range areas {
-		newest = max(newest, area.InstalledVersion)
+func (l Ledger) Recover(ctx context.Context, latest uint64, areas Testimony, now Clock) error {
+	newest, err := areas.newest(latest)
+	if err != nil {
+		return err
 	}
 	for n := latest; n < min(newest, latest+versionsPerMessage); n++ {
-		if err := l.recoverVersion(ctx, assemble(n+1, areas), now); err != nil {
+		if err := l.recoverVersion(ctx, n+1, areas, now); err != nil {
 			return err
 		}
 	}
 	if newest > latest+versionsPerMessage {
 		return nil
 	}
-	if err := l.passDoubt(ctx, newest, inDoubt(newest, areas)); err != nil {
+	if err := l.passDoubt(ctx, newest, areas.inDoubt(newest)); err != nil {
 		return err
 	}
 	if err := l.refuseOpenRuns(ctx, now); err != nil {
 		return err
 	}
-	_, err := l.Store.Write(ctx, store.Change{Delete: []store.Span{store.Key(store.RestoredKey)}})
+	_, err = l.Store.Write(ctx, store.Change{Delete: []store.Span{store.Key(store.RestoredKey)}})
 	return err
 }
 
-// assemble joins the areas' parts of a version. The digest in its key proves the result whole;
-// if it is not, because neighbouring areas have lost their disks too, the version is void.
-func assemble(number uint64, areas []*pb.Recollection) Base {
-	void := Base{Version: &pb.Version{Number: number, Void: true}, Basis: &records.Basis{}}
-	var holdings []*pb.Holding
-	for _, area := range areas {
-		holdings = slices.Concat(holdings, area.Installed, area.Prepared)
-	}
-	i := slices.IndexFunc(holdings, func(h *pb.Holding) bool { return h.GetVersion().GetNumber() == number })
-	if i < 0 || holdings[i].Version.Void {
-		return void
-	}
-	version := &pb.Version{Number: number, Key: holdings[i].Version.Key, Repeats: holdings[i].Version.Repeats}
-	var ties []*pb.Tie
-	for _, holding := range holdings {
-		if proto.Equal(holding.GetVersion().GetKey(), version.Key) {
-			version.Flows, ties = append(version.Flows, holding.GetVersion().GetFlows()...), append(ties, holding.Ties...)
-		}
-	}
-	slices.SortFunc(version.Flows, byTie)
-	slices.SortFunc(ties, func(a, b *pb.Tie) int { return strings.Compare(a.Name, b.Name) })
-	version.Flows = slices.CompactFunc(version.Flows, func(a, b *pb.Flow) bool { return a.Tie == b.Tie })
-	ties = slices.CompactFunc(ties, func(a, b *pb.Tie) bool { return a.Name == b.Name })
-	if version.Key != nil && Digest(version.Flows) != version.Key.Digest || len(FlowsOn(ties, version.Flows)) != len(version.Flows) {
-		return void
-	}
-	return Base{Version: version, Basis: &records.Basis{Grid: &pb.Grid{Ties: ties}}}
-}
-
 // recoverVersion appends a version, and gives its run the outcome if the backup has it open.
-func (l Ledger) recoverVersion(ctx context.Context, base Base, now Clock) error {
+func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Testimony, now Clock) error {
+	known, err := l.lastKnown(ctx, number-1)
+	if err != nil {
+		return err
+	}
+	base, err := areas.version(number, known.Version)
+	if err != nil {
+		return err
+	}
 	version := base.Version
 	work, err := l.Resume(ctx, version.Key.GetRun())
 	if err != nil {
@@ -152,30 +128,29 @@ func (l Ledger) append(ctx context.Context, bases ...Base) error {
 	return err
 }
 
-// inDoubt reports whether the lost coordinator may have committed one version more than any area
-// has installed: that is, whether every area may have prepared a plan for it.
-func inDoubt(newest uint64, areas []*pb.Recollection) bool {
-	prepared := func(area *pb.Recollection) bool { return area.InstalledVersion == newest && len(area.Prepared) > 0 }
-	return slices.ContainsFunc(areas, prepared) &&
-		!slices.ContainsFunc(areas, func(area *pb.Recollection) bool { return !prepared(area) && !area.Restored })
-}
-
 // passDoubt moves the latest version past a number that a reader may have seen, but whose content
 // is unknown. The prepared plans cannot fill it, because their run may have been refused. So that
 // number is void, and the next repeats the last version that is known.
 func (l Ledger) passDoubt(ctx context.Context, latest uint64, doubt bool) error {
-	known, err := l.Base(ctx, latest)
-	if err != nil || !doubt && !known.Version.Void {
+	known, err := l.lastKnown(ctx, latest)
+	if err != nil || !doubt && known.Version.Number == latest {
 		return err
 	}
-	for known.Version.Void {
-		if known, err = l.Base(ctx, known.Version.Number-1); err != nil {
-			return err
+	known.Version.Repeats, known.Version.Number = known.Version.Number, latest+2
+	return l.append(ctx, void(latest+1), known)
+}
+
+func void(number uint64) Base {
+	return Base{Version: &pb.Version{Number: number, Void: true}, Basis: &records.Basis{}}
+}
+
+// lastKnown reads the last version, up to a number, that is not void.
+func (l Ledger) lastKnown(ctx context.Context, number uint64) (Base, error) {
+	for ; ; number-- {
+		if base, err := l.Base(ctx, number); err != nil || !base.Version.Void {
+			return base, err
 		}
 	}
-	void := Base{Version: &pb.Version{Number: latest + 1, Void: true}, Basis: &records.Basis{}}
-	known.Version.Repeats, known.Version.Number = known.Version.Number, latest+2
-	return l.append(ctx, void, known)
 }
 
 // refuseOpenRuns ends the runs that the backup has open. Any of them may have been refused since.

@@ -24,6 +24,8 @@ import (
 
 const (
 	maxRequestBytes = 16 << 20
+	// maxInquiryBytes is far lower because an area may have any number of inquiries under way.
+	maxInquiryBytes = 64 << 10
 	runsListed      = 100
 	maxRunsListed   = 1000
 )
@@ -73,6 +75,8 @@ func (s *Service) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(api.NewCoordinatorServiceHandler(s, rpc.Options(maxRequestBytes)))
 	mux.Handle(api.NewBorderServiceHandler(s.border, rpc.Options(maxRequestBytes)))
+	_, inquiries := api.NewBorderServiceHandler(s.border, rpc.Options(maxInquiryBytes))
+	mux.Handle(api.BorderServiceInquireProcedure, inquiries)
 	return policy.Guard("", mux)
 }
 

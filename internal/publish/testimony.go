@@ -1,0 +1,163 @@
+package publish
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// ErrContradiction means that some area's recollection is false. With two areas at odds nobody can
+// tell which, so a restored coordinator waits for the operators to settle it.
+var ErrContradiction = errors.New("the areas' recollections contradict each other")
+
+// Testimony has every area's reply to one Recall. No version commits without every area's plan, so
+// each version that one area reports can be checked against all the others.
+type Testimony map[string]*pb.Recollection
+
+func (t Testimony) areas() []string { return slices.Sorted(maps.Keys(t)) }
+
+// newest returns the highest version that any area has installed, and at least `after`.
+func (t Testimony) newest(after uint64) (uint64, error) {
+	newest := after
+	for _, area := range t.areas() {
+		memory := t[area]
+		listed := min(max(memory.InstalledVersion, after)-after, versionsPerMessage)
+		if uint64(len(memory.Installed)) != listed {
+			return 0, fmt.Errorf("%w: %s claims version %d, but lists %d after %d",
+				ErrContradiction, area, memory.InstalledVersion, len(memory.Installed), after)
+		}
+		for i, holding := range memory.Installed {
+			if holding.GetVersion().GetNumber() != after+uint64(i)+1 {
+				return 0, fmt.Errorf("%w: %s lists its versions out of order", ErrContradiction, area)
+			}
+		}
+		newest = max(newest, memory.InstalledVersion)
+	}
+	return newest, nil
+}
+
+// version returns the version with a number that `newest` has covered. The versions before it are
+// in the ledger, and `known` is the last of those that is not void.
+func (t Testimony) version(number uint64, known *pb.Version) (Base, error) {
+	areas := t.areas()
+	witness := areas[slices.IndexFunc(areas, func(area string) bool { return installed(t[area], number) != nil })]
+	claim := heading(installed(t[witness], number).Version)
+	var parts []*pb.Holding
+	for _, area := range areas {
+		part, agrees := corroborate(t[area], claim, known)
+		if !agrees {
+			return Base{}, fmt.Errorf("%w: %s and %s differ on version %d", ErrContradiction, witness, area, number)
+		}
+		if part != nil {
+			parts = append(parts, part)
+		}
+	}
+	if claim.Void {
+		return void(number), nil
+	}
+	base, whole, err := assemble(claim, parts)
+	switch {
+	case err != nil:
+		return Base{}, fmt.Errorf("%w: version %d: %w", ErrContradiction, number, err)
+	case whole:
+		return base, nil
+	case len(areas)-describing(parts) < 2:
+		return Base{}, fmt.Errorf("%w: the parts of version %d do not match its digest", ErrContradiction, number)
+	}
+	return void(number), nil // Both ends of a tie have lost their disks too.
+}
+
+func installed(memory *pb.Recollection, number uint64) *pb.Holding {
+	if i := slices.IndexFunc(memory.Installed, func(h *pb.Holding) bool { return h.Version.Number == number }); i >= 0 {
+		return memory.Installed[i]
+	}
+	return nil
+}
+
+// heading is the part of a version that is the same in every area.
+func heading(version *pb.Version) *pb.Version {
+	return &pb.Version{Number: version.Number, Key: version.Key, Void: version.Void, Repeats: version.Repeats}
+}
+
+// corroborate reports whether an area's memory allows for a version, and returns its part if it
+// has one.
+func corroborate(memory *pb.Recollection, claim, known *pb.Version) (part *pb.Holding, agrees bool) {
+	if own := installed(memory, claim.Number); own != nil {
+		return own, proto.Equal(heading(own.Version), claim)
+	}
+	voted, committed := memory.InstalledVersion+1 == claim.Number, !claim.Void && claim.Key != nil && claim.Repeats == 0
+	for _, plan := range memory.Prepared {
+		if voted && committed && proto.Equal(plan.GetVersion().GetKey(), claim.Key) {
+			return plan, true
+		}
+	}
+	switch {
+	case memory.Restored:
+		return nil, true
+	case committed: // A blank plan stands for a vote that the area may have forgotten: see reconcile.
+		return nil, voted && slices.ContainsFunc(memory.Prepared, func(plan *pb.Holding) bool { return plan.Version == nil })
+	case known.Number+1 == claim.Number: // An earlier recovery gave up a number that was in doubt.
+		return nil, claim.Void && voted && len(memory.Prepared) > 0
+	}
+	// It went on past that number, which takes no vote: see passDoubt.
+	repeats := claim.Repeats == known.Number && proto.Equal(claim.Key, known.Key)
+	return nil, (claim.Void || repeats) && claim.Number <= memory.InstalledVersion+3
+}
+
+// describing counts the parts that still describe their ties, which are stored with the plan.
+func describing(parts []*pb.Holding) (n int) {
+	for _, part := range parts {
+		if len(part.Ties) == len(part.Version.Flows) {
+			n++
+		}
+	}
+	return n
+}
+
+// assemble joins the areas' parts of a version. The digest in its key proves the flows whole.
+func assemble(claim *pb.Version, parts []*pb.Holding) (base Base, whole bool, err error) {
+	flows, ties := map[string]*pb.Flow{}, map[string]*pb.Tie{}
+	for _, part := range parts {
+		if err := errors.Join(merge(flows, part.Version.Flows, (*pb.Flow).GetTie), merge(ties, part.Ties, (*pb.Tie).GetName)); err != nil {
+			return Base{}, false, err
+		}
+	}
+	version, grid := heading(claim), &pb.Grid{}
+	for _, name := range slices.Sorted(maps.Keys(flows)) {
+		if version.Flows = append(version.Flows, flows[name]); ties[name] != nil {
+			grid.Ties = append(grid.Ties, ties[name])
+		}
+	}
+	proven := len(flows) == 0 // Only a repeat of version 0 has no key.
+	if claim.Key != nil {
+		proven = Digest(version.Flows) == claim.Key.Digest
+	}
+	return Base{Version: version, Basis: &records.Basis{Grid: grid}}, proven && len(grid.Ties) == len(flows), nil
+}
+
+// merge adds what one end says of its ties to what the others have said.
+func merge[M proto.Message](byTie map[string]M, more []M, tieOf func(M) string) error {
+	for _, next := range more {
+		tie := tieOf(next)
+		if first, said := byTie[tie]; said && !proto.Equal(first, next) {
+			return fmt.Errorf("tie %.200q has two descriptions", tie)
+		}
+		byTie[tie] = next
+	}
+	return nil
+}
+
+// inDoubt reports whether the lost coordinator may have committed one version more than any area
+// has installed: that is, whether every area may have prepared a plan for it.
+func (t Testimony) inDoubt(newest uint64) bool {
+	areas := slices.Collect(maps.Values(t))
+	prepared := func(area *pb.Recollection) bool { return area.InstalledVersion == newest && len(area.Prepared) > 0 }
+	return slices.ContainsFunc(areas, prepared) &&
+		!slices.ContainsFunc(areas, func(area *pb.Recollection) bool { return !prepared(area) && !area.Restored })
+}

@@ -1,0 +1,48 @@
+package publish
+
+import (
+	"errors"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// Package hostile has the lies. These are the odd things that honest areas may say.
+func TestHonestAreasDoNotContradictEachOther(t *testing.T) {
+	ties, flows := []*pb.Tie{{Name: "tie"}}, []*pb.Flow{{Tie: "tie", Mw: []float64{7}}}
+	first := &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "first", Digest: Digest(flows)}, Flows: flows}
+	second := &pb.Version{Number: 2, Key: &pb.PlanKey{Run: "second", Digest: Digest(flows), BaseVersion: 1}, Flows: flows}
+	repeat := &pb.Version{Number: 3, Key: first.Key, Flows: flows, Repeats: 1}
+	has := func(version *pb.Version, ties []*pb.Tie) *pb.Recollection {
+		return &pb.Recollection{InstalledVersion: version.Number, Installed: []*pb.Holding{{Version: version, Ties: ties}}}
+	}
+	voted := &pb.Recollection{InstalledVersion: 1, Prepared: []*pb.Holding{{Version: &pb.Version{Key: second.Key, Flows: flows}, Ties: ties}}}
+	mayHaveVoted := &pb.Recollection{InstalledVersion: 1, Prepared: []*pb.Holding{{}}}
+	givenUp := void(2).Version
+
+	for name, c := range map[string]struct {
+		areas Testimony
+		want  *pb.Version
+	}{
+		"one has not heard the decision":     {Testimony{"a": has(second, ties), "b": voted}, second},
+		"one has been restored":              {Testimony{"a": has(second, ties), "b": {Restored: true}}, second},
+		"one has forgotten its vote":         {Testimony{"a": has(second, ties), "b": mayHaveVoted}, second},
+		"one has lost its plan":              {Testimony{"a": has(second, ties), "b": has(second, nil)}, second},
+		"both ends have lost their plans":    {Testimony{"a": has(second, nil), "b": has(second, nil)}, givenUp},
+		"one has not heard of a void number": {Testimony{"a": has(givenUp, nil), "b": voted}, givenUp},
+	} {
+		if got, err := c.areas.version(2, first); err != nil || !proto.Equal(got.Version, c.want) {
+			t.Errorf("%s: got %v, %v", name, got.Version, err)
+		}
+	}
+
+	afterVoid := Testimony{"a": has(repeat, ties), "b": voted}
+	if got, err := afterVoid.version(3, first); err != nil || !proto.Equal(got.Version, repeat) {
+		t.Errorf("one has not heard of a repeat: got %v, %v", got.Version, err)
+	}
+	if _, err := afterVoid.version(3, second); !errors.Is(err, ErrContradiction) {
+		t.Errorf("a repeat that would undo version 2: got %v", err)
+	}
+}
