@@ -1,0 +1,136 @@
+"""A study with markers planted in the north's private files, and a search for them."""
+
+import base64
+import binascii
+import re
+import zlib
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from tests.catalogue.handmade import unit_document
+from tests.study.cases import write
+
+PERIODS = 4
+AREAS = ["north", "middle", "south"]
+# The ties' names are public, but the north has no business with the second, nor the south with the
+# first.
+TIES = {"upper-tie": ("north", "middle"), "lower-tie": ("middle", "south")}
+
+# It is part of the name of each of the north's units, buses and lines, and of each of its errors.
+NAME = "Zanzibarite"
+# Paid in every period whatever the north does, and far above any other number in the study. So
+# every cost or objective that the north computes is close to a small multiple of it.
+STANDING_COST = 6180339.887498949
+# The price of the unit that is at the margin.
+MARGINAL_PRICE = 14.142135623730951
+NUMBERS = {
+    "standing cost": STANDING_COST,
+    "start-up cost": 271.8281828459045,
+    "cost at full output": 577.2156649015329,
+    "price of an idle unit": 91.59655941772190,
+    "demand": 131.4159265358979,
+    "line limit": 466.9201609102990,
+    "reactance": 0.1202056903159594,
+}
+
+
+def write_study(folder: Path) -> Path:
+    ties = {
+        name: {"from": start, "to": end, "kind": "ac", "limit_mw": 60}
+        for name, (start, end) in TIES.items()
+    }
+    files = {
+        "grid.json": {"periods": PERIODS, "areas": AREAS, "ties": ties},
+        "areas/north.json": _north(),
+        "areas/middle.json": _area(50, coal=unit_document(0, 200, 25)),
+        "areas/south.json": _area(80, gas=unit_document(0, 200, 40)),
+    }
+    return write(folder, files)
+
+
+def _area(demand_mw: float, **units: dict[str, Any]) -> dict[str, Any]:
+    return {
+        "time_periods": PERIODS,
+        "demand": demand_mw,
+        "reserves": 0,
+        "thermal_generators": units,
+    }
+
+
+def _north() -> dict[str, Any]:
+    running = {"must_run": 1, "unit_on_t0": 1, "power_output_t0": 10, "time_up_t0": 5}
+    start = [{"lag": 1, "cost": NUMBERS["start-up cost"]}]
+    units = {
+        f"{NAME}-standing": unit_document(10, 10, STANDING_COST / 10, time_down_t0=0, **running),
+        f"{NAME}-base": unit_document(20, 100, NUMBERS["cost at full output"] / 100, startup=start),
+        f"{NAME}-marginal": unit_document(0, 200, MARGINAL_PRICE),
+        f"{NAME}-idle": unit_document(0, 1, NUMBERS["price of an idle unit"]),
+    }
+    units[f"{NAME}-standing"]["piecewise_production"] = [{"mw": 10, "cost": STANDING_COST}]
+    plant, town = f"{NAME}-plant", f"{NAME}-town"
+    line = {"reactance": NUMBERS["reactance"], "limit_mw": NUMBERS["line limit"]}
+    return _area(NUMBERS["demand"], **units) | {
+        "network": {
+            "load_share": {plant: 0, town: 1},
+            "lines": {f"{NAME}-line": {"from": plant, "to": town} | line},
+            "generator_bus": dict.fromkeys(units, plant),
+            "tie_bus": {"upper-tie": town},
+        }
+    }
+
+
+def search(content: bytes, numbers: Mapping[str, float]) -> set[str]:
+    """The markers in `content`: "name" for NAME, and the key of each of these numbers."""
+    found = set()
+    # A write-ahead log is mostly space that has yet to be used.
+    for layer in _layers(re.sub(rb"\0{64,}", bytes(16), content)):
+        if NAME.lower().encode() in layer.lower().replace(b"\0", b""):  # UTF-16 and -32 too
+            found.add("name")
+        held = np.abs(np.concatenate(list(_numbers_in(layer))))
+        # Nine digits survive any rounding in a solver, and are too many to match by chance.
+        found |= {key for key, value in numbers.items() if (abs(held - value) < value / 1e9).any()}
+    return found
+
+
+def _layers(content: bytes, depth: int = 3) -> Iterator[bytes]:
+    """The content, and all that is packed into it."""
+    yield content
+    if depth:
+        for inner in (*_inflated(content), *_decoded(content)):
+            yield from _layers(inner, depth - 1)
+
+
+def _inflated(content: bytes) -> Iterator[bytes]:
+    """Streams of gzip or zlib, and the members of zip files, even if they are cut short."""
+    for start in re.finditer(rb"\x1f\x8b\x08|\x78[\x01\x5e\x9c\xda]|PK\x03\x04", content):
+        stream, window = content[start.start() : start.start() + 2**20], 32 + zlib.MAX_WBITS
+        if stream.startswith(b"PK"):
+            header = 30 + sum(int.from_bytes(stream[at : at + 2], "little") for at in (26, 28))
+            stream, window = stream[header:], -zlib.MAX_WBITS
+        with suppress(zlib.error):
+            yield zlib.decompressobj(window).decompress(stream)
+
+
+def _decoded(content: bytes) -> Iterator[bytes]:
+    """Stretches of base64 or hex, at each alignment."""
+    for text in re.findall(rb"[A-Za-z0-9+/_-]{12,}", content):
+        for tail in (text[skip:] for skip in range(4)):
+            with suppress(binascii.Error):
+                yield base64.urlsafe_b64decode(tail + b"==")
+    for text in re.findall(rb"[0-9A-Fa-f]{16,}", content):
+        for tail in (text, text[1:]):
+            yield binascii.unhexlify(tail[: len(tail) // 2 * 2])
+
+
+def _numbers_in(content: bytes) -> Iterator[np.ndarray[Any, Any]]:
+    """Decimals, and a double of either byte order at each offset. Protobuf and gob write those."""
+    decimals = re.findall(rb"\d{1,20}\.\d{1,20}(?:[eE][-+]?\d{1,3})?", content)
+    yield np.array([float(decimal) for decimal in decimals])
+    for offset in range(min(8, len(content))):
+        for order in "<>":
+            doubles = np.frombuffer(content, f"{order}f8", (len(content) - offset) // 8, offset)
+            yield doubles[np.isfinite(doubles)]

@@ -1,0 +1,51 @@
+"""A cluster of single replicas, whose files a test may change before the nodes start."""
+
+import json
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from tieline.cluster import Cluster, Node, Settings, files, lifecycle, processes
+from tieline.cluster.founding import found
+
+from tests.privacy.markers import AREAS, write_study
+
+
+@contextmanager
+def founded(folder: Path) -> Iterator[Cluster]:
+    """No node is running at first, or afterwards."""
+    settings = Settings(str(write_study(folder / "study")), replicas=1)
+    cluster = found(folder / "cluster", settings, AREAS)
+    try:
+        yield cluster
+    finally:
+        lifecycle.down(cluster)
+
+
+def configure(node: Node, **fields: object) -> None:
+    files.write_json(node.config, json.loads(node.config.read_bytes()) | fields)
+
+
+def up(cluster: Cluster) -> None:
+    lifecycle.up(cluster.folder, cluster.settings)
+
+
+def stop(node: Node) -> None:
+    processes.stop(processes.find([node]).values())
+
+
+def back_up(node: Node, file: Path) -> None:
+    _maintain("backup", node, file)
+
+
+def restore(node: Node, file: Path) -> None:
+    """Starts the replica again with nothing but the backup. Its disk is kept as `data.lost`."""
+    stop(node)
+    node.data_dir.rename(node.data_dir.with_suffix(".lost"))
+    _maintain("restore", node, file)
+    processes.start(node)
+
+
+def _maintain(verb: str, node: Node, file: Path) -> None:
+    subprocess.run([processes.program("tielined"), verb, node.config, file], check=True)

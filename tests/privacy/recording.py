@@ -1,0 +1,167 @@
+"""A real cluster is taken through every kind of run and failure, with its border recorded."""
+
+import json
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, suppress
+from dataclasses import dataclass, field
+from datetime import timedelta
+from pathlib import Path
+from typing import Any
+
+import pytest
+from google.protobuf.message import Message
+from tieline.area.audit import audit
+from tieline.client import BadRequestError, Coordinator, Gateway
+from tieline.cluster import Cluster, processes, results
+from tieline.study import load_study, read_result
+from tieline.v1 import border_pb2 as border
+from tieline.v1.coordinator_pb2 import Run
+
+from tests.catalogue.handmade import unit_document
+from tests.privacy import nodes
+from tests.privacy.markers import NAME, NUMBERS
+from tests.privacy.wiretap import Connection, Half, Wiretap
+from tests.waiting import PATIENCE_S, eventually
+
+DEADLINE = timedelta(seconds=PATIENCE_S)
+_END_OF_STREAM = 2  # A flag in the Connect protocol's envelope. The payload is then JSON.
+
+
+def _wish(word: str) -> dict[str, Any]:
+    """A patch that adds a unit whose name tells the Saboteur what to do."""
+    return {
+        "thermal_generators": {word: unit_document(0, 1, 99)},
+        "network": {"generator_bus": {word: f"{NAME}-plant"}},
+    }
+
+
+# The north's private patches, by scenario.
+PATCHES = {
+    "bad-patch": {"thermal_generators": {f"{NAME}-base": {"must_run": "perhaps"}}},
+    "stuck-unit": {
+        "thermal_generators": {
+            f"{NAME}-base": {"must_run": 1, "time_down_t0": 1, "time_down_minimum": 9}
+        }
+    },
+    "short-area": {"demand": 450},
+    "raising-solver": _wish("raise"),
+    "lying-solver": _wish("lie"),
+    "killed-worker": _wish("die"),
+}
+
+
+@dataclass
+class Recording:
+    """What is left once the cluster is down."""
+
+    cluster: Cluster
+    connections: list[Connection]
+    runs: dict[str, Run] = field(default_factory=dict)
+    # The text of the north's errors as its own gateway gives them, by scenario.
+    failures: dict[str, str] = field(default_factory=dict)
+    north_cost: float = 0.0
+
+    def messages(self) -> Iterator[tuple[str, Message]]:
+        """Each message in either direction, with the area that sent or received it."""
+        for connection in self.connections:
+            for request, response in connection.calls():
+                for message in _decode(request, response):
+                    yield connection.area, message
+
+    def markers(self) -> dict[str, float]:
+        return NUMBERS | {"total cost": self.north_cost}
+
+
+def record(folder: Path) -> Recording:
+    with ExitStack() as last, nodes.founded(folder) as cluster, pytest.MonkeyPatch.context() as env:
+        wiretap = last.enter_context(closing(Wiretap(cluster)))
+        env.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+        for node in cluster.nodes:
+            if node.role == "worker":
+                nodes.configure(node, solver="tests.privacy.saboteur:Saboteur")
+            elif node.area:
+                nodes.configure(node, coordinator=[wiretap.addresses[node.area]])
+        nodes.up(cluster)
+        recording = Recording(cluster, wiretap.connections)
+        with Coordinator(cluster.endpoint()) as desk, Gateway(cluster.endpoint("north")) as north:
+            _Script(recording, desk, north).play()
+    return recording
+
+
+@dataclass
+class _Script:
+    recording: Recording
+    coordinator: Coordinator
+    north: Gateway
+
+    def play(self) -> None:
+        cluster, runs = self.recording.cluster, self.recording.runs
+        study, replica = load_study(Path(cluster.settings.study)), cluster.replicas(None)[0]
+        for scenario, patch in PATCHES.items():
+            # Not through the study's folder: the command line would refuse a bad patch itself.
+            self.north.load_area(json.dumps(patch).encode(), scenario)
+            self.coordinator.load_grid(study.grid.message(), scenario)
+        nodes.back_up(replica, backup := replica.folder / "backup")
+
+        runs["day-ahead"] = self._run()
+        results.save_run(cluster, runs["day-ahead"], result := cluster.folder / "result")
+        self.recording.north_cost = audit(study, read_result(result)).area_costs["north"] or 0
+        runs["intraday"] = self._run(from_period=1)
+        runs["what-if"] = self._run(what_if=True)
+        for scenario in ("bad-patch", "stuck-unit", "short-area", "raising-solver"):
+            runs[scenario] = self._run(scenario=scenario)
+        runs["lying-solver"] = self._run_until_rejected()
+        runs["killed-worker"] = self._run_past_a_death()
+        self.recording.failures = {name: self._failure(run) for name, run in runs.items()}
+
+        nodes.restore(replica, backup)  # The areas must now tell what they remember.
+        assert self.coordinator.schedule().version == runs["killed-worker"].version
+
+    def _run(self, **request: Any) -> Run:
+        return self.coordinator.follow(self.coordinator.submit(DEADLINE, **request))
+
+    def _run_until_rejected(self) -> Run:
+        run = self.coordinator.submit(DEADLINE, scenario="lying-solver")
+        eventually(lambda: self._sent(border.Answer.STATUS_NOT_CONFIRMED))
+        return self.coordinator.cancel(run.id)
+
+    def _run_past_a_death(self) -> Run:
+        cluster = self.recording.cluster
+        run = self.coordinator.submit(DEADLINE, scenario="killed-worker")
+        eventually(lambda: not processes.find([cluster.node("north-worker-0")]))
+        nodes.up(cluster)
+        return self.coordinator.follow(run)
+
+    def _sent(self, status: border.Answer.Status.ValueType) -> bool:
+        messages = (message for _, message in self.recording.messages())
+        return any(isinstance(m, border.Report) and m.answer.status == status for m in messages)
+
+    def _failure(self, run: Run) -> str:
+        with suppress(BadRequestError):
+            return self.north.failure(run.id)
+        return ""
+
+
+def _decode(request: Half, response: Half) -> Iterator[Message]:
+    """Reads a call of the Connect protocol. Anything but the border's own calls is an error."""
+    path = dict(request.headers)[":path"]
+    if path == "/tieline.v1.BorderService/Inquire":
+        yield border.Inquiry.FromString(request.body)
+        if (":status", "200") in response.headers:
+            yield border.Decisions.FromString(response.body)
+    else:
+        assert path == "/tieline.v1.BorderService/Attend"
+        for flags, payload in _envelopes(request.body):
+            assert flags == 0
+            yield border.Report.FromString(payload)
+        for flags, payload in _envelopes(response.body):
+            if flags != _END_OF_STREAM:
+                yield border.Instruction.FromString(payload)
+
+
+def _envelopes(body: bytes) -> Iterator[tuple[int, bytes]]:
+    """Each whole one: a byte of flags, four of length, and the payload."""
+    start = 0
+    while (end := start + 5 + int.from_bytes(body[start + 1 : start + 5])) <= len(body):
+        yield body[start], body[start + 5 : end]
+        start = end

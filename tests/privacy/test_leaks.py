@@ -1,0 +1,164 @@
+"""Only tie-line values, multipliers and residuals ever leave an area's nodes."""
+
+import base64
+import gzip
+import io
+import struct
+import zlib
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import numpy as np
+import pytest
+from google.protobuf.message import Message
+from google.protobuf.unknown_fields import UnknownFieldSet
+from tieline.cluster import Node
+from tieline.v1.border_pb2 import Answer, Instruction, Report, Task
+from tieline.v1.coordinator_pb2 import Run
+
+from tests.privacy.markers import (
+    AREAS,
+    MARGINAL_PRICE,
+    NAME,
+    NUMBERS,
+    PERIODS,
+    STANDING_COST,
+    TIES,
+    search,
+)
+from tests.privacy.recording import PATCHES, Recording, record
+
+pytestmark = pytest.mark.xdist_group("leaks")  # They share one cluster.
+
+
+@pytest.fixture(scope="module")
+def recording(tmp_path_factory: pytest.TempPathFactory) -> Recording:
+    return record(tmp_path_factory.mktemp("recording"))
+
+
+def traffic(recording: Recording) -> bytes:
+    """Every byte that crossed, and the same again as headers and bodies without their framing."""
+    parts = []
+    for connection in recording.connections:
+        parts += [bytes(connection.sent), bytes(connection.received)]
+        for half in (half for call in connection.calls() for half in call):
+            parts += [repr(half.headers).encode(), half.body]
+    return b"\n".join(parts)
+
+
+def files_of(members: Iterable[Node]) -> bytes:
+    """Logs, backups and stores. A write-ahead log still has what was deleted from the database."""
+    paths = [path for node in members for path in node.folder.rglob("*") if path.is_file()]
+    return b"\n".join(path.read_bytes().rstrip(b"\0") for path in paths)
+
+
+def values(message: Message) -> Iterator[Any]:
+    """Every string and number in a message, which must have no field outside the schema."""
+    assert not len(UnknownFieldSet(message))
+    for field, content in message.ListFields():
+        for value in content if field.is_repeated else [content]:
+            yield from values(value) if isinstance(value, Message) else [value]
+
+
+def test_the_recording_covers_every_kind_of_ending(recording: Recording) -> None:
+    assert {name: (run.outcome, run.refusal) for name, run in recording.runs.items()} == {
+        "day-ahead": (Run.OUTCOME_COMMITTED, 0),
+        "intraday": (Run.OUTCOME_COMMITTED, 0),
+        "what-if": (Run.OUTCOME_EVALUATED, 0),
+        "bad-patch": (Run.OUTCOME_REFUSED, Run.REFUSAL_BAD_INPUT),
+        "stuck-unit": (Run.OUTCOME_REFUSED, Run.REFUSAL_NO_AGREEMENT),
+        "short-area": (Run.OUTCOME_REFUSED, Run.REFUSAL_NO_AGREEMENT),
+        "raising-solver": (Run.OUTCOME_REFUSED, Run.REFUSAL_AREA_FAILED),
+        "lying-solver": (Run.OUTCOME_REFUSED, Run.REFUSAL_CANCELLED),
+        "killed-worker": (Run.OUTCOME_COMMITTED, 0),
+    }
+
+
+def test_the_recording_covers_every_kind_of_message(recording: Recording) -> None:
+    messages = [message for area, message in recording.messages() if area == "north"]
+    for kind in (Report, Instruction):
+        seen = {message.WhichOneof("body") for message in messages if isinstance(message, kind)}
+        assert seen == {field.name for field in kind.DESCRIPTOR.oneofs_by_name["body"].fields}
+    tasks = {message.order.task.kind for message in messages if isinstance(message, Instruction)}
+    assert tasks == set(Task.Kind.values())
+    statuses = {message.answer.status for message in messages if isinstance(message, Report)}
+    assert statuses >= set(Answer.Status.values()) - {Answer.STATUS_STATE_LOST}
+
+
+def test_no_marker_crosses_the_border(recording: Recording) -> None:
+    assert search(traffic(recording), recording.markers()) == set()
+
+
+def test_no_marker_is_stored_or_logged_outside_its_area(recording: Recording) -> None:
+    outside = [node for node in recording.cluster.nodes if node.area != "north"]
+    assert search(files_of(outside), recording.markers()) == set()
+
+
+def test_no_number_that_crosses_is_even_close_to_a_total_cost(recording: Recording) -> None:
+    # An objective differs from round to round, so no search for a fixed number would find it.
+    totals = STANDING_COST * np.arange(1, PERIODS + 1)
+    assert recording.north_cost == pytest.approx(totals[-1], rel=1e-3)
+    numbers = [v for _, m in recording.messages() for v in values(m) if isinstance(v, float)]
+    assert not np.isclose(np.abs(numbers)[:, None], totals, rtol=0.01).any()
+
+
+def test_an_area_sends_and_is_sent_no_names_but_those_of_its_ties(recording: Recording) -> None:
+    public = {run.id for run in recording.runs.values()} | PATCHES.keys()
+    for area in AREAS:
+        own = {name for tie, ends in TIES.items() if area in ends for name in (tie, *ends)}
+        crossed = (values(message) for party, message in recording.messages() if party == area)
+        names = {value for message in crossed for value in message if isinstance(value, str)}
+        assert names - public == own
+
+
+def test_an_area_is_sent_terms_for_its_own_ties_only(recording: Recording) -> None:
+    for area, message in recording.messages():
+        if isinstance(message, Instruction) and message.order.HasField("task"):
+            task, brief = message.order.task, message.order.brief
+            size = sum(area in ends for ends in TIES.values()) * (PERIODS - brief.from_period)
+            assert {len(task.targets_mw), len(task.multipliers), len(task.tie_weights)} <= {0, size}
+
+
+def test_an_area_sends_only_the_protocols_own_headers(recording: Recording) -> None:
+    requests = [request for c in recording.connections for request, _ in c.calls()]
+    assert {name for request in requests for name, _ in request.headers} <= {
+        *(":authority", ":method", ":path", ":scheme", "user-agent"),
+        *("accept-encoding", "content-length", "content-type"),
+        *("connect-accept-encoding", "connect-protocol-version", "connect-timeout-ms"),
+    }
+
+
+def test_the_same_search_finds_every_marker_in_its_own_area(recording: Recording) -> None:
+    gateway = files_of(recording.cluster.replicas("north"))
+    assert search(gateway, recording.markers()) == {"name", *recording.markers()}
+    for scenario in ("bad-patch", "stuck-unit", "raising-solver", "lying-solver"):
+        assert NAME in recording.failures[scenario]
+
+
+def test_multipliers_do_reveal_the_marginal_price(recording: Recording) -> None:
+    """A documented limit. It also shows that the search can read the wire and the checkpoints."""
+    price = {"price": MARGINAL_PRICE}
+    assert search(traffic(recording), price) == {"price"}
+    assert search(files_of(recording.cluster.replicas(None)), price) == {"price"}
+
+
+def zipped(number: float) -> bytes:
+    np.savez_compressed(buffer := io.BytesIO(), number)
+    return buffer.getvalue()
+
+
+@pytest.mark.parametrize(
+    ("leak", "marker"),
+    [
+        (NAME.upper().encode("utf-16"), "name"),
+        (NAME.encode().hex().encode(), "name"),
+        (base64.b64encode(gzip.compress(NAME.encode())), "name"),
+        (f"{STANDING_COST:.10e}".encode(), "standing cost"),
+        (struct.pack(">d", -STANDING_COST), "standing cost"),
+        (zlib.compress(struct.pack("<xd", STANDING_COST)), "standing cost"),
+        (zipped(STANDING_COST), "standing cost"),
+    ],
+    ids=["utf-16", "hex", "base64-gzip", "decimal", "big-endian", "zlib", "zip"],
+)
+def test_the_search_sees_through_encodings(leak: bytes, marker: str) -> None:
+    assert search(b"noise" + leak + b" noise", NUMBERS) == {marker}
