@@ -1,0 +1,161 @@
+package hostile
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"tieline/internal/coordinator"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/machine"
+	"tieline/internal/publish"
+	"tieline/internal/sim/toy"
+	"tieline/internal/store"
+)
+
+// memory is a store that never fails. Package sim has one that does.
+type memory map[string][]byte
+
+func (m memory) keys(span store.Span) []string {
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(m)), func(key string) bool {
+		return key != span.Key && !(span.Prefix && strings.HasPrefix(key, span.Key))
+	})
+	if span.Last > 0 {
+		return keys[max(0, len(keys)-span.Last):]
+	}
+	return keys
+}
+
+func (m memory) Read(_ context.Context, spans []store.Span) ([][]store.Entry, error) {
+	found := make([][]store.Entry, len(spans))
+	for i, span := range spans {
+		for _, key := range m.keys(span) {
+			found[i] = append(found[i], store.Entry{Key: key, Value: m[key]})
+		}
+	}
+	return found, nil
+}
+
+func (m memory) Write(_ context.Context, change store.Change) (bool, error) {
+	for _, condition := range change.If {
+		value, exists := m[condition.Key]
+		if exists != condition.Exists || condition.Value != nil && !bytes.Equal(value, condition.Value) {
+			return false, nil
+		}
+	}
+	for _, span := range change.Delete {
+		for _, key := range m.keys(span) {
+			delete(m, key)
+		}
+	}
+	for _, entry := range change.Put {
+		m[entry.Key] = entry.Value
+	}
+	return true, nil
+}
+
+// bench is the production coordinator on one thread, with the toy method. It is its machine.Host.
+type bench struct {
+	coordinator.Desk
+	t       testing.TB
+	store   memory
+	now     time.Time
+	epoch   uint64
+	errands []machine.Errand
+
+	machine coordinator.Machine
+	// sent has the instructions that have yet to be looked at, oldest first.
+	sent []letter
+}
+
+type letter struct {
+	area string
+	*pb.Instruction
+}
+
+func newBench(t testing.TB) *bench {
+	b := &bench{t: t, store: memory{}, now: time.Unix(1e9, 0)}
+	b.Desk = coordinator.Desk{Ledger: publish.Ledger{Store: b.store}, Now: b.Now, Random: func() uint64 { return 0 }}
+	return b
+}
+
+func (b *bench) Now() time.Time { return b.now }
+
+func (b *bench) Go(errand machine.Errand) { b.errands = append(b.errands, errand) }
+
+// Write takes the log. The leader survives a run's panic, but must not have cause to.
+func (b *bench) Write(line []byte) (int, error) {
+	b.t.Errorf("the coordinator logged: %s", line)
+	return len(line), nil
+}
+
+// lead begins a term.
+func (b *bench) lead() {
+	b.epoch++
+	var err error
+	b.machine, err = coordinator.Start(b.t.Context(), coordinator.Term{
+		Epoch: b.epoch, Host: b, Ledger: b.Ledger, Method: toy.Method(2),
+		Send: func(area string, instruction *pb.Instruction) { b.sent = append(b.sent, letter{area, instruction}) },
+		Log:  slog.New(slog.NewTextHandler(b, &slog.HandlerOptions{Level: slog.LevelError})),
+
+		RaiseEpoch: func(_ context.Context, above uint64) error { b.epoch = above; return nil },
+		Resign:     func() {},
+	})
+	must(b.t, err)
+}
+
+func (b *bench) submit() string {
+	b.now = b.now.Add(time.Millisecond) // which gives the run an id of its own
+	run, err := b.Submit(b.t.Context(), &pb.SubmitRunRequest{Deadline: durationpb.New(time.Minute)})
+	must(b.t, err)
+	b.machine.Refresh()
+	return run.Id
+}
+
+// serve hands out the instructions until there are no more.
+func (b *bench) serve(areas func(letter)) {
+	b.machine.Tick()
+	for events := 0; len(b.errands)+len(b.sent) > 0; events++ {
+		if events > 1000 {
+			b.t.Fatal("the coordinator does not come to rest")
+		}
+		if len(b.errands) > 0 {
+			errand := b.errands[0]
+			b.errands = b.errands[1:]
+			errand(b.t.Context())()
+		} else {
+			next := b.sent[0]
+			b.sent = b.sent[1:]
+			areas(next)
+		}
+	}
+}
+
+func (b *bench) reply(to letter, report *pb.Report) {
+	b.machine.Receive(to.area, altered(report, func(r *pb.Report) { r.Epoch, r.Sequence = to.Epoch, to.Sequence }))
+}
+
+// obey is what an honest area does.
+func (b *bench) obey(l letter) {
+	switch order := l.GetOrder(); {
+	case order.GetTask() != nil:
+		answer := obliging(order.GetTask())
+		answer.Residual = float64(b.now.UnixMilli() % 100) // which gives each run other flows
+		b.reply(l, &pb.Report{Body: &pb.Report_Answer{Answer: answer}})
+	case order.GetPrepare() != nil:
+		b.reply(l, &pb.Report{Body: &pb.Report_Vote{Vote: pb.Vote_VOTE_PREPARED}})
+	}
+}
+
+func (b *bench) outcome(id string) pb.Run_Outcome {
+	run, err := b.Ledger.Run(b.t.Context(), id)
+	must(b.t, err)
+	return run.Outcome
+}
