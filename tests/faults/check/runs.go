@@ -1,0 +1,145 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"tieline/tests/faults/record"
+)
+
+const (
+	// hopeless is a deadline in which no cluster can finish one round.
+	hopeless = time.Millisecond
+	// decisionTime is the longest that an undisturbed coordinator may take from prepare to decide.
+	decisionTime = 2 * time.Second
+	// aftermath is how long a fault may still be felt once its healing has begun.
+	aftermath = 15 * time.Second
+)
+
+// oneOutcome: a key names one run, which has one deadline, and one outcome that never changes.
+func oneOutcome(h *history, complain complain) {
+	for _, r := range h.runs {
+		if r.Outcome == "" {
+			complain("%s has no outcome", r)
+		}
+		for _, call := range r.calls {
+			heard, full := call.Run, call.Op != record.Command
+			switch {
+			case heard.ID == "":
+			case heard.ID != r.ID, full && !heard.Deadline.Equal(r.Deadline):
+				complain("%s returned run %s due at %s, not %s", describe(call), heard.ID, clock(heard.Deadline), r)
+			case heard.Outcome == "":
+				if r.Outcome != "" && call.Start.After(r.known.End) {
+					complain("%s shows no outcome, though one was known at %s", describe(call), clock(r.known.End))
+				}
+			case heard.Decision != r.Decision, full && heard.Flows != r.Flows:
+				complain("%s says %+v, but another reply said %+v", describe(call), heard, r.Run)
+			}
+		}
+	}
+}
+
+// deadline: a run that cannot have finished by its deadline is refused.
+func deadline(h *history, complain complain) {
+	for _, r := range h.runs {
+		if r.Submitted.IsZero() {
+			continue
+		}
+		if given := r.Deadline.Sub(r.Submitted); (given - r.request.Deadline).Abs() > time.Millisecond {
+			complain("%s asked for %s and was given %s", r, r.request.Deadline, given)
+		}
+		if r.Outcome == record.Refused && r.Reason == "" {
+			complain("%s was refused without a reason", r)
+		}
+		if r.Outcome != record.Committed {
+			continue
+		}
+		life := record.Span{Start: r.Submitted, End: r.Deadline}
+		if r.request.Deadline <= hopeless || slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
+			return len(f.Disables) > 0 && f.Contains(life)
+		}) {
+			complain("%s committed, but cannot have been prepared by %s", r, clock(r.Deadline))
+		}
+		// A run prepared in time may be decided late, but only if something held up the coordinator.
+		late := record.Span{Start: r.Deadline.Add(-aftermath), End: r.Decided}
+		if r.Decided.Sub(r.Deadline) > decisionTime && !h.faulty(late, h.hitsCoordinator) {
+			complain("%s committed %s after its deadline", r, r.Decided.Sub(r.Deadline))
+		}
+	}
+}
+
+func (h *history) hitsCoordinator(f record.Fault) bool {
+	return slices.ContainsFunc(f.Nodes, func(node string) bool {
+		return h.Setup.Groups[node] == record.Coordinator
+	})
+}
+
+// noQuorumNoWord: a group that cannot write acknowledges nothing, and nothing commits without it.
+func noQuorumNoWord(h *history, complain complain) {
+	for _, fault := range h.Faults {
+		for _, r := range h.runs {
+			if len(fault.Disables) == 0 || !r.known.Start.After(fault.Start) {
+				continue
+			}
+			for _, call := range r.calls {
+				accepted := call.Run.ID != "" && slices.Contains(fault.Disables, record.Coordinator)
+				if fault.Contains(call.Span) && (accepted || call.Run.Outcome == record.Committed) {
+					complain("%s succeeded during the %s of %v", describe(call), fault.Kind, fault.Nodes)
+				}
+			}
+		}
+	}
+}
+
+// survives: no fault makes a run fail that has time to wait for it to pass.
+func survives(h *history, complain complain) {
+	for _, r := range h.runs {
+		cancelled := slices.ContainsFunc(r.calls, func(c record.Call) bool { return c.Op == record.Cancel })
+		switch {
+		case r.Outcome != record.Refused:
+		case r.Refusal == "cancelled" && cancelled:
+		case r.Refusal == "deadline" && r.request.Deadline < record.Patient:
+		// Every scenario has a schedule, but not from every past.
+		case r.Refusal == "no agreement" && r.request.FromPeriod > 0:
+		default:
+			complain("%s was refused at %s (%s): %s", r, clock(r.Decided), r.Refusal, r.Reason)
+		}
+	}
+}
+
+// resumes: a run never falls back from progress that it has reported.
+//
+// An intraday run is exempt if its base has moved, since it then has another problem to solve.
+func resumes(h *history, complain complain) {
+	for _, r := range h.runs {
+		if r.request.FromPeriod > 0 && h.overtaken(r) {
+			continue
+		}
+		var furthest record.Call
+		for _, call := range r.calls {
+			if call.Run.ID == "" || call.Op == record.Command {
+				continue
+			}
+			if call.Start.After(furthest.End) && fellBack(furthest.Run, call.Run) {
+				complain("%s shows round %d (%s), after %s showed round %d (%s)", describe(call),
+					call.Run.Round, call.Run.Stage, describe(furthest), furthest.Run.Round, furthest.Run.Stage)
+				break
+			}
+			if call.Run.Round > furthest.Run.Round {
+				furthest = call
+			}
+		}
+	}
+}
+
+func fellBack(before, after record.Run) bool {
+	pricing := func(r record.Run) bool { return r.Stage == "queued" || r.Stage == "price" }
+	return after.Round < before.Round || before.Round > 0 && !pricing(before) && pricing(after)
+}
+
+// overtaken reports whether another run may have committed while this one was open.
+func (h *history) overtaken(r *run) bool {
+	return slices.ContainsFunc(h.runs, func(other *run) bool {
+		return other != r && other.Outcome == record.Committed && other.known.Overlaps(r.known)
+	})
+}

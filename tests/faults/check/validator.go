@@ -1,0 +1,71 @@
+package check
+
+import (
+	"bytes"
+	_ "embed"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+
+	"tieline/tests/faults/record"
+)
+
+// Result is a version or a what-if, put together from what the clients read.
+type Result struct {
+	Name       string                     `json:"name"`
+	Version    uint64                     `json:"version"`
+	Scenario   string                     `json:"scenario"`
+	FromPeriod uint32                     `json:"from_period"`
+	Flows      record.Flows               `json:"flows"`
+	Plans      map[string]json.RawMessage `json:"plans"`
+}
+
+// Validate returns what is wrong with the results.
+type Validate func([]Result) ([]string, error)
+
+//go:embed audit.py
+var auditScript string
+
+// Validator audits results against a study, and leaves them in a folder for other tools to check.
+func Validator(study, folder string) Validate {
+	return func(results []Result) (violations []string, err error) {
+		input, err := json.Marshal(results)
+		if err != nil {
+			return nil, err
+		}
+		audit := exec.Command("python", "-c", auditScript, study, folder)
+		audit.Stdin, audit.Stderr = bytes.NewReader(input), os.Stderr
+		output, err := audit.Output()
+		for line := range strings.Lines(string(output)) {
+			violations = append(violations, strings.TrimSpace(line))
+		}
+		return violations, err
+	}
+}
+
+// feasible: every plan obeys its area's files, and an intraday version keeps its predecessor's past.
+func feasible(h *history, complain complain) {
+	results := []Result{}
+	for _, r := range h.scheduled() {
+		result := Result{
+			Name: r.request.Key, Version: r.Version, Scenario: r.request.Scenario,
+			FromPeriod: r.request.FromPeriod, Flows: h.flows(r.Flows), Plans: map[string]json.RawMessage{},
+		}
+		if r.Version != 0 {
+			result.Name = fmt.Sprint("version-", r.Version)
+		}
+		for area, digest := range h.plans[r] {
+			result.Plans[area] = h.Bodies[digest]
+		}
+		results = append(results, result)
+	}
+	violations, err := h.validate(results)
+	if err != nil {
+		complain("the validator failed: %v", err)
+	}
+	for _, violation := range violations {
+		complain("%s", violation)
+	}
+}

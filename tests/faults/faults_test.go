@@ -1,0 +1,74 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"tieline/tests/faults/check"
+	"tieline/tests/faults/nemesis"
+	"tieline/tests/faults/record"
+)
+
+// TestPromisesHoldUnderFaults is the short run. It needs `make install`, and .venv/bin on the path.
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a real cluster")
+	}
+	f := keptOnFailure(t)
+	short := trial{areas: 3, workers: 1, daemon: "tielined", Plan: nemesis.Plan{
+		Seed: 1, Storm: 1,
+		Stories: []string{"every-leader", "forgetful-majority", "island", "blackout"},
+	}}
+	if err := short.run(t.Context(), f); err != nil {
+		t.Error(err)
+	}
+	history, err := record.Read(f.record())
+	if err != nil {
+		t.Fatal(err)
+	}
+	validate := check.Validator(f.study(), f.results())
+	report := check.All(history, validate)
+	delete(report.Broken, check.Prompt)
+	if t.Log(report); !report.Kept() {
+		t.Fatal("a promise was broken")
+	}
+
+	dropUnits(t, history)
+	if check.All(history, validate).Broken["feasible"] == nil {
+		t.Error("the validator accepts a plan without its thermal units")
+	}
+}
+
+func keptOnFailure(t *testing.T) folder {
+	parent, err := os.MkdirTemp("", "tieline-faults-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("the record and the logs are in", parent)
+		} else {
+			os.RemoveAll(parent)
+		}
+	})
+	return folder(filepath.Join(parent, "run"))
+}
+
+// dropUnits spoils one plan in a way that only the validator can see.
+func dropUnits(t *testing.T, history *record.Record) {
+	read := history.Calls[slices.IndexFunc(history.Calls, func(c record.Call) bool {
+		return c.Op == record.ReadPlan && c.Version > 0
+	})]
+	var plan map[string]any
+	err := json.Unmarshal(history.Bodies[read.Body], &plan)
+	if err == nil {
+		plan["thermal"] = struct{}{}
+		history.Bodies[read.Body], err = json.Marshal(plan)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,191 @@
+// Package load keeps a cluster busy with runs and reads, and records every call.
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tieline/tests/faults/record"
+	"tieline/tests/faults/testbed"
+)
+
+// patience is how long a duty may take. It is the time that a replica has to rejoin.
+const patience = 2 * time.Minute
+
+// Load is all the clients of one cluster.
+type Load struct {
+	cluster   *testbed.Layout
+	log       *record.Writer
+	seed      uint64
+	scenarios []string
+	periods   int
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	readers    sync.WaitGroup
+	dispatches sync.WaitGroup
+	// Each run holds busy for reading, so that Quiet can wait for them all.
+	busy      sync.RWMutex
+	finishing atomic.Bool
+	keys      atomic.Uint64
+	latest    atomic.Uint64
+
+	mu       sync.Mutex
+	owed     map[*record.Window]chan struct{}
+	accepted map[record.Request]string
+}
+
+// Start sets the clients to work on a cluster that has the study loaded.
+func Start(
+	ctx context.Context, cluster *testbed.Layout, study string, seed uint64, log *record.Writer,
+) (*Load, error) {
+	l := &Load{
+		cluster: cluster, log: log, seed: seed, scenarios: []string{""},
+		owed: map[*record.Window]chan struct{}{}, accepted: map[record.Request]string{},
+	}
+	if err := l.readStudy(study); err != nil {
+		return nil, err
+	}
+	l.ctx, l.cancel = context.WithCancel(ctx)
+	for _, node := range cluster.Replicas() {
+		l.readers.Go(func() { l.keepReading(node, Random(seed, "reader of "+node.Name)) })
+	}
+	for _, d := range dispatchers {
+		l.dispatches.Go(func() { l.keepDispatching(d, Random(seed, d.name)) })
+	}
+	return l, nil
+}
+
+func (l *Load) readStudy(study string) error {
+	var grid struct {
+		Periods int
+		Ties    map[string]record.Tie
+	}
+	err := testbed.ReadJSON(filepath.Join(study, "grid.json"), &grid)
+	scenarios, listing := os.ReadDir(filepath.Join(study, "scenarios"))
+	for _, scenario := range scenarios {
+		l.scenarios = append(l.scenarios, scenario.Name())
+	}
+	l.periods = grid.Periods
+	setup := record.Setup{Seed: l.seed, Ties: grid.Ties, Groups: map[string]string{}}
+	for _, node := range l.cluster.Replicas() {
+		setup.Groups[node.Name] = node.Group()
+	}
+	l.log.Add(record.Entry{Setup: &setup})
+	return errors.Join(err, listing)
+}
+
+// Random gives each actor its own stream, so that its choices do not depend on the others' timing.
+func Random(seed uint64, actor string) *rand.Rand {
+	var key [32]byte
+	for i, b := range fmt.Append(nil, seed, "/", actor) {
+		key[i%len(key)] += b
+	}
+	return rand.New(rand.NewChaCha8(key))
+}
+
+// Pick chooses one at random.
+func Pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }
+
+// Between draws a time at random.
+func Between(random *rand.Rand, low, high time.Duration) time.Duration {
+	return low + time.Duration(random.Int64N(int64(high-low)))
+}
+
+// Sleep waits, unless the context ends first.
+func Sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// Latest is the highest version that any run is known to have committed.
+func (l *Load) Latest() uint64 { return l.latest.Load() }
+
+func (l *Load) notice(call record.Call) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.latest.Store(max(l.latest.Load(), call.Run.Version))
+	if call.Op == record.Submit && call.Code == "" {
+		l.accepted[call.Request] = call.Run.ID
+	}
+	for window, done := range l.owed {
+		if call.Fulfils(*window) {
+			close(done)
+			delete(l.owed, window)
+		}
+	}
+}
+
+// AwaitCommit waits until a run submitted from now on has committed.
+func (l *Load) AwaitCommit() error { return l.await(record.MustCommit, "") }
+
+// AwaitServing waits until each of the replicas has done a duty of reading.
+func (l *Load) AwaitServing(duty record.Duty, replicas ...*testbed.Node) error {
+	errs := make([]error, len(replicas))
+	var waits sync.WaitGroup
+	for i, node := range replicas {
+		waits.Go(func() { errs[i] = l.await(duty, node.Name) })
+	}
+	waits.Wait()
+	return errors.Join(errs...)
+}
+
+func (l *Load) await(duty record.Duty, node string) (err error) {
+	window := &record.Window{Span: record.Span{Start: record.Now()}, Duty: duty, Node: node}
+	done := make(chan struct{})
+	l.mu.Lock()
+	l.owed[window] = done
+	l.mu.Unlock()
+	select {
+	case <-done:
+	case <-time.After(patience):
+		err = fmt.Errorf("%s did not %s within %s", cmp.Or(node, "the cluster"), duty, patience)
+	case <-l.ctx.Done():
+		return l.ctx.Err()
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.owed, window)
+	window.End = record.Now()
+	l.log.Add(record.Entry{Window: window})
+	return err
+}
+
+// Quiet waits for the runs under way, and starts no others until resume is called.
+func (l *Load) Quiet() (resume func()) {
+	l.busy.Lock()
+	return l.busy.Unlock
+}
+
+// Finish expects a healed cluster to work, lets the runs end, reads everything back, and stops.
+func (l *Load) Finish() error {
+	defer l.Stop()
+	if err := l.AwaitServing(record.MustServeLatest, l.cluster.Replicas()...); err != nil {
+		return err
+	}
+	if err := l.AwaitCommit(); err != nil {
+		return err
+	}
+	l.finishing.Store(true)
+	defer time.AfterFunc(2*patience, l.cancel).Stop()
+	l.dispatches.Wait()
+	l.readBack()
+	return l.ctx.Err()
+}
+
+// Stop abandons whatever the clients are doing.
+func (l *Load) Stop() {
+	l.cancel()
+	l.dispatches.Wait()
+	l.readers.Wait()
+}

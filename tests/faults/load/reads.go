@@ -1,0 +1,64 @@
+package load
+
+import (
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tieline/tests/faults/record"
+	"tieline/tests/faults/testbed"
+)
+
+// keepReading reads from one replica. It does not wait out a slow reply, because the reads most
+// likely to be stale are those sent to a paused or cut-off replica after the others have moved on.
+func (l *Load) keepReading(node *testbed.Node, random *rand.Rand) {
+	for l.ctx.Err() == nil {
+		read, version := l.readSchedule, uint64(0)
+		if node.Gateway != nil && random.IntN(4) == 0 {
+			read = l.readPlan
+		}
+		switch latest, draw := l.Latest(), random.Uint64(); draw % 8 {
+		case 0:
+			version = latest
+		case 1:
+			version = latest + 1
+		case 2:
+			version = 1 + draw/8%max(latest, 1)
+		}
+		replied := make(chan struct{})
+		l.readers.Go(func() {
+			defer close(replied)
+			read(node, version)
+		})
+		select {
+		case <-replied:
+		case <-time.After(300 * time.Millisecond):
+		}
+		Sleep(l.ctx, Between(random, 0, 200*time.Millisecond))
+	}
+}
+
+// readBack asks every replica for every version, and submits every key once more.
+func (l *Load) readBack() {
+	var reads sync.WaitGroup
+	for _, node := range l.cluster.Replicas() {
+		reads.Go(func() {
+			only := []*testbed.Node{node}
+			for version := uint64(1); version <= l.Latest(); version++ {
+				l.anyOf(only, func(n *testbed.Node) record.Call { return l.readSchedule(n, version) })
+				if node.Gateway != nil {
+					l.anyOf(only, func(n *testbed.Node) record.Call { return l.readPlan(n, version) })
+				}
+			}
+		})
+	}
+	l.mu.Lock()
+	accepted := maps.Clone(l.accepted)
+	l.mu.Unlock()
+	for request, id := range accepted {
+		l.insist(record.Follow, request, id)
+		l.insist(record.Submit, request, "")
+	}
+	reads.Wait()
+}

@@ -1,0 +1,152 @@
+// Faults runs a real cluster under load and faults, and checks the record against PROMISES.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tieline/tests/faults/check"
+	"tieline/tests/faults/load"
+	"tieline/tests/faults/nemesis"
+	"tieline/tests/faults/record"
+	"tieline/tests/faults/testbed"
+)
+
+// folder holds all that one fault run uses and leaves behind.
+type folder string
+
+func (f folder) study() string   { return filepath.Join(string(f), "study") }
+func (f folder) cluster() string { return filepath.Join(string(f), "cluster") }
+func (f folder) record() string  { return filepath.Join(string(f), "record.jsonl") }
+func (f folder) results() string { return filepath.Join(string(f), "results") }
+
+// trial is a fault run on this machine.
+type trial struct {
+	nemesis.Plan
+	areas, workers int
+	daemon         string
+}
+
+func (t trial) run(ctx context.Context, f folder) (err error) {
+	if err := errors.Join(os.MkdirAll(filepath.Dir(string(f)), 0o755), os.Mkdir(string(f), 0o755)); err != nil {
+		return err
+	}
+	if err := testbed.Tieline("generate", f.study(), "--generators=6:10", "--periods=8",
+		fmt.Sprint("--areas=", t.areas), fmt.Sprint("--ties=", t.areas+1), fmt.Sprint("--seed=", t.Seed),
+	); err != nil {
+		return err
+	}
+	log, err := record.Create(f.record())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	cluster, err := testbed.Start(testbed.Options{
+		Study: f.study(), Dir: f.cluster(), Daemon: t.daemon,
+		Up:     []string{fmt.Sprint("--workers=", t.workers)},
+		Exited: func(exit record.Exit) { log.Add(record.Entry{Exit: &exit}) },
+	})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	clients, err := load.Start(ctx, cluster.Layout, f.study(), t.Seed, log)
+	if err != nil {
+		return err
+	}
+	defer clients.Stop()
+	if err := nemesis.Run(ctx, cluster, clients, log, t.Plan); err != nil {
+		return err
+	}
+	return clients.Finish()
+}
+
+// observe loads a cluster that somebody else runs and injures, until the time is up or a signal
+// says that the faults are over.
+func observe(ctx context.Context, f folder, seed uint64, duration time.Duration) (err error) {
+	cluster, err := testbed.Open(f.cluster())
+	if err != nil {
+		return err
+	}
+	log, err := record.Create(f.record())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	clients, err := load.Start(context.WithoutCancel(ctx), cluster, f.study(), seed, log)
+	if err != nil {
+		return err
+	}
+	load.Sleep(ctx, duration)
+	return clients.Finish()
+}
+
+func judge(f folder) error {
+	history, err := record.Read(f.record())
+	if err != nil {
+		return err
+	}
+	report := check.All(history, check.Validator(f.study(), f.results()))
+	fmt.Print(report)
+	if !report.Kept() {
+		return fmt.Errorf("a promise was broken; the record and the logs are in %s", f)
+	}
+	return nil
+}
+
+func runCommand() *cobra.Command {
+	var t trial
+	command := &cobra.Command{
+		Use: "run FOLDER", Short: "Injure a new cluster on this machine, and check the record",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return errors.Join(t.run(command.Context(), folder(args[0])), judge(folder(args[0])))
+		},
+	}
+	flags := command.Flags()
+	flags.Uint64Var(&t.Seed, "seed", 1, "for the study, the load and the faults")
+	flags.IntVar(&t.Faults, "faults", 500, "inflict at least this many faults")
+	flags.IntVar(&t.Versions, "versions", 200, "commit at least this many versions")
+	flags.IntVar(&t.Storm, "storm", 3, "random faults in each group before each story")
+	flags.StringSliceVar(&t.Stories, "stories", nil, "tell only these stories")
+	flags.IntVar(&t.areas, "areas", 3, "areas in the study")
+	flags.IntVar(&t.workers, "workers", 2, "workers in each area")
+	flags.StringVar(&t.daemon, "daemon", "tielined", "the daemon to test")
+	return command
+}
+
+func observeCommand() *cobra.Command {
+	var seed uint64
+	var duration time.Duration
+	command := &cobra.Command{
+		Use: "observe FOLDER", Short: "Load and record a cluster that runs on other machines",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return observe(command.Context(), folder(args[0]), seed, duration)
+		},
+	}
+	command.Flags().Uint64Var(&seed, "seed", 1, "for the load")
+	command.Flags().DurationVar(&duration, "for", 10*time.Minute, "when to finish, if not interrupted")
+	return command
+}
+
+func main() {
+	root := &cobra.Command{Use: "faults", SilenceUsage: true}
+	root.AddCommand(runCommand(), observeCommand(), &cobra.Command{
+		Use: "check FOLDER", Short: "Check a record against the promises", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error { return judge(folder(args[0])) },
+	})
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if root.ExecuteContext(ctx) != nil {
+		os.Exit(1)
+	}
+}

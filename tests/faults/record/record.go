@@ -1,0 +1,186 @@
+// Package record is all that passes from a fault run to its checker: what clients sent and got
+// back, and what was done to the cluster meanwhile.
+package record
+
+import (
+	"encoding/json"
+	"slices"
+	"time"
+)
+
+// Coordinator names the coordinator's group. Every other group is named after its area.
+const Coordinator = "coordinator"
+
+// Record is a whole history. All its calls were timed by one clock.
+type Record struct {
+	Setup   Setup
+	Calls   []Call
+	Faults  []Fault
+	Windows []Window
+	Exits   []Exit
+	// Bodies holds each distinct set of flows and each distinct plan once, by digest.
+	Bodies map[string]json.RawMessage
+}
+
+// Setup describes the cluster.
+type Setup struct {
+	Seed uint64
+	// Groups gives the group of each replica.
+	Groups map[string]string
+	Ties   map[string]Tie
+}
+
+// Tie names the areas at the two ends of a tie.
+type Tie struct{ From, To string }
+
+// Flows has each tie's flow in MW, by period.
+type Flows map[string][]float64
+
+// Span is an interval of time.
+type Span struct{ Start, End time.Time }
+
+// Contains reports whether all of other lies within s.
+func (s Span) Contains(other Span) bool {
+	return !other.Start.Before(s.Start) && !other.End.After(s.End)
+}
+
+// Overlaps reports whether the spans share an instant.
+func (s Span) Overlaps(other Span) bool {
+	return !other.End.Before(s.Start) && !other.Start.After(s.End)
+}
+
+// Op is what a client asked for.
+type Op string
+
+const (
+	Submit       Op = "submit"
+	Follow       Op = "follow"
+	Cancel       Op = "cancel"
+	Command      Op = "command" // `tieline run`, from submission to outcome
+	ReadSchedule Op = "schedule"
+	ReadPlan     Op = "plan"
+	ReadWhatIf   Op = "what-if plan"
+)
+
+// Call is one request and its reply.
+type Call struct {
+	Span
+	Op   Op
+	Node string `json:",omitempty"`
+	// Request is the run that the call is about, if any.
+	Request Request `json:",omitzero"`
+	// Asked is the version to read, or 0 for the latest.
+	Asked uint64 `json:",omitempty"`
+
+	// Code is empty on success. Otherwise it is an RPC code, NoReply, or a command's exit status.
+	Code  string `json:",omitempty"`
+	Error string `json:",omitempty"`
+	Run   Run    `json:",omitzero"`
+	// Version and Body are what a read returned. Body is a digest.
+	Version uint64 `json:",omitempty"`
+	Body    string `json:",omitempty"`
+}
+
+// The codes that the checker tells apart.
+const (
+	NotFound    = "not_found"
+	NoReply     = "no reply"
+	ExitRefused = "exit status 3"
+	ExitUnknown = "exit status 4"
+)
+
+// Definite reports whether a call succeeded or was rejected, so that there is no use in repeating it.
+func (c Call) Definite() bool { return c.Code == "" || c.Code == NotFound || c.Misread() }
+
+// Misread reports whether the service blamed the request. The harness sends no bad ones.
+func (c Call) Misread() bool {
+	return slices.Contains([]string{"invalid_argument", "failed_precondition", "already_exists",
+		"permission_denied", "unauthenticated"}, c.Code)
+}
+
+// Request is a run as its client wanted it.
+type Request struct {
+	Key        string
+	Deadline   time.Duration
+	Scenario   string `json:",omitempty"`
+	FromPeriod uint32 `json:",omitempty"`
+	WhatIf     bool   `json:",omitempty"`
+}
+
+// Patient is a deadline that no fault of the harness should make a run miss.
+const Patient = 10 * time.Minute
+
+// Run is a run as the service described it. A command reports no times, progress or flows.
+type Run struct {
+	ID        string
+	Submitted time.Time `json:",omitzero"`
+	Deadline  time.Time `json:",omitzero"`
+	Decided   time.Time `json:",omitzero"`
+	Stage     string    `json:",omitempty"`
+	Round     uint32    `json:",omitempty"`
+	Reason    string    `json:",omitempty"`
+	// Flows is a digest.
+	Flows string `json:",omitempty"`
+	Decision
+}
+
+// Decision is how a run ended. It is zero until then.
+type Decision struct {
+	Outcome string `json:",omitempty"`
+	Refusal string `json:",omitempty"`
+	Version uint64 `json:",omitempty"`
+	Latest  uint64 `json:",omitempty"`
+}
+
+// The outcomes of a run.
+const (
+	Committed = "committed"
+	Evaluated = "evaluated"
+	Refused   = "refused"
+)
+
+// Fault is one injury, from when it was in full effect until its healing began.
+type Fault struct {
+	Span
+	Kind   string
+	Nodes  []string
+	Detail string `json:",omitempty"`
+	// Leader says that the fault was aimed at a group's leader.
+	Leader bool `json:",omitempty"`
+	// Silences says that the clients could get no reply from the nodes, not even a hang-up.
+	Silences bool `json:",omitempty"`
+	// Disables names the groups that could take no part in a run meanwhile.
+	Disables []string `json:",omitempty"`
+}
+
+// Duty is something that the service owes once the faults in force are few enough.
+type Duty string
+
+const (
+	MustCommit      Duty = "commit a new run"
+	MustServeLatest Duty = "serve the latest version"
+	MustServeOld    Duty = "serve a version by number"
+)
+
+// Window is the time that the service was given for a duty. The calls show whether it was done.
+type Window struct {
+	Span
+	Duty Duty
+	Node string `json:",omitempty"`
+}
+
+// Fulfils reports whether the call shows the window's duty done after its start.
+func (c Call) Fulfils(w Window) bool {
+	if w.Duty == MustCommit {
+		return c.Run.Outcome == Committed && c.Run.Submitted.After(w.Start)
+	}
+	return c.Op == ReadSchedule && c.Code == "" && c.Node == w.Node && !c.Start.Before(w.Start) &&
+		(c.Asked == 0) == (w.Duty == MustServeLatest)
+}
+
+// Exit is a process that ended without being told to.
+type Exit struct {
+	At     time.Time
+	Node   string
+	Status string
+}

@@ -1,0 +1,107 @@
+package testbed
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"sync"
+
+	"tieline/tests/faults/record"
+)
+
+// behindProxy is how far a replica's ports move, to leave their places to its proxies.
+const behindProxy = 1000
+
+// Cluster is a cluster on this machine, whose nodes are our children and talk through proxies.
+type Cluster struct {
+	*Layout
+	Network *Network
+
+	daemon string
+	exited func(record.Exit)
+
+	mu        sync.Mutex
+	processes map[*Node]*process
+}
+
+// Options says which cluster to start.
+type Options struct {
+	Study, Dir string
+	// Up holds further arguments for `tieline up`.
+	Up []string
+	// Daemon is the tielined to run, which may be one with a planted bug.
+	Daemon string
+	// Exited is told of each node that ends by itself.
+	Exited func(record.Exit)
+}
+
+// Start has `tieline up` found a cluster, stops it, and starts it again behind proxies.
+func Start(o Options) (*Cluster, error) {
+	up := Tieline(append([]string{"up", o.Study, "--dir", o.Dir}, o.Up...)...)
+	if err := errors.Join(up, Tieline("down", "--dir", o.Dir)); err != nil {
+		return nil, err
+	}
+	layout, err := Open(o.Dir)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{
+		Layout: layout, daemon: o.Daemon, exited: o.Exited, processes: map[*Node]*process{},
+	}
+	c.Network = newNetwork(c.holderOf)
+	for _, node := range c.Replicas() {
+		err = errors.Join(err, c.interpose(node))
+	}
+	if err = errors.Join(err, c.Revive(c.Nodes...)); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// interpose puts proxies at the addresses by which the others know the replica. The harness's own
+// clients go round them, so that they still reach a replica that is cut off.
+func (c *Cluster) interpose(node *Node) error {
+	var config map[string]any
+	if err := ReadJSON(node.Config, &config); err != nil {
+		return err
+	}
+	listen := config["listen"].(map[string]any)
+	for purpose, address := range listen {
+		public, err := netip.ParseAddrPort(address.(string))
+		if err != nil {
+			return err
+		}
+		private := netip.AddrPortFrom(public.Addr(), public.Port()+behindProxy).String()
+		listener, err := net.Listen("tcp", public.String())
+		if err != nil {
+			return err
+		}
+		c.Network.proxy(node, listener, private)
+		listen[purpose] = private
+	}
+	text, err := json.Marshal(config)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		os.WriteFile(node.Config, text, 0o600), c.connect(node, listen["api"].(string)))
+}
+
+// Close ends every process and proxy.
+func (c *Cluster) Close() {
+	c.Kill(c.Nodes...)
+	c.Network.close()
+}
+
+// Tieline runs the command line.
+func Tieline(args ...string) error {
+	if output, err := exec.Command("tieline", args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("tieline %v: %w\n%s", args, err, output)
+	}
+	return nil
+}

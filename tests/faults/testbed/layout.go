@@ -1,0 +1,162 @@
+// Package testbed runs a real cluster whose processes, links and disks can be injured. It knows
+// Tieline only as an operator does: by its commands, its API and the files that `up` writes.
+package testbed
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/tests/faults/record"
+)
+
+// Layout is a cluster's folder, with a client for each replica.
+type Layout struct {
+	Dir   string
+	Nodes []*Node
+}
+
+// Node is an entry of cluster.json.
+type Node struct {
+	Name, Role, Area, Address, Config, Log string
+	DataDir                                string `json:"data_dir"`
+
+	// A replica has the client that fits its role.
+	Coordinator api.CoordinatorServiceClient `json:"-"`
+	Gateway     api.GatewayServiceClient     `json:"-"`
+}
+
+// Open reads the cluster in dir, which may be running on other machines.
+func Open(dir string) (*Layout, error) {
+	l := &Layout{Dir: dir}
+	if err := ReadJSON(filepath.Join(dir, "cluster.json"), l); err != nil {
+		return nil, err
+	}
+	for _, node := range l.Replicas() {
+		if err := l.connect(node, node.Address); err != nil {
+			return nil, err
+		}
+	}
+	return l, nil
+}
+
+func (l *Layout) connect(node *Node, address string) error {
+	folder, holder := filepath.Join(l.Dir, "credentials", "coordination"), "dispatcher"
+	if node.Area != "" {
+		folder, holder = filepath.Join(l.Dir, "credentials", "areas", node.Area), "operator"
+	}
+	pair, err := tls.LoadX509KeyPair(
+		filepath.Join(folder, holder+".pem"), filepath.Join(folder, holder+".key"))
+	if err != nil {
+		return err
+	}
+	authority, err := os.ReadFile(filepath.Join(folder, "ca.pem"))
+	if err != nil {
+		return err
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(authority)
+	client := &http.Client{Transport: &http.Transport{
+		TLSClientConfig:   &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: roots},
+		ForceAttemptHTTP2: true,
+		// A machine that vanishes closes no connection.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: 5 * time.Second},
+	}}
+	if node.Area == "" {
+		node.Coordinator = api.NewCoordinatorServiceClient(client, "https://"+address)
+	} else {
+		node.Gateway = api.NewGatewayServiceClient(client, "https://"+address)
+	}
+	return nil
+}
+
+// Group is the coordinator, or the node's area.
+func (n *Node) Group() string {
+	if n.Area == "" {
+		return record.Coordinator
+	}
+	return n.Area
+}
+
+// IsWorker tells a worker from a replica.
+func (n *Node) IsWorker() bool { return n.Role == "worker" }
+
+// Where lists the nodes that pass the test.
+func (l *Layout) Where(test func(*Node) bool) []*Node {
+	return slices.DeleteFunc(slices.Clone(l.Nodes), func(n *Node) bool { return !test(n) })
+}
+
+// Replicas lists all nodes but the workers.
+func (l *Layout) Replicas() []*Node {
+	return l.Where(func(n *Node) bool { return !n.IsWorker() })
+}
+
+// Members lists a group's replicas.
+func (l *Layout) Members(group string) []*Node {
+	return l.Where(func(n *Node) bool { return !n.IsWorker() && n.Group() == group })
+}
+
+// Groups lists the coordinator and then the areas.
+func (l *Layout) Groups() []string {
+	groups := []string{record.Coordinator}
+	for _, node := range l.Nodes {
+		if !slices.Contains(groups, node.Group()) {
+			groups = append(groups, node.Group())
+		}
+	}
+	return groups
+}
+
+// Leader asks a group's replicas who leads it. It is nil if none can say.
+func (l *Layout) Leader(ctx context.Context, group string) *Node {
+	members := l.Members(group)
+	for _, member := range members {
+		name := member.leader(ctx)
+		if i := slices.IndexFunc(members, func(n *Node) bool { return n.Name == name }); i >= 0 {
+			return members[i]
+		}
+	}
+	return nil
+}
+
+func (n *Node) leader(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	var status *pb.GetStatusResponse // It stays nil after an error, and then names nobody.
+	if n.Gateway != nil {
+		status, _ = n.Gateway.GetStatus(ctx, &pb.GetStatusRequest{})
+	} else {
+		status, _ = n.Coordinator.GetStatus(ctx, &pb.GetStatusRequest{})
+	}
+	return status.GetLeader()
+}
+
+// Names lists the nodes' names.
+func Names(nodes []*Node) []string {
+	names := make([]string, len(nodes))
+	for i, node := range nodes {
+		names[i] = node.Name
+	}
+	return names
+}
+
+// ReadJSON decodes the file at path.
+func ReadJSON(path string, into any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, into); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
