@@ -15,7 +15,8 @@ SHELL := bash
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
-.PHONY: install demo test simulate fuzz lint format bench proto requirements clean go
+.PHONY: install demo test simulate fuzz faults planted lint format bench bench-failover proto \
+	requirements clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
@@ -38,8 +39,15 @@ fuzz: install ## Fuzz the border's messages and the study files, for FUZZ_SECOND
 	done
 	FUZZ_EXAMPLES=$$((200 * $(FUZZ_SECONDS))) pytest --numprocesses $(JOBS) tests/study/test_fuzz.py
 
+faults: install ## Check the promises through 500 faults on real processes; pass options in ARGS
+	rm -rf build/faults
+	go run ./tests/faults run build/faults $(ARGS)
+
+planted: install ## Show that the fault harness catches bugs planted in the daemon
+	tests/faults/planted/catch build/planted
+
 lint: install ## Check formats, types, tidiness, and that the generated code is current
-	! $(GOFMT) -l cmd internal | grep .
+	! $(GOFMT) -l bench cmd internal tests | grep .
 	go vet ./...
 	go tool staticcheck ./...
 	go mod tidy -diff
@@ -54,13 +62,16 @@ lint: install ## Check formats, types, tidiness, and that the generated code is 
 	mypy
 
 format: go ## Rewrite the sources as the formatters would have them
-	$(GOFMT) -w cmd internal
+	$(GOFMT) -w bench cmd internal tests
 	buf format --write
 	ruff check --fix-only
 	ruff format
 
 bench: install ## Time the main job on a fresh cluster; pass options in ARGS
 	python bench/main_job.py $(ARGS)
+
+bench-failover: install ## Time the pause that a leader's death causes in a run
+	go run ./bench/failover $(ARGS)
 
 proto: go ## Regenerate the Go and Python code from proto/
 	$(call generate,.)

@@ -128,6 +128,16 @@ func (l *Layout) Leader(ctx context.Context, group string) *Node {
 	return nil
 }
 
+// AwaitReady waits until every replica knows its leader.
+func (l *Layout) AwaitReady(ctx context.Context) error {
+	for _, node := range l.Replicas() {
+		for node.leader(ctx) == "" && ctx.Err() == nil {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	return ctx.Err()
+}
+
 func (n *Node) leader(ctx context.Context) string {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
