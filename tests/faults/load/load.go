@@ -40,7 +40,7 @@ type Load struct {
 
 	mu       sync.Mutex
 	owed     map[*record.Window]chan struct{}
-	accepted map[record.Request]string
+	accepted map[record.Request]record.Run
 }
 
 // Start sets the clients to work on a cluster that has the study loaded.
@@ -49,7 +49,7 @@ func Start(
 ) (*Load, error) {
 	l := &Load{
 		cluster: cluster, log: log, seed: seed, scenarios: []string{""},
-		owed: map[*record.Window]chan struct{}{}, accepted: map[record.Request]string{},
+		owed: map[*record.Window]chan struct{}{}, accepted: map[record.Request]record.Run{},
 	}
 	if err := l.readStudy(study); err != nil {
 		return nil, err
@@ -115,8 +115,8 @@ func (l *Load) notice(call record.Call) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.latest.Store(max(l.latest.Load(), call.Run.Version))
-	if call.Op == record.Submit && call.Code == "" {
-		l.accepted[call.Request] = call.Run.ID
+	if call.Run.ID != "" {
+		l.accepted[call.Request] = call.Run
 	}
 	for window, done := range l.owed {
 		if call.Fulfils(*window) {

@@ -10,6 +10,9 @@ import (
 	"tieline/tests/faults/testbed"
 )
 
+// keysKept is how many runs that published nothing the service remembers (docs/api.md).
+const keysKept = 2000
+
 // keepReading reads from one replica. It does not wait out a slow reply, because the reads most
 // likely to be stale are those sent to a paused or cut-off replica after the others have moved on.
 func (l *Load) keepReading(node *testbed.Node, random *rand.Rand) {
@@ -56,9 +59,11 @@ func (l *Load) readBack() {
 	l.mu.Lock()
 	accepted := maps.Clone(l.accepted)
 	l.mu.Unlock()
-	for request, id := range accepted {
-		l.insist(record.Follow, request, id)
-		l.insist(record.Submit, request, "")
+	for request, run := range accepted {
+		if run.Outcome == record.Committed || len(accepted) <= keysKept {
+			l.insist(record.Follow, request, run.ID)
+			l.insist(record.Submit, request, "")
+		}
 	}
 	reads.Wait()
 }
