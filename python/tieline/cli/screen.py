@@ -1,5 +1,6 @@
 """What a person sees: tables, and a run's live progress."""
 
+import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from datetime import UTC
@@ -14,7 +15,9 @@ from tieline.client.coordinator import seconds_left, seconds_taken
 from tieline.v1.coordinator_pb2 import Run, Schedule
 
 _BARS = "▁▂▃▄▅▆▇█"
-_MOST_BARS = 48
+# The width of a schedule's table, less its names and bars.
+_FIGURES_WIDTH = 29
+_FEWEST_BARS = 12
 # A flow that prints as zero has no direction.
 _IDLE_MW = 0.5
 
@@ -49,19 +52,23 @@ def show_schedule(schedule: Schedule) -> None:
     if not schedule.version:
         print("No version has been committed.")
         return
+    console = _console()
+    names_width = max((len(flow.tie) for flow in schedule.flows), default=0)
+    bars = max(console.width - names_width - _FIGURES_WIDTH, _FEWEST_BARS)
     table = Table(
         "tie",
-        title=f"Version {schedule.version}",
-        caption="Bars run from each tie's least flow to its most. Yellow is against its direction.",
+        title=f"Version {schedule.version}, flows in MW",
+        caption="Bars run from a tie's least flow to its most. Yellow is negative.",
         box=box.SIMPLE_HEAD,
     )
-    for heading in ("least MW", "mean MW", "most MW"):
+    for heading in ("least", "mean", "most"):
         table.add_column(heading, justify="right")
-    table.add_column("through the horizon", no_wrap=True)
+    table.add_column("over time", no_wrap=True)
     for flow in schedule.flows:
         figures = min(flow.mw), sum(flow.mw) / len(flow.mw), max(flow.mw)
-        table.add_row(Text(flow.tie), *(f"{round(mw):,}" for mw in figures), _sparkline(flow.mw))
-    _console().print(table)
+        cells = (f"{round(mw):,}" for mw in figures)
+        table.add_row(Text(flow.tie), *cells, _sparkline(flow.mw, bars))
+    console.print(table)
 
 
 @contextmanager
@@ -77,11 +84,9 @@ def _progress_of(run: Run) -> Text:
         (f"{stage_of(run):<8}", "bold"),
         f"round {progress.round:<4} mismatch {progress.mismatch_mw:7.2f} MW",
         f"  {max(0.0, seconds_left(run)):.0f} s left",
-        no_wrap=True,
-        overflow="ellipsis",
     )
-    if progress.waiting_for:
-        line.append(f"  waiting for {', '.join(progress.waiting_for)}", "dim")
+    if late := progress.waiting_for:
+        line.append(f"  awaiting {late[0] if len(late) == 1 else f'{len(late)} areas'}", "dim")
     return line
 
 
@@ -91,9 +96,9 @@ def _kind_of(run: Run) -> str:
     return ", ".join(filter(None, [horizon, "what-if" * request.what_if, request.scenario]))
 
 
-def _sparkline(flow_mw: Sequence[float]) -> Text:
+def _sparkline(flow_mw: Sequence[float], most_bars: int) -> Text:
     least, span = min(flow_mw), max(max(flow_mw) - min(flow_mw), _IDLE_MW)
-    stride = -(-len(flow_mw) // _MOST_BARS)
+    stride = math.ceil(len(flow_mw) / most_bars)
     line = Text()
     for mw in flow_mw[::stride]:
         bar = _BARS[round((mw - least) / span * (len(_BARS) - 1))]

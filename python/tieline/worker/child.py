@@ -17,8 +17,9 @@ from pathlib import Path
 READY = "ready"
 NEED_INPUTS = "need inputs"
 
-# Solving must never starve the replicas on the same machine of their heartbeats.
-NICENESS = 10
+# Low enough for the replicas on the same machine to keep their heartbeats, and not so low that
+# any other busy program starves the solver.
+NICENESS = 5
 _PR_SET_PDEATHSIG = 1
 
 
