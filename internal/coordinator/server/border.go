@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -131,6 +132,9 @@ func (b *border) await(ctx context.Context) *session {
 // Attend holds a gateway's stream open until this replica leads, so that a failover costs no time
 // for dialling, and then serves it for that term.
 func (b *border) Attend(ctx context.Context, wire *connect.BidiStream[pb.Report, pb.Instruction]) error {
+	if strings.Contains(wire.RequestHeader().Get("Content-Type"), "json") { // which would bypass frugalCodec
+		return connect.NewError(connect.CodeUnimplemented, errors.New("reports must be in binary"))
+	}
 	area := identity.FromContext(ctx).Area
 	s := b.await(ctx)
 	if s == nil {

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"tieline/internal/config"
 	"tieline/internal/coordinator"
 	pb "tieline/internal/gen/tieline/v1"
@@ -74,7 +76,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 func (s *Service) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(api.NewCoordinatorServiceHandler(s, rpc.Options(maxRequestBytes)))
-	mux.Handle(api.NewBorderServiceHandler(s.border, rpc.Options(maxRequestBytes)))
+	mux.Handle(api.NewBorderServiceHandler(s.border, rpc.Options(maxRequestBytes), connect.WithCodec(frugalCodec{})))
 	_, inquiries := api.NewBorderServiceHandler(s.border, rpc.Options(maxInquiryBytes))
 	mux.Handle(api.BorderServiceInquireProcedure, inquiries)
 	return policy.Guard("", mux)
