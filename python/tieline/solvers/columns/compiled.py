@@ -15,7 +15,7 @@ _Function = TypeVar("_Function", bound=Callable[..., object])
 
 def compiled(function: _Function) -> _Function:
     """Compile a function that Python calls, and keep it on disk."""
-    return cast(_Function, njit(cache=True, _nrt=False)(function))
+    return cast(_Function, njit(cache=True, _nrt=False)(function))  # type: ignore[call-overload]
 
 
 def helper(function: _Function) -> _Function:

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from tieline.arrays import Floats, Ints
+from tieline.solvers.columns.groups import begins_group
 
 
 @dataclass(frozen=True)
@@ -33,8 +34,8 @@ class Curves:
     ) -> "Curves":
         """Return curves from [variable, kink] and [variable, segment], cut to their limits."""
         low, high, zero_at = (np.reshape(each, (-1, 1)) for each in (lower, upper, zero_at))
-        knots = np.pad(kinks, ((0, 0), (1, 1)), constant_values=(-np.inf, np.inf))
-        left, right = knots[:, :-1], knots[:, 1:]
+        far = np.full((len(kinks), 1), np.inf)
+        left, right = np.hstack([-far, kinks]), np.hstack([kinks, far])
         slope = np.broadcast_to(slopes, left.shape)
         zero = np.clip(zero_at, left, right)
         start, end = np.clip(left, low, high), np.clip(right, low, high)
@@ -62,12 +63,12 @@ class Curves:
     @cached_property
     def first(self) -> Ints:
         """Each variable's first segment."""
-        return np.flatnonzero(np.diff(self.variable, prepend=-1))
+        return np.flatnonzero(begins_group(self.variable))
 
     @cached_property
     def last(self) -> Ints:
         """Each variable's last segment."""
-        return np.flatnonzero(np.diff(self.variable, append=-1))
+        return np.flatnonzero(np.roll(begins_group(self.variable), -1))
 
     def cost(self, values: Floats) -> float:
         reached = np.clip(values[self.variable], self.start, self.end)

@@ -5,6 +5,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
+from tieline.area.build_unit import NOISE_MW
 from tieline.area.problem import Unit
 from tieline.arrays import Bools, Floats, Ints
 
@@ -37,6 +38,10 @@ class Fleet(NamedTuple):
         def floats(field: str) -> Floats:
             return np.array([getattr(unit, field) for unit in units], dtype=np.float64)
 
+        def cap(field: str) -> Floats:
+            cap_mw = np.minimum(floats(field), maximum_mw) - minimum_mw
+            return np.where(cap_mw < -NOISE_MW, cap_mw, np.maximum(cap_mw, 0))
+
         categories = (len(units), max((len(unit.startups) for unit in units), default=1))
         minimum_mw, maximum_mw = floats("minimum_mw"), floats("maximum_mw")
         fleet = cls(
@@ -45,8 +50,8 @@ class Fleet(NamedTuple):
             range_mw=maximum_mw - minimum_mw,
             ramp_up_mw=floats("ramp_up_mw"),
             ramp_down_mw=floats("ramp_down_mw"),
-            startup_cap_mw=np.minimum(floats("startup_limit_mw"), maximum_mw) - minimum_mw,
-            shutdown_cap_mw=np.minimum(floats("shutdown_limit_mw"), maximum_mw) - minimum_mw,
+            startup_cap_mw=cap("startup_limit_mw"),
+            shutdown_cap_mw=cap("shutdown_limit_mw"),
             min_up_periods=floats("min_up_periods").astype(np.int64),
             min_down_periods=floats("min_down_periods").astype(np.int64),
             initially_on=floats("initially_on").astype(np.bool_),
@@ -124,6 +129,9 @@ class Schedules(NamedTuple):
     output_mw: Floats  # minimum included
     reserve_mw: Floats  # all that the unit can hold
     cost: Floats
+
+    def take(self, which: Ints) -> "Schedules":
+        return Schedules._make(field[which] for field in self)
 
     def updated(self, better: "Schedules") -> "Schedules":
         """Replace some units' schedules, where there is one for every unit."""

@@ -14,8 +14,9 @@ import numpy as np
 
 from tieline.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.arcs import Arcs
+from tieline.solvers.columns.blocks import Block
 from tieline.solvers.columns.compiled import compiled
-from tieline.solvers.columns.sums import sum_by_index
+from tieline.solvers.columns.groups import begins_group, sum_by_index
 
 _SAME_MW = 1e-7
 
@@ -28,12 +29,12 @@ class Graph:
 
     def __init__(self, arcs: Arcs) -> None:
         self.arcs = arcs
-        is_first_exit = np.diff(arcs.tail, prepend=-1) > 0
+        is_first_exit = begins_group(arcs.tail)
         self._first_exit = np.flatnonzero(is_first_exit)
         self.nodes = len(self._first_exit)
         self.tail = np.cumsum(is_first_exit) - 1
         self.head = np.searchsorted(arcs.tail[self._first_exit], arcs.head)
-        changes_cell = np.diff(arcs.cell[self._first_exit], prepend=-1, append=-1) != 0
+        changes_cell = np.append(begins_group(arcs.cell[self._first_exit]), True)
         self.is_bottleneck = np.append(changes_cell[:-1] & changes_cell[1:], True)
         self._exits = np.bincount(self.tail, minlength=self.nodes + 1)
 
@@ -49,11 +50,28 @@ class Graph:
     @cached_property
     def first_arcs(self) -> Ints:
         """Each chain's first arc."""
-        return np.flatnonzero(np.diff(np.maximum.accumulate(self.chain), prepend=-1))
+        return np.flatnonzero(begins_group(np.maximum.accumulate(self.chain)))
 
     def sum_along(self, of_arcs: Floats | Bools) -> Floats:
         """Return each chain's total."""
         return sum_by_index(self.chain, of_arcs, len(self.first_arcs))
+
+    def conservation(self) -> tuple[Block, Floats, Ints]:
+        """Return a row for each node at which chains begin, its right-hand side and first chain.
+
+        What leaves a node is what enters it, or simply 1 at a bottleneck.
+        """
+        chains = np.arange(len(self.first_arcs))
+        tail, head = self.tail[self.first_arcs], np.zeros_like(chains)
+        np.maximum.at(head, self.chain, self.head)
+        is_first = begins_group(tail)
+        nodes, inner = tail[is_first], chains[~self.is_bottleneck[head]]
+        rows = Block(
+            np.append(np.cumsum(is_first) - 1, np.searchsorted(nodes, head[inner])),
+            np.append(chains, inner),
+            np.repeat([1.0, -1.0], [len(chains), len(inner)]),
+        )
+        return rows, self.is_bottleneck[nodes].astype(np.float64), chains[is_first]
 
     def best_exits(self, values: Floats) -> Bools:
         """Mark, for each node, the arc that begins the least valued path to the next bottleneck."""
@@ -67,8 +85,8 @@ class Graph:
         """Mark the arcs of blocks with more basic arcs than a tree has. Only those affect duals."""
         block = np.cumsum(self.is_bottleneck[:-1]) - 1
         nodes, of_arc = np.bincount(block), block[self.tail]
-        is_mixed: Bools = sum_by_index(of_arc, self.arcs.basic, len(nodes)) > nodes
-        return is_mixed[of_arc]
+        is_mixed = sum_by_index(of_arc, self.arcs.basic, len(nodes)) > nodes
+        return np.asarray(is_mixed[of_arc])
 
     def is_only_way(self) -> Bools:
         """Mark the arcs that are a block by themselves."""

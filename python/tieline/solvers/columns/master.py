@@ -7,19 +7,20 @@ doi:10.1007/s13675-013-0009-9.
 """
 
 import numpy as np
-from scipy import sparse
+from scipy.sparse import csc_array
 
-from tieline.arrays import Bools, Floats, Ints
+from tieline.arrays import Bools, Floats
 from tieline.solvers.columns.arcs import Arcs, cut_into_arcs
+from tieline.solvers.columns.blocks import Block, assemble
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 from tieline.solvers.columns.graph import Graph, find_known, merge
+from tieline.solvers.columns.groups import begins_group, sum_by_index
 from tieline.solvers.columns.mixture import Mixture
 from tieline.solvers.columns.separable import Separable, Simplex, Vertex
-from tieline.solvers.columns.sums import sum_by_index
 
-IDLE_PASSES = 6  # without flow, after which an arc is dropped
+_IDLE_PASSES = 8  # without flow, after which an arc is dropped
 _ROUNDING_MW = 1e-9
 _ROUNDING_FLOW = 1e-11
 _INERTIA = 1e-7  # in units of money: among equal paths, the one with the flow is best
@@ -82,13 +83,13 @@ class Master:
         basic = np.ones(len(flow), np.bool_)
         basic[graph.first_arcs] = optimum.basic[variables:]
         idle = np.where(flow > 0, 0, arcs.idle + 1)
-        kept = graph.survivors((idle > IDLE_PASSES) & ~basic & ~is_best, basic)
+        kept = graph.survivors((idle > _IDLE_PASSES) & ~basic & ~is_best, basic)
         arcs = arcs._replace(flow=flow, basic=basic, idle=idle)
         self._adopt(arcs.take(np.flatnonzero(kept & ~graph.is_only_way())))
 
     def _adopt(self, arcs: Arcs) -> None:
         """Take on a flow, without the rounding in its sum over each cell."""
-        is_first = np.diff(arcs.cell, prepend=-1) > 0
+        is_first = begins_group(arcs.cell)
         first, group = np.flatnonzero(is_first), np.cumsum(is_first) - 1
         self._arcs = arcs._replace(flow=arcs.flow / np.add.reduceat(arcs.flow, first)[group])
         winners = np.flatnonzero(arcs.flow == np.maximum.reduceat(arcs.flow, first)[group])
@@ -113,53 +114,30 @@ class Master:
         base = coupling.programme(
             np.append(sum_by_index(self._place, keys.output_mw, places), reserve_mw)
         )
-        fed = (coupling.feed @ self._changes(graph, places)).tocoo()
-        left, (junctions, supply, first_exits) = base.matrix.tocoo(), _conservation(graph)
-        rows, variables = left.shape
-        matrix = sparse.csc_array(
-            (
-                np.concatenate([left.data, fed.data, junctions.data]),
-                (
-                    np.concatenate([left.row, fed.row, rows + junctions.row]),
-                    np.concatenate([left.col, variables + fed.col, variables + junctions.col]),
-                ),
-            ),
-            shape=(rows + len(supply), variables + fed.shape[1]),
+        rows, variables = base.matrix.shape
+        junctions, inflow, first_exits = graph.conservation()
+        matrix = assemble(
+            (rows + len(inflow), variables + len(graph.first_arcs)),
+            Block.of(base.matrix),
+            Block.of(coupling.feed @ self._changes(graph, places)).moved(right=variables),
+            junctions.moved(down=rows, right=variables),
         )
         upper = (graph.sum_along(~is_allowed) == 0).astype(np.float64)
         flows = Curves.linear(0 * upper, upper, graph.sum_along(arcs.cost - keys.cost[arcs.cell]))
         return Separable(
             Curves.stack(base.curves, flows),
             matrix,
-            np.append(base.rhs, supply),
+            np.append(base.rhs, inflow),
             np.append(base.slacks, variables + first_exits),
         )
 
-    def _changes(self, graph: Graph, places: int) -> sparse.csc_array:
-        """Return what each chain supplies beyond the keys, in the order of `Coupling.feed`."""
+    def _changes(self, graph: Graph, places: int) -> csc_array:
+        """Return what each chain supplies beyond the keys, in the order of a Coupling's supply."""
         keys, arcs, cell = self._keys, self._arcs, self._arcs.cell
         change_mw = np.append(
             arcs.output_mw - keys.output_mw[cell], arcs.reserve_mw - keys.reserve_mw[cell]
         )
         place = np.append(self._place[cell], places + cell % self._periods)
         real = np.abs(change_mw) > _ROUNDING_MW
-        return sparse.csc_array(
-            (change_mw[real], (place[real], np.tile(graph.chain, 2)[real])),
-            shape=(places + self._periods, len(graph.first_arcs)),
-        )
-
-
-def _conservation(graph: Graph) -> tuple[sparse.coo_array, Floats, Ints]:
-    """Return a row for each node at which chains begin, its right-hand side, and its first chain.
-
-    What leaves a node is what enters it, or simply 1 at a bottleneck.
-    """
-    chains = np.arange(len(graph.first_arcs))
-    tail, head = graph.tail[graph.first_arcs], np.zeros_like(chains)
-    np.maximum.at(head, graph.chain, graph.head)
-    is_first = np.diff(tail, prepend=-1) > 0
-    nodes, inner = tail[is_first], chains[~graph.is_bottleneck[head]]
-    rows = np.append(np.cumsum(is_first) - 1, np.searchsorted(nodes, head[inner]))
-    signs = np.repeat([1.0, -1.0], [len(chains), len(inner)])
-    matrix = sparse.coo_array((signs, (rows, np.append(chains, inner))), (len(nodes), len(chains)))
-    return matrix, graph.is_bottleneck[nodes].astype(np.float64), chains[is_first]
+        block = Block(place[real], np.tile(graph.chain, 2)[real], change_mw[real])
+        return assemble((places + self._periods, len(graph.first_arcs)), block)

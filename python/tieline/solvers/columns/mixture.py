@@ -7,7 +7,7 @@ import numpy as np
 from tieline.arrays import Bools, Floats
 from tieline.solvers.columns.arcs import Arcs
 from tieline.solvers.columns.fleet import Masks
-from tieline.solvers.columns.sums import sum_by_index
+from tieline.solvers.columns.groups import begins_group, sum_by_index
 
 
 @dataclass(frozen=True)
@@ -22,7 +22,7 @@ class Mixture:
     @staticmethod
     def of(keys: Arcs, arcs: Arcs, periods: int) -> "Mixture":
         """Follow the flow on `arcs` in their cells, and `keys`, one arc a cell, in the others."""
-        is_first = np.diff(arcs.cell, prepend=-1) > 0
+        is_first = begins_group(arcs.cell)
         cells, group = arcs.cell[is_first], np.cumsum(is_first) - 1
 
         def mix(of_keys: Floats | Bools, of_arcs: Floats | Bools) -> Floats:

@@ -2,7 +2,7 @@
 
 from collections import deque
 from copy import copy, deepcopy
-from dataclasses import fields, replace
+from dataclasses import fields
 from itertools import count
 from typing import NamedTuple
 
@@ -12,11 +12,11 @@ from tieline.area.problem import AreaProblem
 from tieline.arrays import Bools, Floats
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
+from tieline.solvers.columns.groups import sum_rows_by_index
 from tieline.solvers.columns.master import Master
 from tieline.solvers.columns.predictor import Predictor
 from tieline.solvers.columns.separable import Simplex
 from tieline.solvers.columns.start_cost import last_stop_decides, start_cost
-from tieline.solvers.columns.sums import sum_rows_by_index
 from tieline.solvers.columns.unit_dp import cheapest_schedules
 from tieline.solvers.money import money_unit, typical_price
 from tieline.solvers.penalty import prices_only
@@ -32,6 +32,7 @@ from tieline.solvers.relaxation import (
 
 _MOST_PASSES = 200
 _PREDICTOR_PASSES, _PREDICTOR_PASSES_KEPT = 30, 10
+_MOST_ANSWERS = 64  # a pass; far from the optimum, the rest would only swell the master
 _REMEMBERED_SOLVES = 4
 _LEAST_GAIN_MW = 1e-6  # valued at the typical price: what a new schedule must save
 _ROUNDING_MW = 1e-6
@@ -68,7 +69,8 @@ class ColumnRelaxation:
         self._own_masks = Masks.of(problem.units, problem.periods)
         self._own_price = typical_price(problem.units)
         self._odd_units = [u for u, unit in enumerate(self._units) if not last_stop_decides(unit)]
-        self._coupling, self._simplex = Coupling(problem), Simplex()
+        self._problem, self._simplex = problem, Simplex()
+        self._coupling: Coupling
         self._master: Master
         self._terms: Terms  # those of the snapshots
         self._snapshots: deque[_Snapshot] = deque(maxlen=_REMEMBERED_SOLVES)
@@ -125,11 +127,7 @@ class ColumnRelaxation:
 
     def _start_cold(self, terms: Terms, masks: Masks) -> None:
         """Feed a new master with the units' answers to predicted prices."""
-        coupling = self._coupling = Coupling(self._coupling.problem)
-        coupling.set_terms(terms)
-        duals = np.zeros_like(coupling.vertex.duals)
-        duals[: coupling.periods] = self._own_price or 0
-        coupling.move_to(replace(coupling.vertex, duals=duals))
+        coupling = self._coupling = Coupling(self._problem, terms, self._own_price or 0)
         answers = [self._any_schedules(np.ones(len(self._units), np.bool_), masks)]
         predictor = Predictor(coupling, self._simplex, self._price)
         for _ in range(_PREDICTOR_PASSES if self._units else 0):
@@ -188,13 +186,14 @@ class ColumnRelaxation:
         return np.pad(best_duals, (0, len(coupling.vertex.duals) - len(best_duals)))
 
     def _answer(self, duals: Floats, masks: Masks) -> tuple[float, Schedules]:
-        """Return the bound that the duals give, and the schedules that beat the mixture."""
+        """Return the bound that the duals give, and the schedules that most beat the mixture."""
         prices = self._coupling.prices(duals)
         known = self._mixture_values(prices)
         cutoffs = known - _LEAST_GAIN_MW * self._price
         found, values = cheapest_schedules(self._fleet, prices, masks, cutoffs)
-        known[found.unit] = values[found.unit]
-        return self._coupling.least_value(duals) + float(known.sum()), found
+        gains = known[found.unit] - values[found.unit]
+        bound = self._coupling.least_value(duals) + float(known.sum() - gains.sum())
+        return bound, found.take(np.sort(np.argsort(-gains)[:_MOST_ANSWERS]))
 
     def _is_close(self, bound: float, terms: Terms) -> bool:
         coupling = self._coupling
@@ -216,8 +215,8 @@ class ColumnRelaxation:
         return prices.values(self._fleet.bus, cost, mixture.output_mw, mixture.reserve_mw)
 
     def _supply_mw(self, output_mw: Floats, reserve_mw: Floats) -> Floats:
-        """Turn tables by unit into what `Coupling.feed` takes."""
-        buses = len(self._coupling.problem.load_share)
+        """Turn tables by unit into a Coupling's supply."""
+        buses = len(self._problem.load_share)
         by_bus_mw = sum_rows_by_index(self._fleet.bus, output_mw, buses)
         return np.append(by_bus_mw, reserve_mw.sum(axis=0))
 

@@ -17,8 +17,20 @@ from tieline.solvers.columns.curves import Curves
 from tieline.solvers.program import INFEASIBLE, InfeasibleError, SolverError, load_highs
 
 _STATUS = np.array([HighsBasisStatus.kLower, HighsBasisStatus.kBasic], dtype=object)
-_WARM = {"presolve": "off", "solver": "simplex"}
-_RETRIES = (_WARM, {"presolve": "on", "solver": "simplex"}, {"presolve": "on", "solver": "ipm"})
+# The programme is well scaled as it is, and its many equal costs rarely stall the dual simplex.
+_WARM = {
+    "presolve": "off",
+    "solver": "simplex",
+    "simplex_scale_strategy": "0",
+    "dual_simplex_cost_perturbation_multiplier": "0",
+}
+# What to try in turn, from scratch, when that ends without an optimum. Changes accumulate.
+_RETRIES = (
+    {"simplex_scale_strategy": "2", "dual_simplex_cost_perturbation_multiplier": "1"},
+    {"presolve": "on"},
+    {"solver": "ipm"},
+)
+_MOST_PIVOTS_A_ROW = 100
 
 
 @dataclass(frozen=True)
@@ -100,6 +112,8 @@ class Simplex:
         self._highs.setBasis(basis)
 
     def _run(self) -> None:
+        most_pivots = _MOST_PIVOTS_A_ROW * self._highs.getNumRow()
+        self._highs.setOptionValue("simplex_iteration_limit", most_pivots)
         verdicts = []
         for options in (_WARM, *_RETRIES):
             for name, value in options.items():

@@ -1,8 +1,15 @@
-"""Sums by group, which numpy returns as integers when there is nothing to add."""
+"""Operations on the groups into which an index divides an array."""
 
 import numpy as np
 
 from tieline.arrays import Bools, Floats, Ints
+
+
+def begins_group(index: Ints) -> Bools:
+    """Mark the places at which a sorted index takes a new value."""
+    begins = np.ones(len(index), np.bool_)
+    np.not_equal(index[1:], index[:-1], out=begins[1:])
+    return begins
 
 
 def sum_by_index(index: Ints, values: Floats | Bools, count: int) -> Floats:
