@@ -54,7 +54,11 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 	if err = errors.Join(err, partial.Sync(), partial.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(partial.Name(), path); err != nil {
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(os.Rename(partial.Name(), path), folder.Sync(), folder.Close()); err != nil {
 		return err
 	}
 	command.Printf("Wrote %s from %s.\n", path, source.Member)

@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"syscall"
@@ -28,16 +27,13 @@ func benchmarkGroup(b *testing.B) []*process {
 // leaderFirst moves the leader to the front.
 func leaderFirst(b *testing.B, group []*process) {
 	eventually(b, func() error {
-		response, err := http.Get("http://" + group[0].Listen.API + "/none/")
-		if err != nil {
-			return err
-		}
-		i := slices.IndexFunc(group, func(p *process) bool { return p.Name == response.Header.Get("Leader") })
+		leader, err := group[0].call("/leader", "")
+		i := slices.IndexFunc(group, func(p *process) bool { return p.Name == leader })
 		if i < 0 {
-			return fmt.Errorf("no leader")
+			return fmt.Errorf("no leader: %w", err)
 		}
 		group[0], group[i] = group[i], group[0]
-		return response.Body.Close()
+		return nil
 	})
 }
 

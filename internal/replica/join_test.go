@@ -6,11 +6,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	bolt "go.etcd.io/bbolt"
 
 	"tieline/internal/replica"
+	"tieline/internal/replica/replicatest"
 )
 
 const marker = "a value that is easy to find on a disk"
@@ -171,6 +173,22 @@ func TestALoneReplicaRestartsButNeverFoundsItselfAgain(t *testing.T) {
 	wipe(t, lone.DataDir)
 	g.start(lone)
 	g.awaitWaiting(lone, "no member has a readable disk")
+}
+
+func TestAMemberIsReplacedAtAnotherAddress(t *testing.T) {
+	g := startGroup(t, 3)
+	g.put("version", "1")
+	moved := g.members[2]
+	g.stop(moved)
+	wipe(t, moved.DataDir)
+	address := replicatest.FreeAddress(t)
+	for _, m := range slices.Backward(g.members) {
+		g.stop(m)
+		m.Members[2].Peer = address
+		m.Listen.Peer = m.Self().Peer
+		g.start(m)
+		g.expect("version", "1", m)
+	}
 }
 
 func TestAMemberCannotShrinkItsGroupByConfiguration(t *testing.T) {

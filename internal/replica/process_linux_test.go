@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -11,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -56,24 +59,40 @@ func serve(file string) error {
 	if err != nil {
 		return err
 	}
-	return http.ListenAndServe(node.Listen.API, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		key := request.URL.Path[1:]
+	mux := http.NewServeMux()
+	handle := func(pattern string, serve func(ctx context.Context, key string, body []byte) ([]byte, error)) {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, request *http.Request) {
+			body, err := io.ReadAll(request.Body)
+			if err == nil {
+				body, err = serve(request.Context(), request.PathValue("key"), body)
+			}
+			if err != nil {
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+			_, _ = w.Write(body)
+		})
+	}
+	handle("/create/{key...}", func(ctx context.Context, key string, value []byte) ([]byte, error) {
+		change := put(key, string(value))
+		change.If = append(change.If, store.Absent(key))
+		_, err := r.Write(ctx, change)
+		return nil, err
+	})
+	handle("/get/{key...}", func(ctx context.Context, key string, _ []byte) (value []byte, err error) {
+		err = store.Read(ctx, r, store.Bytes(key, &value))
+		return value, err
+	})
+	handle("/names/{key...}", func(ctx context.Context, prefix string, _ []byte) ([]byte, error) {
+		var names []string
+		err := store.Read(ctx, r, store.Names(prefix, &names))
+		return []byte(strings.Join(names, " ")), err
+	})
+	handle("/leader", func(context.Context, string, []byte) ([]byte, error) {
 		leader, _ := r.Leader()
-		w.Header().Set("Leader", leader.Name)
-		value, err := io.ReadAll(request.Body)
-		if err == nil && request.Method == http.MethodPut {
-			_, err = r.Write(request.Context(), store.Change{If: []store.Condition{store.Absent(key)}, Put: put(key, string(value)).Put})
-		} else if err == nil {
-			var names []string
-			err = store.Read(request.Context(), r, store.Names(key, &names))
-			value = []byte(strings.Join(names, " "))
-		}
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		} else if request.Method == http.MethodGet {
-			_, _ = w.Write(value)
-		}
-	}))
+		return []byte(leader.Name), nil
+	})
+	return http.ListenAndServe(node.Listen.API, mux)
 }
 
 type process struct {
@@ -114,12 +133,9 @@ func (p *process) kill() {
 	p.command = nil
 }
 
-func (p *process) call(method, key, value string) (string, error) {
-	request, err := http.NewRequest(method, "http://"+p.Listen.API+"/"+key, strings.NewReader(value))
-	if err != nil {
-		return "", err
-	}
-	response, err := (&http.Client{Timeout: 2 * time.Second}).Do(request)
+func (p *process) call(path, value string) (string, error) {
+	client := http.Client{Timeout: 2 * time.Second}
+	response, err := client.Post("http://"+p.Listen.API+path, "text/plain", strings.NewReader(value))
 	if err != nil {
 		return "", err
 	}
@@ -132,13 +148,13 @@ func (p *process) call(method, key, value string) (string, error) {
 }
 
 func (p *process) create(key, value string) error {
-	_, err := p.call(http.MethodPut, key, value)
+	_, err := p.call("/create/"+key, value)
 	return err
 }
 
 // count returns how many keys have the prefix.
 func (p *process) count(prefix string) (int, error) {
-	names, err := p.call(http.MethodGet, prefix, "")
+	names, err := p.call("/names/"+prefix, "")
 	return len(strings.Fields(names)), err
 }
 
@@ -183,6 +199,32 @@ func TestAFullDiskGivesErrorsUntilSpaceReturns(t *testing.T) {
 		t.Fatalf("%d plans remain of %d acknowledged", n, acknowledged)
 	}
 	eventually(t, func() error { return p.create("after", plan) })
+}
+
+func TestAValueThatRotsUnderARunningReplicaIsReplaced(t *testing.T) {
+	t.Parallel()
+	group := processes(t, 3)
+	for _, p := range group {
+		p.start()
+	}
+	victim := group[0]
+	eventually(t, func() error { return victim.create("version", marker) })
+	eventually(t, func() error { // once the value has reached the file
+		database, err := os.OpenFile(filepath.Join(victim.DataDir, "member/snap/db"), os.O_RDWR, 0)
+		must(t, err)
+		defer database.Close()
+		content, err := io.ReadAll(io.LimitReader(database, 1<<20))
+		must(t, err)
+		_, err = database.WriteAt([]byte("X"), int64(bytes.Index(content, []byte(marker))))
+		return err
+	})
+	eventually(t, func() error {
+		value, err := victim.call("/get/version", "")
+		if err == nil && value != marker {
+			t.Fatalf("served %q", value)
+		}
+		return err
+	})
 }
 
 var (
