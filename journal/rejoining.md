@@ -66,11 +66,14 @@ Each step of the rule has to earn its place by being left out:
 | Survey once | not in 30,000 schedules; a scripted story shows the loss |
 
 The first simulator missed the repeated vote in 30,000 schedules. It found it once
-disks were also rolled back just after they recorded a promise.
+more of its steps made progress, and disks were also rolled back just after they
+recorded a promise.
 
 The simulation does not cover files or sockets. For those, real processes are killed,
 paused, wiped, rolled back and killed again while rejoining, under writes and reads
-(`TestNoAcknowledgedWriteIsLostUnderFaults`). LONGRUN
+(`TestNoAcknowledgedWriteIsLostUnderFaults`).
+A long run (`-faults 250 -fault-seed 2`, on groups of three and of five) had 500 faults,
+1,342 rejoins and 27,547 acknowledged writes, and no read missed one.
 
 ## Copy the log only, or the database too?
 
@@ -87,7 +90,7 @@ processes than cores:
 
 The guess behind it was that a database which passes bbolt's own check is a true
 past state. It is not. We copied a database in use 150 times, pausing for 0.1 to
-0.4 s in the middle as a slow copy would. 37 copies were refused, but **at least 27
+0.4 s in the middle as a slow copy would. 37 copies were refused, but **about 27
 passed every check while holding other records than their applied index implied**:
 bbolt reuses a page for a later version of much the same page. A member that kept
 one would disagree with its group for ever. So another member's log now always comes
