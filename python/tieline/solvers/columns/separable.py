@@ -17,20 +17,10 @@ from tieline.solvers.columns.curves import Curves
 from tieline.solvers.program import INFEASIBLE, InfeasibleError, SolverError, load_highs
 
 _STATUS = np.array([HighsBasisStatus.kLower, HighsBasisStatus.kBasic], dtype=object)
-# The programme is well scaled as it is, and its many equal costs rarely stall the dual simplex.
-_WARM = {
-    "presolve": "off",
-    "solver": "simplex",
-    "simplex_scale_strategy": "0",
-    "dual_simplex_cost_perturbation_multiplier": "0",
-}
+_WARM = {"presolve": "off", "solver": "simplex", "simplex_scale_strategy": "0"}
 # What to try in turn, from scratch, when that ends without an optimum. Changes accumulate.
-_RETRIES = (
-    {"simplex_scale_strategy": "2", "dual_simplex_cost_perturbation_multiplier": "1"},
-    {"presolve": "on"},
-    {"solver": "ipm"},
-)
-_MOST_PIVOTS_A_ROW = 100
+_RETRIES = ({"simplex_scale_strategy": "2"}, {"presolve": "on"}, {"solver": "ipm"})
+_MOST_PIVOTS_A_ROW = 20
 
 
 @dataclass(frozen=True)
