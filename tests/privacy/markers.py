@@ -19,6 +19,7 @@ AREAS = ["north", "middle", "south"]
 # The ties' names are public, but the north has no business with the second, nor the south with the
 # first.
 TIES = {"upper-tie": ("north", "middle"), "lower-tie": ("middle", "south")}
+TIE_LIMIT_MW = 60.22140760
 
 # It is part of the name of each of the north's units, buses and lines, and of each of its errors.
 NAME = "Zanzibarite"
@@ -40,7 +41,7 @@ NUMBERS = {
 
 def write_study(folder: Path) -> Path:
     ties = {
-        name: {"from": start, "to": end, "kind": "ac", "limit_mw": 60}
+        name: {"from": start, "to": end, "kind": "ac", "limit_mw": TIE_LIMIT_MW}
         for name, (start, end) in TIES.items()
     }
     files = {

@@ -23,6 +23,7 @@ from tests.privacy.markers import (
     NUMBERS,
     PERIODS,
     STANDING_COST,
+    TIE_LIMIT_MW,
     TIES,
     search,
 )
@@ -136,10 +137,13 @@ def test_the_same_search_finds_every_marker_in_its_own_area(recording: Recording
 
 
 def test_multipliers_do_reveal_the_marginal_price(recording: Recording) -> None:
-    """A documented limit. It also shows that the search can read the wire and the checkpoints."""
-    price = {"price": MARGINAL_PRICE}
-    assert search(traffic(recording), price) == {"price"}
-    assert search(files_of(recording.cluster.replicas(None)), price) == {"price"}
+    """A documented limit. It also shows that the search can read the wire."""
+    assert search(traffic(recording), {"price": MARGINAL_PRICE}) == {"price"}
+
+
+def test_the_search_can_read_the_coordinators_store(recording: Recording) -> None:
+    stored = files_of(recording.cluster.replicas(None))
+    assert search(stored, {"limit": TIE_LIMIT_MW}) == {"limit"}
 
 
 def zipped(number: float) -> bytes:
