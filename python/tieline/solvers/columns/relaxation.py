@@ -130,7 +130,8 @@ class ColumnRelaxation:
         coupling = self._coupling = Coupling(self._problem, terms, self._own_price or 0)
         answers = [self._any_schedules(np.ones(len(self._units), np.bool_), masks)]
         predictor = Predictor(coupling, self._simplex, self._price)
-        for _ in range(_PREDICTOR_PASSES if self._units else 0):
+        # Units without costs jump from nothing to everything at a price of zero: no curve fits.
+        for _ in range(_PREDICTOR_PASSES if self._own_price else 0):
             last = answers[-1]
             predictor.step(self._supply_mw(last.output_mw, last.reserve_mw))
             prices = coupling.prices(coupling.vertex.duals)
