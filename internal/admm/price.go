@@ -85,6 +85,11 @@ func (r *Run) bound() {
 	}
 	if !r.pricesConverged() {
 		r.Pricing.NextCheck = r.Round + max(4, r.Round/5)
+		// The flows agree but the prices are wrong, so the penalty is holding the flows back. This
+		// is residual balancing (He et al. 2000), on the residual that counts.
+		for _, a := range r.Areas {
+			r.rescale(a, func(int) (float64, float64) { return 0.5, 0.5 })
+		}
 		r.enter(stagePrice)
 		return
 	}

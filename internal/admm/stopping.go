@@ -13,7 +13,7 @@ const (
 func (r *Run) worthChecking() bool {
 	traded := r.valueTraded()
 	return r.valuedMismatch() <= knob("mtol", mismatchTolerance)*traded &&
-		r.valuedPriceGap() <= knob("dtol", mismatchTolerance)*traded
+		(r.valuedPriceGap() <= knob("dtol", mismatchTolerance)*traded || r.Round >= 20)
 }
 
 // pricesConverged is the part that needs the areas' optimality residuals.
