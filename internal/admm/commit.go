@@ -2,6 +2,7 @@ package admm
 
 import (
 	"math"
+"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -51,6 +52,9 @@ func (r *Run) commit() {
 		task := a.task(pb.Task_KIND_COMMIT)
 		if k >= 0 {
 			task.CommitShare = min(1, max(knob("share", 0.2), 1/max(rounds-k, 1)))
+		}
+		if j := int(k - rounds); j >= 0 && j < int(knob("tail", 3)-2) && knob("polish", 0) > 0 && (j+slices.Index(r.Areas, a))%int(knob("polish", 0)) == 0 {
+			task.CommitShare = 2
 		}
 		task.Release, a.Release = a.Release, nil
 		if r.Committing.Repairs > 2 {

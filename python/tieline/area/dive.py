@@ -1,11 +1,14 @@
 """From fractional commitments to whole ones, by fixing a few and solving again."""
 
+import heapq
 import os
-from dataclasses import dataclass
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
 from tieline.area.problem import AreaProblem
+from tieline.area.stretch import Stretch, fractional, stretches
 from tieline.solvers.relaxation import (
     OFF,
     ON,
@@ -21,105 +24,124 @@ def knob(name: str, value: float) -> float:
     return float(os.environ.get("K_" + name, value))
 
 
-WHOLE = 1e-6
 # A rounding that costs less than this share of the area's cost is not worth trying the other way.
 NEGLIGIBLE_SHARE = knob("negl", 1e-5)
 
 
-def is_whole(solution: Solution) -> bool:
-    return bool(np.all(np.minimum(solution.on, 1 - solution.on) <= WHOLE))
+@dataclass(frozen=True, order=True)
+class Node:
+    """A set of fixings, and the relaxation's optimum under them."""
 
-
-@dataclass(frozen=True)
-class Stretch:
-    """Consecutive periods in which one unit is on by the same fraction."""
-
-    unit: int
-    periods: slice
-    fraction: float
+    objective: float
+    fixings: Fixings = field(compare=False)
+    solution: Solution = field(compare=False)
 
     @property
-    def nearest(self) -> int:
-        return ON if self.fraction >= 0.5 else OFF
+    def whole(self) -> bool:
+        return not fractional(self.solution.on).any()
+
+    @property
+    def negligible(self) -> float:
+        return NEGLIGIBLE_SHARE * abs(self.solution.cost)
 
 
-class Dive:
-    """Fixes the largest fractional units first, so that smaller ones can make up the difference."""
+class Diver:
+    """Searches an area's commitments under one set of terms. Unless 0, `seed` varies its choices."""
 
-    def __init__(
-        self, solver: Relaxation, problem: AreaProblem, terms: Terms, fixings: Fixings, seed: int
-    ) -> None:
+    def __init__(self, solver: Relaxation, problem: AreaProblem, terms: Terms, seed: int) -> None:
         self._solver, self._terms = solver, terms
-        self._sizes_mw = np.array([unit.maximum_mw for unit in problem.units])
-        self._random = np.random.default_rng(seed) if seed else None
-        self.fixings = fixings
-        self.solution = solver.solve(terms, fixings)
+        self.sizes_mw = np.array([unit.maximum_mw for unit in problem.units])
+        self._priorities = self.sizes_mw.copy()
+        if seed:
+            self._priorities *= np.random.default_rng(seed).lognormal(0, knob("noise", 0.5), len(problem.units))
+        self.solves = 0
 
-    def advance(self, share: float) -> None:
-        goal_mw = (1 - share) * self._undecided_mw()
-        batch = 1
-        while not is_whole(self.solution) and self._undecided_mw() > goal_mw:
-            stretches = self._stretches()[:batch]
-            nearest = self._try([(s, s.nearest) for s in stretches])
-            allowed = len(stretches) * NEGLIGIBLE_SHARE * abs(self.solution.cost)
-            if nearest and nearest[1].objective - self.solution.objective <= allowed:
-                self.fixings, self.solution = nearest
-                batch += 1
-            elif len(stretches) > 1:
-                batch = 1
-            else:
-                self._branch(stretches[0], nearest)
+    def solve(self, fixings: Fixings) -> Node:
+        self.solves += 1
+        solution = self._solver.solve(self._terms, fixings)
+        return Node(solution.objective, fixings, solution)
 
-    def _branch(self, stretch: Stretch, nearest: tuple[Fixings, Solution] | None) -> None:
-        options = [o for o in (nearest, self._try([(stretch, 1 - stretch.nearest)])) if o]
-        if not options:
-            first = slice(stretch.periods.start, stretch.periods.start + 1)
-            if first == stretch.periods:
-                raise ImpossibleFixingsError
-            single = Stretch(stretch.unit, first, stretch.fraction)
-            return self._branch(single, self._try([(single, single.nearest)]))
-        self.fixings, self.solution = min(options, key=lambda option: option[1].objective)
-
-    def _try(self, choices: list[tuple[Stretch, int]]) -> tuple[Fixings, Solution] | None:
-        fixings = self.fixings.copy()
-        for stretch, value in choices:
-            fixings[stretch.unit, stretch.periods] = value
+    def fix(self, fixings: Fixings, choices: Iterable[tuple[Stretch, int]]) -> Node | None:
+        """Solve with more stretches fixed on or off, unless that leaves a unit no schedule."""
+        fixings = fixings.copy()
+        for stretch, state in choices:
+            fixings[stretch.unit, stretch.periods] = state
         try:
-            return fixings, self._solver.solve(self._terms, fixings)
+            return self.solve(fixings)
         except ImpossibleFixingsError:
             return None
 
-    def _undecided_mw(self) -> float:
-        on = self.solution.on
-        return float(self._sizes_mw @ np.minimum(on, 1 - on).sum(axis=1))
+    def advance(self, node: Node, share: float) -> Node:
+        """Decide the given share of what is fractional."""
+        goal_mw = (1 - share) * self._undecided_mw(node)
+        for node, _ in self._descend(node):  # noqa: B020
+            if self._undecided_mw(node) <= goal_mw:
+                break
+        return node
 
-    def _stretches(self) -> list[Stretch]:
-        """One stretch of each fractional unit, the most pressing first."""
-        on = self.solution.on
-        fractional = np.minimum(on, 1 - on) > WHOLE
-        ranked = []
-        order = knob("order", 0)
-        for unit in np.flatnonzero(fractional.any(axis=1)):
-            edges = [0, *np.flatnonzero(np.abs(np.diff(on[unit])) > WHOLE) + 1, on.shape[1]]
-            stretches = [
-                Stretch(int(unit), slice(a, b), on[unit, a])
-                for a, b in zip(edges, edges[1:])
-                if fractional[unit, a]
-            ]
+    def search(self, root: Node, cutoff: float, solves: int) -> Node | None:
+        """Find a whole commitment below `cutoff`, by branch and bound.
 
-            def score(s: Stretch) -> float:
-                n = s.periods.stop - s.periods.start
-                if order == 0:
-                    return 1 + 0.001 * s.fraction
-                if order == 1:
-                    return n * min(s.fraction, 1 - s.fraction)
-                if order == 2:
-                    return s.fraction
-                return 1 + 0.001 * n * min(s.fraction, 1 - s.fraction)
+        It dives from the most promising open node again and again, and starts no new dive once it
+        has used `solves`.
+        """
+        best, open_nodes, limit = None, [root], self.solves + solves
+        while open_nodes and open_nodes[0].objective < cutoff:
+            node = heapq.heappop(open_nodes)
+            for node, sibling in self._descend(node):  # noqa: B020
+                if sibling:
+                    heapq.heappush(open_nodes, sibling)
+                if node.objective >= cutoff:
+                    break
+            else:
+                best, cutoff = node, node.objective - node.negligible
+            if self.solves >= limit:
+                break
+        return best
 
-            best = max(stretches, key=score)
-            weight = self._sizes_mw[unit] * score(best)
-            if self._random:
-                weight *= self._random.lognormal(0, 1)
-            ranked.append((weight, best))
-        return [stretch for _, stretch in sorted(ranked, key=lambda pair: -pair[0])]
+    def _descend(self, node: Node) -> Iterator[tuple[Node, Node | None]]:
+        """Step towards a whole commitment. Yield each step, with the branch not taken if any.
+
+        Large units come first, so that smaller ones can make up the difference. While rounding
+        costs next to nothing, as it mostly does in a large area, each step rounds more units.
+        """
+        batch = 1
+        while not node.whole:
+            chosen = self._most_pressing(node)[:batch]
+            rounded = self.fix(node.fixings, [(stretch, _nearest(stretch)) for stretch in chosen])
+            if rounded and rounded.objective - node.objective <= len(chosen) * node.negligible:
+                node, sibling, batch = rounded, None, batch + 1
+            elif len(chosen) > 1:
+                batch = 1
+                continue
+            else:
+                node, sibling = self._branch(node, chosen[0], rounded)
+            yield node, sibling
+
+    def _branch(self, node: Node, stretch: Stretch, rounded: Node | None) -> tuple[Node, Node | None]:
+        """Try a stretch the other way too. Return the cheaper branch, then the dearer."""
+        other = self.fix(node.fixings, [(stretch, ON + OFF - _nearest(stretch))])
+        if rounded and other:
+            return min(rounded, other), max(rounded, other)
+        if only := rounded or other:
+            return only, None
+        if stretch.stop == stretch.start + 1:
+            raise ImpossibleFixingsError
+        first = replace(stretch, stop=stretch.start + 1)
+        return self._branch(node, first, self.fix(node.fixings, [(first, _nearest(first))]))
+
+    def _undecided_mw(self, node: Node) -> float:
+        on = node.solution.on
+        return float(self.sizes_mw @ np.minimum(on, 1 - on).sum(axis=1))
+
+    def _most_pressing(self, node: Node) -> list[Stretch]:
+        """The most doubtful stretch of each fractional unit, largest unit first."""
+        on = node.solution.on
+        key = (lambda s: s.fraction) if knob("order", 3) == 0 else (lambda s: s.doubt)
+        by_doubt = sorted(stretches(on, fractional(on)), key=key)
+        by_unit = {stretch.unit: stretch for stretch in by_doubt}
+        return sorted(by_unit.values(), key=lambda stretch: -self._priorities[stretch.unit])
+
+
+def _nearest(stretch: Stretch) -> int:
+    return ON if stretch.fraction >= 0.5 else OFF

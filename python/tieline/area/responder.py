@@ -9,7 +9,9 @@ import numpy as np
 
 from tieline.area.assemble import assemble_plan
 from tieline.area.build import build_problem
-from tieline.area.dive import Dive, is_whole
+from tieline.area.dive import Diver
+from tieline.area.revision import polish
+from tieline.area.stretch import fractional
 from tieline.area.inputs import AreaInputs
 from tieline.area.problem import AreaProblem, InfeasibleAreaError
 from tieline.area.state import State
@@ -93,9 +95,13 @@ class Responder:
     def _commit(self, task: Task, state: State) -> FinishJobRequest:
         fixings = state.fixings.copy()
         fixings[:, np.flatnonzero(task.release)] = FREE
-        dive = Dive(self._solver, self._problem, self._terms.read(task), fixings, task.variation)
-        dive.advance(task.commit_share)
-        return self._offer(task, replace(state, fixings=dive.fixings), dive.solution)
+        diver = Diver(self._solver, self._problem, self._terms.read(task), task.variation)
+        node = diver.solve(fixings)
+        if task.commit_share:
+            node = diver.advance(node, min(task.commit_share, 1))
+        if task.commit_share > 1:
+            node = polish(diver, node)
+        return self._offer(task, replace(state, fixings=node.fixings), node.solution)
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:
         solution = self._solver.solve(self._terms.read(task), state.on.astype(np.int8))
@@ -120,7 +126,7 @@ class Responder:
         """Report a solution's exports and prices, and remember it."""
         shortfall_cost = self._terms.shortfall_price(task) * float(solution.shortfall_mw.sum())
         state = replace(state, cost=solution.cost + shortfall_cost, exports_mw=solution.exports_mw)
-        whole = is_whole(solution)
+        whole = not fractional(solution.on).any()
         if whole:
             state = replace(state, on=solution.on > 0.5)
         short = solution.shortfall_mw > SHORT_MW

@@ -1,0 +1,50 @@
+"""Second thoughts about a whole commitment. Neither kind ever returns a worse one."""
+
+import numpy as np
+
+from tieline.area.dive import Diver, Node, knob
+from tieline.area.stretch import NOISE, stretches, windows
+from tieline.arrays import Bools
+from tieline.solvers.relaxation import FREE, OFF, ON
+
+POLISH_SOLVES = int(knob("psolves", 60))
+POLISH_MARGIN_PERIODS = int(knob("pmargin", 2))
+# An area this close to its own relaxation, as a share of its cost, has nothing to regret.
+CONTENT_SHARE = knob("content", 3e-4)
+WINDOW_SOLVES = int(knob("wsolves", 40))
+
+
+def polish(diver: Diver, best: Node) -> Node:
+    """Reverse decisions that today's prices regret, the largest first, and decide afresh around them."""
+    limit = diver.solves + POLISH_SOLVES
+    free = diver.solve(np.full_like(best.fixings, FREE))
+    difference = free.solution.on - best.solution.on
+    regrets = sorted(
+        stretches(difference / 2 + 0.5, (np.abs(difference) > NOISE) & (best.fixings != FREE)),
+        key=lambda s: -diver.sizes_mw[s.unit] * abs(s.fraction - 0.5) * (s.stop - s.start) ** knob("plen", 0.5),
+    )
+    for regret in regrets:
+        content = best.objective - free.objective <= CONTENT_SHARE * abs(best.solution.cost)
+        if content or diver.solves >= limit:
+            break
+        wanted = ON if regret.fraction > 0.5 else OFF
+        if (best.solution.on[regret.unit, regret.periods].round() == wanted).all():
+            continue
+        fixings = best.fixings.copy()
+        fixings[regret.unit] = FREE
+        start = max(regret.start - POLISH_MARGIN_PERIODS, 0)
+        fixings[:, start : regret.stop + POLISH_MARGIN_PERIODS] = FREE
+        if root := diver.fix(fixings, [(regret, wanted)]):
+            best = diver.search(root, best.objective - best.negligible, solves=0) or best
+    return best
+
+
+def recommit(diver: Diver, on: Bools, released: Bools) -> Node:
+    """Search each window of released periods in turn, with the rest of the commitment kept."""
+    best = diver.solve(on.astype(np.int8))
+    for window in windows(released):
+        fixings = best.solution.on.round().astype(np.int8)
+        fixings[:, window] = FREE
+        cutoff = best.objective - best.negligible
+        best = diver.search(diver.solve(fixings), cutoff, WINDOW_SOLVES) or best
+    return best
