@@ -40,7 +40,7 @@ func (r *Run) Receive(name string, round uint32, answer *pb.Answer, left time.Du
 		r.Staleness = 0
 	}
 	a.Pace.record(a.Open.Left - left)
-	a.Open = nil
+	a.Open, a.AnsweredIn = nil, r.Round
 	a.Solves++
 
 	switch answer.GetStatus() {
@@ -136,16 +136,24 @@ func (r *Run) absorb(a *area, task *pb.Task, answer *pb.Answer) {
 	a.Latest = r.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers())
 	a.Whole, a.Short = answer.GetWhole(), answer.GetShort()
 	a.Confirmed = kind == pb.Task_KIND_CONFIRM && answer.GetStatus() == pb.Answer_STATUS_SOLVED
+	a.Recommitted = answer.GetRecommitted()
 	switch {
 	case task.GetTypicalPrice() == 0:
 		a.Curve = a.Latest
-	case kind == pb.Task_KIND_CONFIRM:
+	case kind == pb.Task_KIND_CONFIRM || kind == pb.Task_KIND_RECOMMIT:
 		a.Latest.Multipliers = previous.Multipliers // a pinned solve shows no true price
+		if a.Anchored && kind == pb.Task_KIND_CONFIRM {
+			a.Curve = a.Latest
+		}
 	case kind == pb.Task_KIND_PRICE:
 		a.Curve = r.readPoint(a, task.GetTargetsMw(), task.GetMultipliers()).toward(a.Latest, knob("theta", pricingStep))
 		r.learnSlopes(a, previous)
 	default:
-		a.Curve = r.readPoint(a, task.GetTargetsMw(), task.GetMultipliers()).toward(a.Latest, knob("theta2", plainStep))
+		asked := r.readPoint(a, task.GetTargetsMw(), task.GetMultipliers())
+		a.Curve = asked.toward(a.Latest, knob("theta2", plainStep))
+		if kind == pb.Task_KIND_SETTLE {
+			r.tighten(a, asked)
+		}
 	}
 }
 

@@ -2,97 +2,75 @@ package admm
 
 import (
 	"math"
-"slices"
+	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
 
-// committing is the state of the second stage, in which areas fix their commitments a few at a
-// time, so that the others can make up for each rounding while they still have choices left.
+// committing is the state of the second stage. Areas fix their commitments a few at a time, so that
+// the others can make up for each rounding while they still have choices left.
 type committing struct {
-	Repairs int
-	// Stuck counts, for each period, the repairs that it has needed.
-	Stuck []int
+	Passes int // through this stage, so far
+	Length int // rounds over which this pass spreads its decisions
+	Step   int
+	// WholeFor counts the latest rounds in a row that left nothing fractional.
+	WholeFor int
 }
 
 func (r *Run) startCommitting() {
-	r.Committing = committing{Stuck: make([]int, r.Periods)}
+	r.Committing = committing{Passes: r.Committing.Passes + 1}
+	r.Committing.Length = min(int(knob("crounds", 16)), max(r.affordableRounds()/4, 2))
+	r.Repairing = repairing{Attempts: make([]int, r.Periods)}
+	r.restore(r.Pricing.Converged)
+	for _, a := range r.Areas {
+		a.State, a.Whole, a.Anchored = a.BoundState, false, false
+	}
+	r.stiffen(knob("stiff0", 2))
 	r.enter(stageCommit)
+}
+
+// stiffen raises every penalty. As units are fixed the rest of the system responds less to prices,
+// and an area that rounds should count on it less.
+func (r *Run) stiffen(factor float64) {
+	for _, a := range r.Areas {
+		r.rescale(a, func(int) (float64, float64) { return factor, factor })
+	}
 }
 
 func (r *Run) commit() {
-	if r.tooStale() {
+	if r.tooStale() || !r.commitLaggards() {
 		return
 	}
-	rounds := knob("crounds", 16)
-	quiet := 0.0
-	if r.Committing.Repairs > 0 {
-		quiet = knob("quiet", 5)
-		rounds = knob("rrounds", 8)
+	c := &r.Committing
+	whole := r.every(func(a *area) bool { return a.Whole })
+	if c.WholeFor++; !whole {
+		c.WholeFor = 0
 	}
-	k := float64(r.StageRounds) - quiet
-	if k >= rounds+knob("tail", 3) && r.every(func(a *area) bool { return idle(a) && a.Whole }) {
+	if c.Step >= c.Length+int(knob("tail", 6)) && whole {
 		r.startSettling()
 		return
 	}
-	if k >= 0 && k < rounds {
-		for _, a := range r.Areas {
-			r.rescale(a, func(t int) (float64, float64) {
-				f := math.Pow(knob("stiff", 10)*math.Pow(knob("caution", 8), float64(r.Committing.Stuck[t])), 1/rounds)
-				if k == 0 {
-					f *= knob("stiff0", 2)
-				}
-				return f, f
-			})
-		}
+	next := c.Step + 1
+	if c.WholeFor >= int(knob("wholefor", 3)) {
+		next = max(next, c.Length)
 	}
+	r.stiffen(math.Pow(knob("stiff", 20), float64(min(next, c.Length)-min(c.Step, c.Length))/float64(c.Length)))
+	c.Step = next
 	r.clear()
 	trace("commit %d: mismatch %.2f MW, valued %.5f, dual %.5f", r.Round, r.mismatchMW(), r.valuedMismatch()/r.valueTraded(), r.valuedPriceGap()/r.valueTraded())
 	r.ask(func(a *area) *pb.Task {
+		if a.Anchored {
+			return r.anchoredTask(a)
+		}
 		task := a.task(pb.Task_KIND_COMMIT)
-		if k >= 0 {
-			task.CommitShare = min(1, max(knob("share", 0.2), 1/max(rounds-k, 1)))
-		}
-		if j := int(k - rounds); j >= 0 && j < int(knob("tail", 3)-2) && knob("polish", 0) > 0 && (j+slices.Index(r.Areas, a))%int(knob("polish", 0)) == 0 {
-			task.CommitShare = 2
-		}
-		task.Release, a.Release = a.Release, nil
-		if r.Committing.Repairs > 2 {
-			task.Variation = r.Round
+		task.CommitShare = max(knob("share", 0.2), 1/float64(max(c.Length-c.Step+1, 1)))
+		// Areas take turns, or they would all answer the same price with the same correction.
+		turns := int(knob("turns", 2))
+		j := c.Step - c.Length - 1
+		task.Polish = j >= 0 && j < int(knob("tail", 6)-2) && (j+slices.Index(r.Areas, a))%turns == 0 || c.Step == int(knob("early", -1))+slices.Index(r.Areas, a)%2
+		if c.Passes > 1 {
+			task.Variation = uint32(c.Passes)
 		}
 		return task
 	})
-}
-
-// repair returns to the commit stage after the commitments proved unable to agree.
-func (r *Run) repair() {
-	c := &r.Committing
-	c.Repairs++
-	stuck := make([]bool, r.Periods)
-	for _, a := range r.Areas {
-		a.Release = nil
-		for t := range r.Periods {
-			if !r.strained(a, t, 0.2) {
-				continue
-			}
-			stuck[t] = true
-			if a.Release == nil {
-				a.Release = make([]bool, r.Periods)
-			}
-			margin := 2 << min(c.Stuck[t], 8)
-			for s := max(t-margin, 0); s < min(t+margin+1, r.Periods); s++ {
-				a.Release[s] = true
-			}
-		}
-	}
-	trace("repair %d: %s", c.Repairs, r.describePeriods(func(t int) bool { return stuck[t] }))
-	for t := range stuck {
-		if stuck[t] {
-			c.Stuck[t] = c.Stuck[t]%5 + 1
-		}
-	}
-	start := *r.Settling.Start
-	start.Penalties = r.Pricing.Converged.Penalties
-	r.restore(&start)
-	r.enter(stageCommit)
 }

@@ -20,6 +20,7 @@ type pricing struct {
 	// Prices has one multiplier for each tie and period, at which every area proved its bound.
 	Prices    table
 	Converged *snapshot
+	Traded    float64 // the value traded then
 }
 
 // open asks every area for a first answer on its own terms, and takes the money scale from them.
@@ -32,7 +33,7 @@ func (r *Run) open() {
 	var prices []float64
 	for _, a := range r.Areas {
 		for _, multiplier := range a.Latest.Multipliers.flatten() {
-			if multiplier != 0 {
+			if math.Abs(multiplier) > 1/largestNumber {
 				prices = append(prices, math.Abs(multiplier))
 			}
 		}
@@ -56,11 +57,17 @@ func (r *Run) price() {
 	case r.StageRounds > 0 && r.Round >= r.Pricing.NextReach && r.suspect():
 		r.Pricing.NextReach = 3*r.Round/2 + 3
 		r.tryToDisprove(stagePrice)
-	case r.StageRounds > 0 && r.Round >= r.Pricing.NextCheck && r.worthChecking():
+	case r.StageRounds > 0 && r.Round >= r.Pricing.NextCheck && r.every(idle) && r.worthChecking():
 		r.Pricing.Prices = r.meanMultipliers()
 		r.enter(stageBound)
 	default:
-		r.ask(func(a *area) *pb.Task { return a.task(pb.Task_KIND_PRICE) })
+		r.ask(func(a *area) *pb.Task {
+			// A lagging area's calls are precious: let the others respond to its last one first.
+			if r.lagging(a) && r.Round < a.AnsweredIn+uint32(knob("rest", 3)) && r.StageRounds > 0 {
+				return nil
+			}
+			return a.task(pb.Task_KIND_PRICE)
+		})
 	}
 }
 
@@ -94,5 +101,9 @@ func (r *Run) bound() {
 		return
 	}
 	r.Pricing.Converged = r.snapshot()
+	r.Pricing.Traded = r.valueTraded()
+	for _, a := range r.Areas {
+		a.BoundState = a.State
+	}
 	r.startCommitting()
 }

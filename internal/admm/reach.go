@@ -72,18 +72,10 @@ func (r *Run) reach() {
 	}
 	trace("excess %g", excessMW)
 	if excessMW <= provenExcessMW {
-		r.resume(r.Reaching.Resume)
+		r.enter(r.Reaching.Resume)
 		return
 	}
 	r.fail(Failure{Refusal: pb.Run_REFUSAL_NO_AGREEMENT, Reason: r.describeProof()})
-}
-
-func (r *Run) resume(at stage) {
-	if at == stageCommit {
-		r.repair()
-	} else {
-		r.enter(at)
-	}
 }
 
 func (r *Run) describeProof() string {

@@ -20,10 +20,10 @@ type negotiation struct {
 	Areas      []*area
 
 	Stage       stage
-	Round       uint32 // counts the times that tasks were handed out
-	StageRounds int    // how many of those fell in this stage
-	Staleness   int    // rounds since a slow area last answered, while one is being waited for
-	Left        time.Duration
+	Round       uint32        // counts the times that tasks were handed out
+	StageRounds int           // how many of those fell in this stage
+	Staleness   int           // rounds since a slow area last answered, while one is being waited for
+	Left, Span  time.Duration // until the deadline: now, and when the run was first told
 
 	// TypicalPrice sets the money scale. It is zero until the first answers are in.
 	TypicalPrice float64
@@ -33,6 +33,7 @@ type negotiation struct {
 	Reaching   reaching
 	Committing committing
 	Settling   settling
+	Repairing  repairing
 
 	Agreement *agreement
 	Failure   *Failure
@@ -57,8 +58,11 @@ type area struct {
 	// Confirmed says that Latest has a validated plan behind it.
 	Confirmed bool
 
-	// Release marks the periods whose fixings its next task is to release.
-	Release []bool
+	Recommitted bool
+	BoundState  uint64 // the state in which it proved its bound, with nothing fixed
+	Anchored    bool
+	WasOffMW    []float64 // in its last answer while settling, for each period
+	AnsweredIn  uint32
 
 	Open     *request
 	Asked    bool // in this stage
@@ -76,6 +80,7 @@ const (
 	stageReach
 	stageCommit
 	stageSettle
+	stageRepair
 	stageConfirm
 	stageDone
 )
@@ -97,7 +102,11 @@ func New(problem Problem) *Run {
 	r.FlowsMW = tabulate(len(r.Ties), r.Periods, func(k, t int) float64 {
 		return clamp(0, r.Ties[k].LowMW[t], r.Ties[k].HighMW[t])
 	})
-	r.enter(stageOpen)
+	if r.startWarm(problem.WarmStart) {
+		r.enter(stagePrice)
+	} else {
+		r.enter(stageOpen)
+	}
 	return r
 }
 
@@ -134,6 +143,10 @@ func (r *Run) Tick(left time.Duration) {
 
 // advance takes the stage's next step once every area that is worth waiting for has answered.
 func (r *Run) advance() {
+	if r.Agreement != nil && r.Stage != stageDone && r.spare() < r.Span/10 {
+		r.finish() // it was only looking for a better one
+		return
+	}
 	if slices.ContainsFunc(r.Areas, func(a *area) bool { return a.Open != nil && !r.slow(a) }) {
 		return
 	}
@@ -150,6 +163,8 @@ func (r *Run) advance() {
 		r.commit()
 	case stageSettle:
 		r.settle()
+	case stageRepair:
+		r.repair()
 	case stageConfirm:
 		r.confirm()
 	case stageDone:
@@ -196,7 +211,7 @@ func (r *Run) startOver() {
 	}
 	r.Pricing.Converged = nil
 	for _, a := range r.Areas {
-		a.State, a.Open, a.Whole, a.Confirmed = 0, nil, false, false
+		a.State, a.Open, a.Confirmed, a.Anchored = 0, nil, false, false
 	}
 	if r.TypicalPrice == 0 {
 		r.enter(stageOpen)
@@ -240,6 +255,7 @@ var publicStages = map[stage]pb.Progress_Stage{
 	stageBound:   pb.Progress_STAGE_PRICE,
 	stageReach:   pb.Progress_STAGE_PRICE,
 	stageCommit:  pb.Progress_STAGE_COMMIT,
+	stageRepair:  pb.Progress_STAGE_COMMIT,
 	stageSettle:  pb.Progress_STAGE_SETTLE,
 	stageConfirm: pb.Progress_STAGE_CONFIRM,
 	stageDone:    pb.Progress_STAGE_PUBLISH,

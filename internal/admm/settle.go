@@ -8,17 +8,18 @@ import (
 
 const (
 	settledMW        = 0.2
-	mostSettleRounds = 80
+	finelySettledMW  = 0.06 // just above the first breakpoint of the solvers' penalty
+	mostSettleRounds = 50
 )
 
 // settling is the state of the third stage. With every commitment fixed the problem is convex again.
 type settling struct {
 	Start  *snapshot
-	Rounds int
 	GoalMW float64
 }
 
 func (r *Run) startSettling() {
+	r.stiffen(knob("relax", 1))
 	r.Settling = settling{Start: r.snapshot(), GoalMW: knob("goal", settledMW)}
 	r.enter(stageSettle)
 }
@@ -28,52 +29,80 @@ func (r *Run) settle() {
 		return
 	}
 	for _, a := range r.Areas {
-		r.rescale(a, func(t int) (float64, float64) {
-			if r.StageRounds == 0 || a.furthestOffMW(t) <= r.Settling.GoalMW/2 {
-				return 1, 1
-			}
-			return knob("grow", 1.5), knob("grow", 1.5)
-		})
+		if r.lagging(a) && !a.Anchored && idle(a) && r.Repairing.Total == 0 {
+			r.anchor(a)
+		}
 	}
 	r.clear()
 	trace("settle %d: mismatch %.2f MW, valued %.5f, dual %.5f", r.Round, r.mismatchMW(), r.valuedMismatch()/r.valueTraded(), r.valuedPriceGap()/r.valueTraded())
 	switch {
-	case r.StageRounds > 0 && r.everywhere(func(a *area, t int) bool { return a.furthestOffMW(t) <= r.Settling.GoalMW && !a.shortIn(t) }):
+	case r.StageRounds > 0 && !r.anywhere(r.unsettled),
+		r.StageRounds >= mostSettleRounds/2 && r.mismatchMW() <= settledMW && !r.anywhere((*area).shortIn):
 		r.enter(stageConfirm)
-	case r.StageRounds > 0 && !r.everywhere(func(a *area, t int) bool { return !r.strained(a, t, 1) }):
-		if n := r.Committing.Repairs; n > 0 && n&(n-1) == 0 {
-			r.tryToDisprove(stageCommit)
-		} else {
-			r.repair()
-		}
+	case r.StageRounds > 0 && r.anywhere(r.stuck):
+		r.startRepairing()
 	default:
-		r.Settling.Rounds++
-		r.ask(func(a *area) *pb.Task { return a.task(pb.Task_KIND_SETTLE) })
+		r.ask(func(a *area) *pb.Task {
+			if a.Anchored {
+				return r.anchoredTask(a)
+			}
+			return a.task(pb.Task_KIND_SETTLE)
+		})
 	}
+}
+
+// tighten is target cascading's rule (Tosserams et al. 2006): weights grow where an area is still
+// off its targets, and faster where it has come no closer.
+func (r *Run) tighten(a *area, asked point) {
+	offMW := make([]float64, r.Periods)
+	for t := range offMW {
+		offMW[t] = furthestMW(a.Latest, asked, t)
+	}
+	r.rescale(a, func(t int) (net, split float64) {
+		switch {
+		case offMW[t] <= r.Settling.GoalMW/2:
+			return 1, 1
+		case a.WasOffMW != nil && offMW[t] > 0.8*a.WasOffMW[t]:
+			return knob("grow2", 2.5), knob("grow2", 2.5)
+		default:
+			return knob("grow", 1.5), knob("grow", 1.5)
+		}
+	})
+	a.WasOffMW = offMW
+}
+
+func (r *Run) unsettled(a *area, t int) bool {
+	return a.shortIn(t) || furthestMW(a.Latest, a.Terms, t) > r.Settling.GoalMW
+}
+
+// stuck reports whether the commitments, the area's own or others', keep it from its targets.
+func (r *Run) stuck(a *area, t int) bool {
+	return a.shortIn(t) || r.unsettled(a, t) && (r.strain(a, t) > 1 || r.StageRounds >= mostSettleRounds)
+}
+
+// strain says how far the area's multipliers have run from the relaxation's. With no agreement
+// in reach they grow without limit, in every area that could help and in no other.
+func (r *Run) strain(a *area, t int) float64 {
+	if a.Anchored {
+		return 0
+	}
+	strain := 0.0
+	for i, e := range a.Ends {
+		usual := r.TypicalPrice + math.Abs(r.Pricing.Prices[e.Tie][t])
+		strain = max(strain, math.Abs(a.Terms.Multipliers[i][t])/usual)
+	}
+	// After a repair that did not help, allow that the price may truly be that high.
+	return strain / (knob("strain", 15) * float64(1+min(r.Repairing.Attempts[t], 10)))
 }
 
 func (a *area) shortIn(t int) bool { return len(a.Short) > 0 && a.Short[t] }
 
-func (r *Run) everywhere(holds func(a *area, t int) bool) bool {
-	return r.every(func(a *area) bool {
+func (r *Run) anywhere(holds func(a *area, t int) bool) bool {
+	for _, a := range r.Areas {
 		for t := range r.Periods {
-			if !holds(a, t) {
-				return false
+			if holds(a, t) {
+				return true
 			}
-		}
-		return true
-	})
-}
-
-// strained reports whether an area's commitments keep it from agreeing in a period.
-func (r *Run) strained(a *area, t int, sensitivity float64) bool {
-	if a.shortIn(t) || r.Settling.Rounds >= mostSettleRounds && a.furthestOffMW(t) > r.Settling.GoalMW {
-		return true
-	}
-	for i, e := range a.Ends {
-		usual := r.TypicalPrice + math.Abs(r.Pricing.Prices[e.Tie][t])
-		if math.Abs(a.Terms.Multipliers[i][t]) > sensitivity*knob("strain", 30)*usual*math.Pow(2, float64(r.Committing.Stuck[t])) {
-			return true
 		}
 	}
 	return false

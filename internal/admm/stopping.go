@@ -11,7 +11,7 @@ const (
 
 // worthChecking is the part of the stopping test that costs no solver call.
 func (r *Run) worthChecking() bool {
-	traded := r.valueTraded()
+	traded := r.valueTraded() * r.leniency()
 	return r.valuedMismatch() <= knob("mtol", mismatchTolerance)*traded &&
 		(r.valuedPriceGap() <= knob("dtol", mismatchTolerance)*traded || r.Round >= 20)
 }
@@ -23,7 +23,16 @@ func (r *Run) pricesConverged() bool {
 		sum += a.Residual
 	}
 	trace("residual %.5f", sum/r.valueTraded())
-	return sum <= knob("rtol", residualTolerance)*r.valueTraded()
+	return sum <= knob("rtol", residualTolerance)*r.valueTraded()*r.leniency()
+}
+
+// leniency widens the tolerances when time is short. Beyond that the prices have not converged,
+// and the run goes on until it is refused.
+func (r *Run) leniency() float64 {
+	if r.hurried() {
+		return 5
+	}
+	return 1
 }
 
 // valuation is the price at which the tests value a MW. It is kept near the typical price, so that
@@ -80,21 +89,32 @@ func (a *area) offTargetMW(i, t int) float64 {
 	return a.Latest.ExportsMW[i][t] - a.Terms.ExportsMW[i][t]
 }
 
-// furthestOffMW is the area's largest distance from a target in one period.
-func (a *area) furthestOffMW(t int) float64 {
+// furthestMW is the largest difference on any tie between two points' exports in one period.
+func furthestMW(one, other point, t int) float64 {
 	furthest := 0.0
-	for i := range a.Ends {
-		furthest = max(furthest, math.Abs(a.offTargetMW(i, t)))
+	for i := range one.ExportsMW {
+		furthest = max(furthest, math.Abs(one.ExportsMW[i][t]-other.ExportsMW[i][t]))
 	}
 	return furthest
 }
 
+// distanceMW adds up those differences over the ties.
+func distanceMW(one, other table, t int) float64 {
+	sum := 0.0
+	for i := range one {
+		sum += math.Abs(one[i][t] - other[i][t])
+	}
+	return sum
+}
+
 // mismatchMW is the widest disagreement between the latest answers at the two ends of a tie.
-func (r *Run) mismatchMW() float64 {
-	return largest(r.sumByTie(func(a *area, i, t int) float64 {
+func (r *Run) mismatchMW() float64 { return largest(r.mismatchesMW()) }
+
+func (r *Run) mismatchesMW() table {
+	return r.sumByTie(func(a *area, i, t int) float64 {
 		if a.Latest.ExportsMW == nil {
 			return 0
 		}
 		return a.Latest.ExportsMW[i][t]
-	}))
+	})
 }

@@ -72,10 +72,10 @@ class Diver:
             return None
 
     def advance(self, node: Node, share: float) -> Node:
-        """Decide the given share of what is fractional."""
+        """Decide the given share of what is fractional, and more while that costs next to nothing."""
         goal_mw = (1 - share) * self._undecided_mw(node)
-        for node, _ in self._descend(node):  # noqa: B020
-            if self._undecided_mw(node) <= goal_mw:
+        for node, sibling in self._descend(node):  # noqa: B020
+            if (sibling or not knob("free", 1)) and self._undecided_mw(node) <= goal_mw:
                 break
         return node
 

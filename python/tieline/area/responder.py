@@ -10,7 +10,7 @@ import numpy as np
 from tieline.area.assemble import assemble_plan
 from tieline.area.build import build_problem
 from tieline.area.dive import Diver
-from tieline.area.revision import polish
+from tieline.area.revision import polish, recommit, recommit_exactly
 from tieline.area.stretch import fractional
 from tieline.area.inputs import AreaInputs
 from tieline.area.problem import AreaProblem, InfeasibleAreaError
@@ -70,6 +70,7 @@ class Responder:
             Task.KIND_BOUND: self._bound,
             Task.KIND_REACH: self._reach,
             Task.KIND_COMMIT: self._commit,
+            Task.KIND_RECOMMIT: self._recommit,
             Task.KIND_SETTLE: self._settle,
             Task.KIND_CONFIRM: self._confirm,
         }
@@ -93,15 +94,24 @@ class Responder:
         return _solved(state, Answer(excess_mw=excess_mw))
 
     def _commit(self, task: Task, state: State) -> FinishJobRequest:
-        fixings = state.fixings.copy()
-        fixings[:, np.flatnonzero(task.release)] = FREE
         diver = Diver(self._solver, self._problem, self._terms.read(task), task.variation)
-        node = diver.solve(fixings)
-        if task.commit_share:
-            node = diver.advance(node, min(task.commit_share, 1))
-        if task.commit_share > 1:
+        node = diver.advance(diver.solve(state.fixings), task.commit_share)
+        if task.polish:
             node = polish(diver, node)
         return self._offer(task, replace(state, fixings=node.fixings), node.solution)
+
+    def _recommit(self, task: Task, state: State) -> FinishJobRequest:
+        terms, released = self._terms.pinned(task), np.array(task.release)
+        diver = Diver(self._solver, self._problem, terms, task.variation)
+        solution = recommit(diver, state.on, released).solution
+        if solution.shortfall_mw.max() > SHORT_MW or task.polish:
+            on = recommit_exactly(self._problem, terms, solution.on > 0.5, released)
+            solution = self._solver.solve(terms, on.astype(np.int8))
+        reply = self._offer(task, state, solution)
+        after = State.from_bytes(reply.state)
+        reply.answer.recommitted = bool((after.on != state.on).any())
+        reply.answer.residual = round_up(after.residual() - state.residual())
+        return reply
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:
         solution = self._solver.solve(self._terms.read(task), state.on.astype(np.int8))

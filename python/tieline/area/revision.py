@@ -3,14 +3,17 @@
 import numpy as np
 
 from tieline.area.dive import Diver, Node, knob
+from tieline.area.problem import AreaProblem
 from tieline.area.stretch import NOISE, stretches, windows
 from tieline.arrays import Bools
-from tieline.solvers.relaxation import FREE, OFF, ON
+from tieline.solvers.plain import PlainRelaxation
+from tieline.solvers.relaxation import FREE, OFF, ON, Terms
 
 POLISH_SOLVES = int(knob("psolves", 60))
 POLISH_MARGIN_PERIODS = int(knob("pmargin", 2))
 # An area this close to its own relaxation, as a share of its cost, has nothing to regret.
 CONTENT_SHARE = knob("content", 3e-4)
+EXACT_SEARCH_S = 5
 WINDOW_SOLVES = int(knob("wsolves", 40))
 
 
@@ -48,3 +51,11 @@ def recommit(diver: Diver, on: Bools, released: Bools) -> Node:
         cutoff = best.objective - best.negligible
         best = diver.search(diver.solve(fixings), cutoff, WINDOW_SOLVES) or best
     return best
+
+
+def recommit_exactly(problem: AreaProblem, terms: Terms, on: Bools, released: Bools) -> Bools:
+    """Leave the released periods to HiGHS, whose cuts solve puzzles that no dive will."""
+    fixings = on.astype(np.int8)
+    fixings[:, released] = FREE
+    found = PlainRelaxation(problem).commit(terms, fixings, EXACT_SEARCH_S, gap=1e-4, start=on)
+    return on if found.on is None else found.on

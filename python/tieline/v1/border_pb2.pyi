@@ -213,6 +213,8 @@ class Task(_message.Message):
         """Keep every commitment decision, and solve as for KIND_PRICE."""
         KIND_CONFIRM: Task._Kind.ValueType  # 6
         """Keep every commitment decision, meet the targets, and have the validator check the plan."""
+        KIND_RECOMMIT: Task._Kind.ValueType  # 7
+        """Search for other commitments in the released periods, with which to meet the targets."""
 
     class Kind(_Kind, metaclass=_KindEnumTypeWrapper): ...
     KIND_UNSPECIFIED: Task.Kind.ValueType  # 0
@@ -228,6 +230,8 @@ class Task(_message.Message):
     """Keep every commitment decision, and solve as for KIND_PRICE."""
     KIND_CONFIRM: Task.Kind.ValueType  # 6
     """Keep every commitment decision, meet the targets, and have the validator check the plan."""
+    KIND_RECOMMIT: Task.Kind.ValueType  # 7
+    """Search for other commitments in the released periods, with which to meet the targets."""
 
     KIND_FIELD_NUMBER: _builtins.int
     FROM_STATE_FIELD_NUMBER: _builtins.int
@@ -239,6 +243,7 @@ class Task(_message.Message):
     COMMIT_SHARE_FIELD_NUMBER: _builtins.int
     RELEASE_FIELD_NUMBER: _builtins.int
     VARIATION_FIELD_NUMBER: _builtins.int
+    POLISH_FIELD_NUMBER: _builtins.int
     kind: Global___Task.Kind.ValueType
     from_state: _builtins.int
     """The `state` of the earlier Answer to continue from, or 0 to start afresh."""
@@ -249,7 +254,9 @@ class Task(_message.Message):
     commit_share: _builtins.float
     """For KIND_COMMIT: the share of what is still fractional to fix in this call, from 0 to 1."""
     variation: _builtins.int
-    """For KIND_COMMIT: unless 0, a seed with which to choose differently from before."""
+    """Unless 0, a seed with which to choose commitments differently from before."""
+    polish: _builtins.bool
+    """Spend more effort: reconsider earlier decisions, or for KIND_RECOMMIT search exactly."""
     @_builtins.property
     def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables."""
@@ -264,7 +271,7 @@ class Task(_message.Message):
 
     @_builtins.property
     def release(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bool]:
-        """For KIND_COMMIT: the periods whose fixings to release first. One a period, or none."""
+        """For KIND_RECOMMIT: the periods in which commitments may change. One a period."""
 
     def __init__(
         self,
@@ -279,10 +286,11 @@ class Task(_message.Message):
         commit_share: _builtins.float = ...,
         release: _abc.Iterable[_builtins.bool] | None = ...,
         variation: _builtins.int = ...,
+        polish: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["commit_share", b"commit_share", "from_state", b"from_state", "kind", b"kind", "multipliers", b"multipliers", "net_weights", b"net_weights", "release", b"release", "targets_mw", b"targets_mw", "tie_weights", b"tie_weights", "typical_price", b"typical_price", "variation", b"variation"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["commit_share", b"commit_share", "from_state", b"from_state", "kind", b"kind", "multipliers", b"multipliers", "net_weights", b"net_weights", "polish", b"polish", "release", b"release", "targets_mw", b"targets_mw", "tie_weights", b"tie_weights", "typical_price", b"typical_price", "variation", b"variation"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -335,6 +343,7 @@ class Answer(_message.Message):
     EXCESS_MW_FIELD_NUMBER: _builtins.int
     WHOLE_FIELD_NUMBER: _builtins.int
     SHORT_FIELD_NUMBER: _builtins.int
+    RECOMMITTED_FIELD_NUMBER: _builtins.int
     status: Global___Answer.Status.ValueType
     state: _builtins.int
     """The gateway's random name for the private state that this call left behind."""
@@ -344,6 +353,8 @@ class Answer(_message.Message):
     """For KIND_REACH: a lower bound on the sum of multipliers * (exports - targets)."""
     whole: _builtins.bool
     """Whether every commitment decision behind these exports is whole."""
+    recommitted: _builtins.bool
+    """For KIND_RECOMMIT: whether the commitments changed. `residual` is then the residual's rise."""
     @_builtins.property
     def exports_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables: the area's exports, and the multipliers at which they are its best answer."""
@@ -365,10 +376,11 @@ class Answer(_message.Message):
         excess_mw: _builtins.float = ...,
         whole: _builtins.bool = ...,
         short: _abc.Iterable[_builtins.bool] | None = ...,
+        recommitted: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "residual", b"residual", "short", b"short", "state", b"state", "status", b"status", "whole", b"whole"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "recommitted", b"recommitted", "residual", b"residual", "short", b"short", "state", b"state", "status", b"status", "whole", b"whole"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

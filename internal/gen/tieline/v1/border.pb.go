@@ -147,6 +147,8 @@ const (
 	Task_KIND_SETTLE Task_Kind = 5
 	// Keep every commitment decision, meet the targets, and have the validator check the plan.
 	Task_KIND_CONFIRM Task_Kind = 6
+	// Search for other commitments in the released periods, with which to meet the targets.
+	Task_KIND_RECOMMIT Task_Kind = 7
 )
 
 // Enum value maps for Task_Kind.
@@ -159,6 +161,7 @@ var (
 		4: "KIND_COMMIT",
 		5: "KIND_SETTLE",
 		6: "KIND_CONFIRM",
+		7: "KIND_RECOMMIT",
 	}
 	Task_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -168,6 +171,7 @@ var (
 		"KIND_COMMIT":      4,
 		"KIND_SETTLE":      5,
 		"KIND_CONFIRM":     6,
+		"KIND_RECOMMIT":    7,
 	}
 )
 
@@ -536,10 +540,12 @@ type Task struct {
 	TypicalPrice float64 `protobuf:"fixed64,7,opt,name=typical_price,json=typicalPrice,proto3" json:"typical_price,omitempty"`
 	// For KIND_COMMIT: the share of what is still fractional to fix in this call, from 0 to 1.
 	CommitShare float64 `protobuf:"fixed64,8,opt,name=commit_share,json=commitShare,proto3" json:"commit_share,omitempty"`
-	// For KIND_COMMIT: the periods whose fixings to release first. One a period, or none.
+	// For KIND_RECOMMIT: the periods in which commitments may change. One a period.
 	Release []bool `protobuf:"varint,9,rep,packed,name=release,proto3" json:"release,omitempty"`
-	// For KIND_COMMIT: unless 0, a seed with which to choose differently from before.
-	Variation     uint32 `protobuf:"varint,10,opt,name=variation,proto3" json:"variation,omitempty"`
+	// Unless 0, a seed with which to choose commitments differently from before.
+	Variation uint32 `protobuf:"varint,10,opt,name=variation,proto3" json:"variation,omitempty"`
+	// Spend more effort: reconsider earlier decisions, or for KIND_RECOMMIT search exactly.
+	Polish        bool `protobuf:"varint,11,opt,name=polish,proto3" json:"polish,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +650,13 @@ func (x *Task) GetVariation() uint32 {
 	return 0
 }
 
+func (x *Task) GetPolish() bool {
+	if x != nil {
+		return x.Polish
+	}
+	return false
+}
+
 // Answer is an area's reply to a Task.
 type Answer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -660,7 +673,9 @@ type Answer struct {
 	// Whether every commitment decision behind these exports is whole.
 	Whole bool `protobuf:"varint,7,opt,name=whole,proto3" json:"whole,omitempty"`
 	// The periods in which these exports leave the area short. One a period, or none.
-	Short         []bool `protobuf:"varint,8,rep,packed,name=short,proto3" json:"short,omitempty"`
+	Short []bool `protobuf:"varint,8,rep,packed,name=short,proto3" json:"short,omitempty"`
+	// For KIND_RECOMMIT: whether the commitments changed. `residual` is then the residual's rise.
+	Recommitted   bool `protobuf:"varint,9,opt,name=recommitted,proto3" json:"recommitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +764,13 @@ func (x *Answer) GetShort() []bool {
 		return x.Short
 	}
 	return nil
+}
+
+func (x *Answer) GetRecommitted() bool {
+	if x != nil {
+		return x.Recommitted
+	}
+	return false
 }
 
 // PlanKey names the plans that the areas prepare for one set of agreed flows.
@@ -1825,7 +1847,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"fromPeriod\x12!\n" +
 	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\x12#\n" +
 	"\x04ties\x18\x06 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\x17\n" +
-	"\awhat_if\x18\a \x01(\bR\x06whatIf\"\xd6\x03\n" +
+	"\awhat_if\x18\a \x01(\bR\x06whatIf\"\x81\x04\n" +
 	"\x04Task\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.tieline.v1.Task.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -1841,7 +1863,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\fcommit_share\x18\b \x01(\x01R\vcommitShare\x12\x18\n" +
 	"\arelease\x18\t \x03(\bR\arelease\x12\x1c\n" +
 	"\tvariation\x18\n" +
-	" \x01(\rR\tvariation\"\x80\x01\n" +
+	" \x01(\rR\tvariation\x12\x16\n" +
+	"\x06polish\x18\v \x01(\bR\x06polish\"\x93\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1852,7 +1875,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"KIND_REACH\x10\x03\x12\x0f\n" +
 	"\vKIND_COMMIT\x10\x04\x12\x0f\n" +
 	"\vKIND_SETTLE\x10\x05\x12\x10\n" +
-	"\fKIND_CONFIRM\x10\x06\"\xa5\x03\n" +
+	"\fKIND_CONFIRM\x10\x06\x12\x11\n" +
+	"\rKIND_RECOMMIT\x10\a\"\xc7\x03\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -1862,7 +1886,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bresidual\x18\x05 \x01(\x01R\bresidual\x12\x1b\n" +
 	"\texcess_mw\x18\x06 \x01(\x01R\bexcessMw\x12\x14\n" +
 	"\x05whole\x18\a \x01(\bR\x05whole\x12\x14\n" +
-	"\x05short\x18\b \x03(\bR\x05short\"\xab\x01\n" +
+	"\x05short\x18\b \x03(\bR\x05short\x12 \n" +
+	"\vrecommitted\x18\t \x01(\bR\vrecommitted\"\xab\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATUS_SOLVED\x10\x01\x12\x14\n" +
