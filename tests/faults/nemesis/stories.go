@@ -24,6 +24,7 @@ var stories = []story{
 	{"forgetful-majority", (*Nemesis).forgetfulMajority},
 	{"lost-majority", (*Nemesis).lostMajority},
 	{"island", (*Nemesis).island},
+	{"late-news", (*Nemesis).lateNews},
 	{"blackout", (*Nemesis).blackout},
 	{"no-workers", (*Nemesis).noWorkers},
 	{"full-group", (*Nemesis).fullGroup},
@@ -108,6 +109,18 @@ func (n *Nemesis) island(random *rand.Rand, _ int) error {
 	return n.during(random, cutOff, func() error {
 		return n.load.AwaitServing(record.MustServeLatest, gateways...)
 	})
+}
+
+// lateNews delays what one area hears from the coordinator, but not what it says. It then holds a
+// prepared plan for a while after everybody else has seen the version.
+func (n *Nemesis) lateNews(random *rand.Rand, _ int) error {
+	area := load.Pick(random, n.cluster.Groups()[1:])
+	delay := injury{"slow news from the coordinator", func(b *blow) (func(), error) {
+		return n.cluster.Network.Impose(&testbed.Rule{
+			From: n.cluster.Members(record.Coordinator), To: b.victims, Delay: 200 * time.Millisecond,
+		}), nil
+	}}
+	return n.during(random, strike{injury: delay, victims: n.cluster.Members(area)}, n.load.AwaitCommit)
 }
 
 // blackout kills every process at once.
