@@ -20,7 +20,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	f := keptOnFailure(t)
 	short := trial{areas: 3, workers: 1, daemon: "tielined", Plan: nemesis.Plan{
 		Seed: 1, Storm: 1,
-		Stories: []string{"every-leader", "forgetful-majority", "blackout"},
+		Stories: []string{"every-leader", "forgetful-majority", "bad-blackout"},
 	}}
 	if err := short.run(t.Context(), f); err != nil {
 		t.Error(err)

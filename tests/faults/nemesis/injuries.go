@@ -75,11 +75,15 @@ var (
 		b.cluster.Kill(b.victims[0])
 		return nil, b.victims[0].RollBack(firstCopy)
 	}}
-	rollBack = injury{"disk rolled back within its life", func(b *blow) (func(), error) {
+	rollBack = injury{rollBackToRecent.kind, func(b *blow) (func(), error) {
 		if err := b.cluster.Snapshot(b.victims[0], recentCopy); err != nil {
 			return nil, err
 		}
 		load.Sleep(b.ctx, load.Between(b.random, 200*time.Millisecond, 3*time.Second))
+		return rollBackToRecent.inflict(b)
+	}}
+	// For a story that has taken the snapshot itself.
+	rollBackToRecent = injury{"disk rolled back within its life", func(b *blow) (func(), error) {
 		b.cluster.Kill(b.victims[0])
 		return nil, b.victims[0].RollBack(recentCopy)
 	}}

@@ -163,6 +163,17 @@ func (n *Nemesis) during(random *rand.Rand, s strike, meanwhile func() error) er
 	return errors.Join(err, n.cluster.Revive(s.victims...))
 }
 
+// together holds several faults at once. The last is inflicted first, and healed last.
+func (n *Nemesis) together(random *rand.Rand, strikes []strike, meanwhile func() error) error {
+	if len(strikes) == 0 {
+		return meanwhile()
+	}
+	last := len(strikes) - 1
+	return n.during(random, strikes[last], func() error {
+		return n.together(random, strikes[:last], meanwhile)
+	})
+}
+
 func fork(random *rand.Rand) *rand.Rand {
 	return rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
 }

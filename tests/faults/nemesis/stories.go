@@ -26,6 +26,7 @@ var stories = []story{
 	{"island", (*Nemesis).island},
 	{"late-news", (*Nemesis).lateNews},
 	{"blackout", (*Nemesis).blackout},
+	{"bad-blackout", (*Nemesis).badBlackout},
 	{"no-workers", (*Nemesis).noWorkers},
 	{"full-group", (*Nemesis).fullGroup},
 }
@@ -46,14 +47,13 @@ func choose(names []string) (chosen []story, err error) {
 
 // everyLeader takes away the leader of every group, and keeps them away until a new run commits.
 func (n *Nemesis) everyLeader(random *rand.Rand, telling int) error {
-	meanwhile := n.load.AwaitCommit
+	var strikes []strike
 	for i, group := range n.cluster.Groups() {
 		// A paused replica's stale reads come out when it wakes, an isolated one's at once.
 		loss := losses[(2+i+telling)%len(losses)]
-		s, rest := strike{injury: loss, victims: n.byRank(group)[:1], leader: true}, meanwhile
-		meanwhile = func() error { return n.during(random, s, rest) }
+		strikes = append(strikes, strike{injury: loss, victims: n.byRank(group)[:1], leader: true})
 	}
-	return meanwhile()
+	return n.together(random, strikes, n.load.AwaitCommit)
 }
 
 // forgetfulMajority is how etcd alone loses an acknowledged write. A version is stored by two
@@ -65,10 +65,6 @@ func (n *Nemesis) forgetfulMajority(random *rand.Rand, telling int) error {
 	if err := n.cluster.Snapshot(forgetful[0], recentCopy); err != nil {
 		return err
 	}
-	forget := injury{"disk rolled back beside a laggard", func(*blow) (func(), error) {
-		n.cluster.Kill(forgetful...)
-		return nil, forgetful[0].RollBack(recentCopy)
-	}}
 	// The laggard is dead rather than cut off, or what it missed would reach it late.
 	return n.during(random, strike{injury: kill, victims: laggard}, func() error {
 		if err := n.load.AwaitCommit(); err != nil {
@@ -76,7 +72,7 @@ func (n *Nemesis) forgetfulMajority(random *rand.Rand, telling int) error {
 		}
 		s := strike{injury: kill, victims: leader, leader: true}
 		return n.during(random, s, func() error {
-			err := n.during(random, strike{injury: forget, victims: forgetful}, n.ctx.Err)
+			err := n.during(random, strike{injury: rollBackToRecent, victims: forgetful}, n.ctx.Err)
 			return errors.Join(err, n.cluster.Revive(laggard...), n.wait(6*time.Second))
 		})
 	})
@@ -126,6 +122,28 @@ func (n *Nemesis) lateNews(random *rand.Rand, _ int) error {
 // blackout kills every process at once.
 func (n *Nemesis) blackout(random *rand.Rand, _ int) error {
 	return n.briefly(random, strike{injury: kill, victims: n.cluster.Nodes, disables: n.cluster.Groups()})
+}
+
+// badBlackout is a blackout after which one replica of every group has a bad disk. Half the time
+// it is the leader's, whose log was the latest.
+func (n *Nemesis) badBlackout(random *rand.Rand, _ int) error {
+	var spoilt []strike
+	for _, group := range n.cluster.Groups() {
+		rank := random.IntN(2)
+		victim := n.byRank(group)[rank]
+		if err := n.cluster.Snapshot(victim, recentCopy); err != nil {
+			return err
+		}
+		spoilt = append(spoilt, strike{
+			injury:  load.Pick(random, []injury{wipe, corrupt, corrupt, rollBackToRecent}),
+			victims: []*testbed.Node{victim}, leader: rank == 0,
+		})
+	}
+	if err := n.load.AwaitCommit(); err != nil {
+		return err
+	}
+	all := strike{injury: kill, victims: n.cluster.Nodes, disables: n.cluster.Groups()}
+	return n.together(random, append(spoilt, all), n.ctx.Err)
 }
 
 // noWorkers kills all the workers of one area.
