@@ -22,6 +22,10 @@ it from later publishing runs too, so with one worker an area, a run that was he
 all until its deadline. The random schedules missed it, because they ask only that runs end. The
 reserve now holds against what-ifs alone.
 
+After those fixes, a million schedules at c1313f8 broke nothing. They took 97 minutes of processor
+time, and had 1.5 million runs committed, 0.3 million evaluated and 1.2 million refused, most of them
+at deadlines that were deliberately tight.
+
 ## Planted
 
 `TestTheSchedulesCatchPlantedBugs` compiles each of these in through an overlay. The seed is the first
