@@ -3,10 +3,9 @@
 import json
 import logging
 import sys
-from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext
 from datetime import timedelta
-from typing import Annotated
+from pathlib import Path
+from typing import Annotated, NoReturn
 
 from typer import Argument, Exit, Option
 
@@ -45,23 +44,14 @@ def run(
         submitted = coordinator.submit(
             time_allowed, scenario=scenario, from_period=from_period, what_if=what_if, key=key
         )
-        decided = follow(coordinator, submitted)
-
-    status, errors = Status.DONE, []
-    if decided.outcome == Run.OUTCOME_REFUSED:
-        status = Status.BAD_INPUT if decided.refusal == Run.REFUSAL_BAD_INPUT else Status.REFUSED
-        if decided.refusal in (Run.REFUSAL_BAD_INPUT, Run.REFUSAL_AREA_FAILED):
-            errors = [
-                f"{area}: {text}" for area, text in results.failures(cluster, decided).items()
-            ]
-    elif out:
         try:
-            results.save_run(cluster, decided, out)
-        except (BadRequestError, UnavailableError, OSError) as error:
-            # Not status 2, which promises that nothing has changed.
-            status, errors = Status.UNAVAILABLE, [f"{out} was not written: {error}"]
-    _conclude(decided, errors, as_json=as_json)
-    raise Exit(status)
+            decided = follow(coordinator, submitted)
+        except KeyboardInterrupt:
+            raise UnavailableError(
+                f"run {submitted.id} goes on. Follow it with --key {submitted.request.key}, "
+                "or stop it with `tieline cancel`"
+            ) from None
+    _conclude(decided, *_collect(cluster, decided, out), as_json=as_json)
 
 
 def runs(
@@ -88,34 +78,43 @@ def cancel(
     """Refuse a run that has no outcome yet."""
     with Coordinator(Cluster.open(folder).endpoint()) as coordinator:
         decided = coordinator.cancel(run_id)
-    too_late = decided.outcome != Run.OUTCOME_REFUSED
-    errors = [f"too late: the run is already {outcome_of(decided)}"] if too_late else []
-    _conclude(decided, errors, as_json=as_json)
-    raise Exit(Status.REFUSED if too_late else Status.DONE)
+    if decided.outcome == Run.OUTCOME_REFUSED:
+        _conclude(decided, Status.DONE, "", as_json=as_json)
+    too_late = f"too late: the run is already {outcome_of(decided)}"
+    _conclude(decided, Status.REFUSED, too_late, as_json=as_json)
 
 
 def follow(coordinator: Coordinator, submitted: Run) -> Run:
     """Waits for the outcome, showing the run's progress if someone is watching."""
-    try:
-        with _watcher() as watch:
-            return coordinator.follow(submitted, watch)
-    except KeyboardInterrupt:
-        raise UnavailableError(
-            f"run {submitted.id} goes on. Follow it with --key {submitted.request.key}, "
-            "or stop it with `tieline cancel`"
-        ) from None
-
-
-def _watcher() -> AbstractContextManager[Callable[[Run], None]]:
     if not sys.stderr.isatty():
-        return nullcontext(lambda _: None)
+        return coordinator.follow(submitted)
     from tieline.cli import screen
 
-    return screen.live_progress()
+    with screen.live_progress() as watch:
+        return coordinator.follow(submitted, watch)
 
 
-def _conclude(decided: Run, errors: list[str], *, as_json: bool) -> None:
-    for error in errors:
+def _collect(cluster: Cluster, decided: Run, out: Path | None) -> tuple[Status, str]:
+    """Fetches what only the areas know. Returns the exit status, and any error to go with it."""
+    if decided.refusal in (Run.REFUSAL_BAD_INPUT, Run.REFUSAL_AREA_FAILED):
+        texts = (f"{area}: {text}" for area, text in results.failures(cluster, decided).items())
+        is_input = decided.refusal == Run.REFUSAL_BAD_INPUT
+        return Status.BAD_INPUT if is_input else Status.REFUSED, "\n".join(texts)
+    if decided.outcome == Run.OUTCOME_REFUSED:
+        return Status.REFUSED, ""
+    try:
+        if out:
+            results.save_run(cluster, decided, out)
+    except (BadRequestError, UnavailableError, OSError) as error:
+        # Not status 2, which promises that nothing has changed.
+        return Status.UNAVAILABLE, f"{out} was not written: {error}"
+    return Status.DONE, ""
+
+
+def _conclude(decided: Run, status: Status, error: str, *, as_json: bool) -> NoReturn:
+    report = report_of(decided)
+    if error:
         log.error("%s", error)
-    report = report_of(decided) | ({"error": "; ".join(errors)} if errors else {})
+        report["error"] = error
     print(json.dumps(report) if as_json else summary_of(decided))
+    raise Exit(status)
