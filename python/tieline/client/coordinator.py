@@ -54,8 +54,9 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
             what_if=what_if,
         )
         request.deadline.FromTimedelta(deadline)
+        patience_s = min(self._patience_s, deadline.total_seconds() + GRACE_S)
         try:
-            run = self.call(lambda stub: stub.SubmitRun, request, self._patience_s).run
+            run = self.call(lambda stub: stub.SubmitRun, request, patience_s).run
         except UnavailableError as error:
             raise _unknown_outcome(request, error) from None
         if run.request != request:

@@ -136,4 +136,7 @@ class _Race:
 
 def _excuse(error: grpc.RpcError) -> str:
     details = error.details() or error.code().name
-    return "connection refused" if "Connection refused" in details else details
+    if details.startswith("failed to connect"):
+        # gRPC wraps the cause in several layers of its own.
+        return f"cannot connect: {details.rpartition(': ')[2]}"
+    return details
