@@ -33,7 +33,6 @@ def found_locally(folder: Path, seed: int) -> None:
         subprocess.run(["tieline", "up", study, "--dir", cluster, "--workers=2"], check=True)
     finally:
         subprocess.run(["tieline", "down", "--dir", cluster], check=True)
-    (cluster / "loaded.json").unlink()
 
 
 def reissue(path: Path, authority_key: Path, host: str) -> None:

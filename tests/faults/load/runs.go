@@ -22,7 +22,9 @@ type dispatcher struct {
 var dispatchers = []dispatcher{
 	{"steady", time.Millisecond, func(l *Load, _ *rand.Rand, r record.Request) { l.dispatch(r) }},
 	{"command", 12 * time.Second, func(l *Load, _ *rand.Rand, r record.Request) {
-		l.command(r)
+		if l.cluster.Local {
+			l.command(r)
+		}
 		l.dispatch(r)
 	}},
 	{"what-if", 8 * time.Second, func(l *Load, _ *rand.Rand, r record.Request) {

@@ -49,6 +49,7 @@ func Start(o Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	layout.Local = true
 	c := &Cluster{
 		Layout: layout, daemon: o.Daemon, exited: o.Exited, processes: map[*Node]*process{},
 	}

@@ -23,6 +23,8 @@ import (
 type Layout struct {
 	Dir   string
 	Nodes []*Node
+	// Local says that the cluster is where `up` put it, which is where the command line looks.
+	Local bool
 }
 
 // Node is an entry of cluster.json.

@@ -1,0 +1,35 @@
+"""Load the study in a fault run's folder into its cluster, which runs on separate machines."""
+
+import json
+import sys
+from pathlib import Path
+
+import grpc
+from tieline.study import load_study, scenario_names
+from tieline.v1 import coordinator_pb2, coordinator_pb2_grpc, gateway_pb2, gateway_pb2_grpc
+
+
+def channel(cluster: Path, area: str | None) -> grpc.Channel:
+    nodes = json.loads((cluster / "cluster.json").read_text())["nodes"]
+    address = next(node["address"] for node in nodes if node["area"] == area and node["address"])
+    folder = cluster / "credentials" / (f"areas/{area}" if area else "coordination")
+    holder = "operator" if area else "dispatcher"
+    files = ("ca.pem", f"{holder}.key", f"{holder}.pem")
+    credentials = grpc.ssl_channel_credentials(*((folder / name).read_bytes() for name in files))
+    return grpc.secure_channel(address, credentials)
+
+
+def main(folder: Path) -> None:
+    for scenario in ["", *scenario_names(folder / "study")]:
+        study = load_study(folder / "study", scenario or None)
+        with channel(folder / "cluster", None) as coordinator:
+            grid = coordinator_pb2.LoadGridRequest(scenario=scenario, grid=study.grid.message())
+            coordinator_pb2_grpc.CoordinatorServiceStub(coordinator).LoadGrid(grid)
+        for area, text in (study.patch_json if scenario else study.area_json).items():
+            with channel(folder / "cluster", area) as gateway:
+                data = gateway_pb2.LoadAreaRequest(scenario=scenario, json=text)
+                gateway_pb2_grpc.GatewayServiceStub(gateway).LoadArea(data)
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]))
