@@ -136,6 +136,9 @@ func (r *Run) absorb(a *area, task *pb.Task, answer *pb.Answer) {
 	a.Latest = r.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers())
 	a.Whole, a.Short = answer.GetWhole(), answer.GetShort()
 	a.Confirmed = kind == pb.Task_KIND_CONFIRM && answer.GetStatus() == pb.Answer_STATUS_SOLVED
+	if kind == pb.Task_KIND_COMMIT {
+		a.Latest = r.tempered(a, a.Latest)
+	}
 	a.Recommitted = answer.GetRecommitted()
 	switch {
 	case task.GetTypicalPrice() == 0:

@@ -21,10 +21,10 @@ func (r *Run) startCommitting() {
 	r.Committing = committing{Passes: r.Committing.Passes + 1}
 	r.Committing.Length = min(int(knob("crounds", 16)), max(r.affordableRounds()/4, 2))
 	r.Repairing = repairing{Attempts: make([]int, r.Periods)}
-	r.restore(r.Pricing.Converged)
 	for _, a := range r.Areas {
 		a.State, a.Whole, a.Anchored = a.BoundState, false, false
 	}
+	r.restore(r.Pricing.Converged)
 	r.stiffen(knob("stiff0", 2))
 	r.enter(stageCommit)
 }
@@ -35,6 +35,20 @@ func (r *Run) stiffen(factor float64) {
 	for _, a := range r.Areas {
 		r.rescale(a, func(int) (float64, float64) { return factor, factor })
 	}
+}
+
+// tempered keeps an answer's multipliers near the relaxation's. An area that a rounding has left
+// short quotes the price of shortfall, and that would have everyone else fix the wrong units.
+func (r *Run) tempered(a *area, answer point) point {
+	return point{answer.ExportsMW, tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
+		limit := knob("temper", 4) * r.usualPrice(a, i, t)
+		return clamp(answer.Multipliers[i][t], -limit, limit)
+	})}
+}
+
+// usualPrice is the size that a multiplier may be expected to have, once the prices have converged.
+func (r *Run) usualPrice(a *area, i, t int) float64 {
+	return r.TypicalPrice + math.Abs(r.Pricing.Prices[a.Ends[i].Tie][t])
 }
 
 func (r *Run) commit() {

@@ -66,7 +66,7 @@ func (r *Run) startRepairing() {
 		}
 	}
 	trace("repair %d: %s; gaps %.2f; %d bidders", p.Total, r.describePeriods(func(t int) bool { return len(calls[t].Areas) > 0 }), slices.DeleteFunc(slices.Clone(p.GapMW), func(v float64) bool { return v == 0 }), len(p.Bidders))
-	if slices.Max(p.Attempts) >= 3 && p.Total >= p.NextReach {
+	if slices.Max(p.Attempts) >= int(knob("reachat", 6)) && p.Total >= p.NextReach {
 		p.NextReach = 4 * p.Total
 		r.tryToDisprove(stageRepair)
 	} else {
@@ -83,7 +83,7 @@ type call struct {
 func (r *Run) callFor(t int, random *rand.Rand) call {
 	var c call
 	for _, a := range r.Areas {
-		if r.stuck(a, t) || r.strain(a, t) > involvedStrain {
+		if r.stuck(a, t) || r.strain(a, t) > involvedStrain && r.StageRounds >= leastSettleRounds && furthestMW(a.Latest, a.Terms, t) > exactMW {
 			c.Areas = append(c.Areas, a)
 			r.Repairing.GapMW[t] += distanceMW(a.Latest.ExportsMW, a.Terms.ExportsMW, t)
 		}
@@ -141,16 +141,10 @@ func (r *Run) repair() {
 	}) {
 		return
 	}
-	released := make([]bool, r.Periods)
-	for _, b := range p.Bidders {
-		for t := range released {
-			released[t] = released[t] || b.Released[t]
-		}
-	}
 	if !r.award() {
 		r.unanchor()
 	}
-	r.restoreIn(r.Settling.Start, released)
+	r.restore(r.Settling.Start)
 	r.enter(stageSettle)
 }
 
@@ -158,17 +152,18 @@ func (r *Run) repair() {
 func (r *Run) award() bool {
 	bidders := slices.Clone(r.Repairing.Bidders)
 	slices.SortStableFunc(bidders, func(one, other *bidder) int { return cmp.Compare(r.bid(one), r.bid(other)) })
-	taken, awarded := make([]bool, r.Periods), false
+	openMW, awarded := slices.Clone(r.Repairing.GapMW), false
 	for _, b := range bidders {
 		a := r.Areas[b.Area]
-		wins := a.Recommitted
-		for t := range taken {
-			wins = wins && !(taken[t] && r.closedMW(b, t) > 0)
+		offeredMW, neededMW := 0.0, 0.0
+		for t := range openMW {
+			offeredMW += r.closedMW(b, t)
+			neededMW += min(r.closedMW(b, t), openMW[t])
 		}
-		if wins || a.Recommitted && slices.Contains(b.Short, true) {
+		if a.Recommitted && (neededMW > offeredMW/4 || slices.Contains(b.Short, true)) {
 			trace("  %s wins at %.4g a MW, residual %.4g", a.Name, r.bid(b), a.Residual)
-			for t := range taken {
-				taken[t] = taken[t] || r.closedMW(b, t) > 0
+			for t := range openMW {
+				openMW[t] = max(openMW[t]-r.closedMW(b, t), 0)
 			}
 			awarded = true
 			if a.Anchored {

@@ -206,13 +206,13 @@ func (r *Run) Reopen() {
 // startOver recomputes all that the areas keep for this run. The prices are still good.
 func (r *Run) startOver() {
 	r.Agreement, r.Committing = nil, committing{}
+	for _, a := range r.Areas {
+		a.State, a.Open, a.Confirmed, a.Anchored = 0, nil, false, false
+	}
 	if r.Pricing.Converged != nil {
 		r.restore(r.Pricing.Converged)
 	}
 	r.Pricing.Converged = nil
-	for _, a := range r.Areas {
-		a.State, a.Open, a.Confirmed, a.Anchored = 0, nil, false, false
-	}
 	if r.TypicalPrice == 0 {
 		r.enter(stageOpen)
 	} else {

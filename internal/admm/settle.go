@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	settledMW        = 0.2
-	finelySettledMW  = 0.06 // just above the first breakpoint of the solvers' penalty
-	mostSettleRounds = 50
+	settledMW         = 0.2
+	finelySettledMW   = 0.06 // just above the first breakpoint of the solvers' penalty
+	leastSettleRounds = 5
+	mostSettleRounds  = 50
 )
 
 // settling is the state of the third stage. With every commitment fixed the problem is convex again.
@@ -19,7 +20,7 @@ type settling struct {
 }
 
 func (r *Run) startSettling() {
-	r.stiffen(knob("relax", 1))
+	r.stiffen(knob("relax", 0.3))
 	r.Settling = settling{Start: r.snapshot(), GoalMW: knob("goal", settledMW)}
 	r.enter(stageSettle)
 }
@@ -77,7 +78,7 @@ func (r *Run) unsettled(a *area, t int) bool {
 
 // stuck reports whether the commitments, the area's own or others', keep it from its targets.
 func (r *Run) stuck(a *area, t int) bool {
-	return a.shortIn(t) || r.unsettled(a, t) && (r.strain(a, t) > 1 || r.StageRounds >= mostSettleRounds)
+	return a.shortIn(t) || r.unsettled(a, t) && (r.strain(a, t) > 1 && r.StageRounds >= leastSettleRounds || r.StageRounds >= mostSettleRounds)
 }
 
 // strain says how far the area's multipliers have run from the relaxation's. With no agreement
@@ -87,9 +88,8 @@ func (r *Run) strain(a *area, t int) float64 {
 		return 0
 	}
 	strain := 0.0
-	for i, e := range a.Ends {
-		usual := r.TypicalPrice + math.Abs(r.Pricing.Prices[e.Tie][t])
-		strain = max(strain, math.Abs(a.Terms.Multipliers[i][t])/usual)
+	for i := range a.Ends {
+		strain = max(strain, math.Abs(a.Terms.Multipliers[i][t])/r.usualPrice(a, i, t))
 	}
 	// After a repair that did not help, allow that the price may truly be that high.
 	return strain / (knob("strain", 15) * float64(1+min(r.Repairing.Attempts[t], 10)))

@@ -1,7 +1,5 @@
 package admm
 
-import "slices"
-
 // A snapshot is a state of the market to which a run can return. Tables and penalties are replaced
 // and never changed in place, so it shares them.
 type snapshot struct {
@@ -19,35 +17,13 @@ func (r *Run) snapshot() *snapshot {
 	return s
 }
 
+// restore returns to a snapshot. Anchored areas stay where they are.
 func (r *Run) restore(s *snapshot) {
 	r.FlowsMW = s.FlowsMW
 	for i, a := range r.Areas {
-		a.Curve, a.Penalty = s.Curves[i], s.Penalties[i]
+		if !a.Anchored {
+			a.Curve, a.Penalty, a.WasOffMW = s.Curves[i], s.Penalties[i], nil
+		}
 	}
 	r.clear()
-}
-
-// restoreIn returns to a snapshot in the chosen periods only. Anchored areas stay where they are.
-func (r *Run) restoreIn(s *snapshot, chosen []bool) {
-	mix := func(now, then []float64) []float64 {
-		mixed := slices.Clone(now)
-		for t := range mixed {
-			if chosen[t] {
-				mixed[t] = then[t]
-			}
-		}
-		return mixed
-	}
-	for n, a := range r.Areas {
-		if a.Anchored {
-			continue
-		}
-		a.Penalty = penalty{mix(a.Penalty.Net, s.Penalties[n].Net), mix(a.Penalty.Split, s.Penalties[n].Split)}
-		var curve point
-		for i := range a.Ends {
-			curve.ExportsMW = append(curve.ExportsMW, mix(a.Curve.ExportsMW[i], s.Curves[n].ExportsMW[i]))
-			curve.Multipliers = append(curve.Multipliers, mix(a.Curve.Multipliers[i], s.Curves[n].Multipliers[i]))
-		}
-		a.Curve, a.WasOffMW = curve, nil
-	}
 }
