@@ -7,13 +7,13 @@ import numpy as np
 import pytest
 from highspy import Highs
 from highspy import HighsModelStatus as Status
-from tieline.area.problem import AreaProblem, Renewable, TieEnd, Unit
+from tieline.area.problem import AreaProblem, Renewable, Startup, TieEnd, Unit
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.penalty import prices_only
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.relaxation import FREE, Fixings, ImpossibleFixingsError, Solution, Terms
 
-from tests.solvers.columns.cases import random_area, random_terms
+from tests.solvers.columns.cases import random_area, random_terms, random_unit
 
 SEEDS = range(25)
 LARGE_SEED = 13  # of an area with a dozen units, a network and ties
@@ -161,7 +161,7 @@ def test_a_loose_cold_solve_still_meets_a_feasible_pin(seed: int) -> None:
     if plan.shortfall_mw.sum() > 1e-9:
         return
     pinned = replace(terms, targets_mw=plan.exports_mw, pin_price=1e5, shortfall_price=1e6)
-    loose = ColumnRelaxation(problem, tolerance=0.1).solve(pinned, fixings)
+    loose = ColumnRelaxation(problem, tolerance=1e9).solve(pinned, fixings)
     assert loose.exports_mw == pytest.approx(plan.exports_mw, abs=1e-4)
     assert loose.shortfall_mw.sum() < 1e-4
     exact = ColumnRelaxation(problem, tolerance=1e-9).solve(pinned, fixings)
@@ -183,6 +183,30 @@ def test_bounds_what_an_area_without_costs_can_export(seed: int) -> None:
     best = plain.commit(terms, nothing_fixed(problem), time_limit_s=60, gap=0).objective
     bound = ColumnRelaxation(problem).bound(terms.multipliers, 100)
     assert plain.bound(terms.multipliers, 100) - 1e-3 <= bound <= best + 1e-3
+
+
+def test_an_earlier_stop_can_open_a_cheaper_start() -> None:
+    on = np.array([0, 1, 0, 1], np.bool_)
+    always, zeros = np.ones(4, np.bool_), np.zeros(4)
+    unit = replace(
+        random_unit(np.random.default_rng(0), 4),
+        minimum_mw=0,
+        maximum_mw=0,
+        curve_mw=np.zeros(1),
+        curve_cost=np.zeros(1),
+        min_up_periods=1,
+        min_down_periods=1,
+        startups=(Startup(10, 3, 9, ~always, always), Startup(500, 9, 9, always, ~always)),
+        initially_on=True,
+        initial_mw=0,
+        must_be_on=on,
+        must_be_off=~on,
+    )
+    problem = AreaProblem(4, zeros, zeros, np.ones(1), (), (unit,), (), ())
+    relaxation, terms = ColumnRelaxation(problem), prices_only(np.zeros((0, 4)), 1e4)
+    # The first start is too soon after any stop. The second is 3 periods after the first stop.
+    assert relaxation.solve(terms, nothing_fixed(problem)).cost == pytest.approx(510)
+    assert relaxation.bound(terms.multipliers, terms.shortfall_price) <= 510
 
 
 @pytest.mark.parametrize("failures", [1, 2, 3])
