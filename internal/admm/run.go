@@ -234,8 +234,12 @@ func (r *Run) finish() {
 
 // Progress reports where the run stands.
 func (r *Run) Progress() *pb.Progress {
+	stage := r.Stage
+	if stage == stageReach {
+		stage = r.Reaching.Resume
+	}
 	progress := &pb.Progress{
-		Stage:      publicStages[r.Stage],
+		Stage:      publicStages[stage],
 		Round:      r.Round,
 		MismatchMw: r.mismatchMW(),
 		Solves:     map[string]uint32{},
@@ -253,7 +257,6 @@ var publicStages = map[stage]pb.Progress_Stage{
 	stageOpen:    pb.Progress_STAGE_PRICE,
 	stagePrice:   pb.Progress_STAGE_PRICE,
 	stageBound:   pb.Progress_STAGE_PRICE,
-	stageReach:   pb.Progress_STAGE_PRICE,
 	stageCommit:  pb.Progress_STAGE_COMMIT,
 	stageRepair:  pb.Progress_STAGE_COMMIT,
 	stageSettle:  pb.Progress_STAGE_SETTLE,

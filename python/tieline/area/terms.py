@@ -1,6 +1,5 @@
 """From the coordinator's tasks to a solver's terms."""
 
-import os
 from collections.abc import Sequence
 
 import numpy as np
@@ -60,8 +59,6 @@ class TermsReader:
         """The multipliers at which the solution's exports are the area's best answer."""
         if not task.typical_price and self._own_price is None:
             return np.zeros(self._shape)  # it would be a figure in no particular currency
-        if os.environ.get("K_RENT", "0") == "1":
-            return -solution.marginal_cost - solution.limit_rent
         return -solution.marginal_cost
 
     def _opening(self, task: Task) -> Terms:
