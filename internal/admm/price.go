@@ -43,6 +43,9 @@ func (r *Run) open() {
 	}
 	for _, a := range r.Areas {
 		a.Penalty = openingPenalty(r.TypicalPrice, a.CapacityMW, r.Periods)
+		if plainRule() {
+			a.Penalty = r.plainPenalty(a)
+		}
 	}
 	r.enter(stagePrice)
 }
@@ -52,6 +55,7 @@ func (r *Run) price() {
 		return
 	}
 	r.clear()
+	r.accelerate()
 	trace("price %d: mismatch %.2f MW, valued %.5f, dual %.5f, traded %.4g", r.Round, r.mismatchMW(), r.valuedMismatch()/r.valueTraded(), r.valuedPriceGap()/r.valueTraded(), r.valueTraded())
 	switch {
 	case r.StageRounds > 0 && r.Round >= r.Pricing.NextReach && r.suspect():
@@ -73,7 +77,9 @@ func (r *Run) price() {
 
 // learnSlopes moves an area's penalty toward the slopes between its last two answers.
 func (r *Run) learnSlopes(a *area, previous point) {
-	if len(a.Ends) > 0 {
+	if plainRule() {
+		r.applyPlainRule(a, a.Terms)
+	} else if len(a.Ends) > 0 {
 		trust := knob("trust", 0.5) / (1 + float64(a.Solves)/knob("fade", 20))
 		r.rescale(a, a.Penalty.secantFactors(previous, a.Latest, trust))
 	}
