@@ -1,7 +1,7 @@
 # The area solver: column generation by unit
 
-A run calls each area's solver some hundreds of times, and the plain model needs up to a minute and
-a half for the first call at full size. `solvers/columns` solves the convex hull relaxation instead.
+A run calls each area's solver some hundreds of times, and the plain model can need several minutes
+for the first call at full size. `solvers/columns` solves the convex hull relaxation instead.
 An exact dynamic programme gives each unit's best schedule at given prices, and a small master
 programme in HiGHS mixes the schedules found so far and sets the next prices. One such exchange is
 a *pass*.
@@ -22,7 +22,7 @@ Cold (building included) / rounds 2-6 together / rounds 7-25 together:
 | 80 synthetic units | 0.3 / 0.3 / 0.3 | 2.4 / 3.0 / 4.0 | 0 | 188, 288 |
 | 401 FERC units | 0.5 / 1.0 / 0.8 | 11 / 120 / 43 | 4e-5 | 208, 646 |
 | 730 FERC units, 5 buses | 0.8 / 1.7 / 1.0 | 84 / stopped | | 223, 913 |
-| 730 synthetic units, 120 buses | 0.9 / 1.3 / 1.1 | stopped | | 227 |
+| 730 synthetic units, 120 buses | 0.9 / 1.3 / 1.1 | 316 / stopped | | 227, 986 |
 
 Each comparison was stopped after seven minutes. A solve that fixes one more unit-period takes
 15-45 ms in these areas, and one with everything fixed 5-25 ms. Compiling takes about 8 s, once.
