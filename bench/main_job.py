@@ -5,16 +5,31 @@ It uses only the command line, so it can time any commit since the baseline.
 
 import argparse
 import json
+import math
+import re
 import signal
 import subprocess
 import sys
+import time
+from datetime import datetime
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Any
+from typing import Any, NamedTuple
+
+import psutil
 
 GENERATE_OPTIONS = ("areas", "generators", "ties", "periods", "seed", "fleet", "networks")
 UP_OPTIONS = ("replicas", "workers", "solver")
 REFUSED, INVALID = 3, 1
+LOGGED_JOB = re.compile(r"(.+) INFO run (\S+): \w+ done after (\S+) s, of which (\S+) s solving")
+
+
+class Job(NamedTuple):
+    """One solver call, as its worker logged it."""
+
+    taken_s: float
+    handed_in_s: float
+    solving_s: float
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -26,6 +41,9 @@ def parse_arguments() -> argparse.Namespace:
         parser.add_argument(f"--{name}", help="as for `tieline up`")
     parser.add_argument("--solve-floor", action="append", default=[], metavar="[AREA=]SECONDS")
     parser.add_argument("--deadline", default="900s")
+    parser.add_argument(
+        "--more-runs", type=int, default=0, metavar="N", help="run again, before memory is read"
+    )
     parser.add_argument(
         "--keep", type=Path, help="keep study/, cluster/ and result/ in a new folder"
     )
@@ -51,6 +69,39 @@ def tieline(*words: object, may_end_with: int = 0) -> str:
     return done.stdout
 
 
+def logged_jobs(cluster: Path, run: str) -> list[Job]:
+    jobs = []
+    for log in cluster.glob("nodes/*/node.log"):
+        for stamp, its_run, took_s, solving_s in LOGGED_JOB.findall(log.read_text()):
+            if its_run == run:
+                end_s = datetime.fromisoformat(stamp).timestamp()
+                jobs.append(Job(end_s - float(took_s), end_s, float(solving_s)))
+    return jobs
+
+
+def critical_solving_s(jobs: list[Job]) -> float:
+    """Walks back from the last job, each time to the last that was solved before it was taken."""
+    total_s, before_s = 0.0, math.inf
+    for job in sorted(jobs, key=lambda job: job.handed_in_s, reverse=True):
+        if job.taken_s + job.solving_s <= before_s:
+            total_s, before_s = total_s + job.solving_s, job.taken_s
+    return total_s
+
+
+def peak_memory_mb(cluster: Path) -> dict[str, float]:
+    """The most that any node of each role has had resident, with its children."""
+
+    def peak_mb(process: psutil.Process) -> float:
+        status = Path(f"/proc/{process.pid}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0]) * 1024 / 1e6
+
+    peaks: dict[str, float] = {}
+    for node in json.loads((cluster / "cluster.json").read_text())["nodes"]:
+        process, name = psutil.Process(node["pid"]), f"{node['role']}_mb"
+        peaks[name] = max(peaks.get(name, 0), sum(map(peak_mb, [process, *process.children()])))
+    return peaks
+
+
 def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
     study, cluster, result = arguments.study, folder / "cluster", folder / "result"
     if study is None:
@@ -59,14 +110,20 @@ def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
     floors = [f"--solve-floor={floor}" for floor in arguments.solve_floor]
     try:
         tieline("up", study, "--dir", cluster, *given(arguments, UP_OPTIONS), *floors)
-        options = "--dir", cluster, "--deadline", arguments.deadline, "--out", result, "--json"
-        run = json.loads(tieline("run", *options, may_end_with=REFUSED))
+        options = "--dir", cluster, "--deadline", arguments.deadline, "--json"
+        started = time.monotonic()
+        run = json.loads(tieline("run", *options, "--out", result, may_end_with=REFUSED))
+        command_seconds = time.monotonic() - started
+        for _ in range(arguments.more_runs):
+            tieline("run", *options)
+        memory = peak_memory_mb(cluster)
     finally:
         if cluster.exists():
             tieline("down", "--dir", cluster)
     verdict = {"valid": None, "cost": None}
     if run["outcome"] == "committed":
         verdict = json.loads(tieline("check", study, result, "--json", may_end_with=INVALID))
+    solving_s = critical_solving_s(logged_jobs(cluster, run["run"])) or None  # older logs lack it
     return {
         "outcome": run["outcome"],
         "reason": run["reason"],
@@ -76,6 +133,10 @@ def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
         "solves": sum(run["solves"].values()),
         "cost": verdict["cost"],
         "gap_bound": run["gap_bound"],
+        "solving_seconds": solving_s,
+        "service_percent": solving_s and 100 * (1 - solving_s / run["seconds"]),
+        "command_seconds": command_seconds,
+        **memory,
         "solves_by_area": run["solves"],
     }
 
@@ -91,7 +152,7 @@ def main() -> int:
     else:
         for name, value in figures.items():
             if value is not None and not isinstance(value, dict):
-                print(f"{name:<10}", f"{value:.2f}" if isinstance(value, float) else value)
+                print(f"{name:<16}", f"{value:.2f}" if isinstance(value, float) else value)
     if figures["outcome"] != "committed":
         return REFUSED
     return 0 if figures["valid"] else INVALID

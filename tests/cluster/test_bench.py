@@ -14,4 +14,5 @@ def test_the_benchmark_reports_a_checked_run_and_stops_its_cluster(tmp_path: Pat
     figures = json.loads(subprocess.check_output(command))
     assert figures["valid"]
     assert all(figures[name] > 0 for name in ("seconds", "rounds", "solves", "cost"))
+    assert 0 < figures["solving_seconds"] < figures["seconds"] < figures["command_seconds"]
     assert processes.find(Cluster.open(tmp_path / "kept/cluster").nodes) == {}

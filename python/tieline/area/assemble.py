@@ -6,6 +6,7 @@ from typing import Protocol
 import numpy as np
 
 from tieline.area.inputs import AreaInputs
+from tieline.area.paperwork import paperwork
 from tieline.area.plan import Plan, UnitPlan
 from tieline.area.problem import AreaProblem
 from tieline.arrays import Floats
@@ -28,6 +29,7 @@ class Dispatch(Protocol):
     def renewable_mw(self) -> Floats: ...
 
 
+@paperwork
 def assemble_plan(inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch) -> Plan:
     """Join the base plan's past, bit for bit, to a solver's answer for the open periods.
 

@@ -15,6 +15,7 @@ import numpy as np
 
 from tieline.area.build_unit import NOISE_MW, build_unit
 from tieline.area.inputs import AreaInputs
+from tieline.area.paperwork import paperwork
 from tieline.area.plan import UnitPlan
 from tieline.area.problem import AreaProblem, InfeasibleAreaError, Line, Renewable, TieEnd
 from tieline.arrays import Floats
@@ -23,6 +24,7 @@ from tieline.study.network import Network
 from tieline.v1 import border_pb2
 
 
+@paperwork
 def build_problem(inputs: AreaInputs) -> AreaProblem:
     """Build the problem, or raise InfeasibleAreaError if some unit or tie has no schedule."""
     file, start, network = inputs.file, inputs.brief.from_period, inputs.file.network

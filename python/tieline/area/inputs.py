@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from typing import Self
 
+from tieline.area.paperwork import paperwork
 from tieline.area.plan import Plan
 from tieline.study import AreaFile, InputError, Study, parse_area
 from tieline.v1 import border_pb2, worker_pb2
@@ -22,6 +23,7 @@ class AreaInputs:
             raise InputError("", "from_period", "there is no version to take the past from")
 
     @classmethod
+    @paperwork
     def from_message(cls, inputs: worker_pb2.GetInputsResponse) -> Self:
         """Read what a worker gets from its gateway, or raise InputError."""
         name, brief = inputs.area, inputs.brief

@@ -8,6 +8,7 @@ from typing import Any, Self
 import numpy as np
 from pydantic import Field
 
+from tieline.area.paperwork import paperwork
 from tieline.arrays import Bools, Floats
 from tieline.study.documents import Source, parse
 from tieline.study.fields import Model, Series, forbid
@@ -35,6 +36,7 @@ class Plan:
     thermal: Mapping[str, UnitPlan]
     renewable_mw: Mapping[str, Floats]
 
+    @paperwork
     def to_json(self) -> bytes:
         """The dispatch document, less its version. Every number survives the round trip."""
         document = {

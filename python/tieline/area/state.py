@@ -9,6 +9,7 @@ from typing import Self
 
 import numpy as np
 
+from tieline.area.paperwork import paperwork
 from tieline.area.problem import AreaProblem
 from tieline.arrays import Bools, Floats
 from tieline.solvers.relaxation import FREE, Fixings
@@ -39,10 +40,12 @@ class State:
         )
 
     @classmethod
+    @paperwork
     def from_bytes(cls, data: bytes) -> Self:
         with np.load(io.BytesIO(data)) as arrays:
             return cls(**{field.name: arrays[field.name][()] for field in fields(cls)})
 
+    @paperwork
     def to_bytes(self) -> bytes:
         buffer = io.BytesIO()
         np.savez_compressed(buffer, **vars(self))

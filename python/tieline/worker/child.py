@@ -2,13 +2,15 @@
 
 A solver may overrun its time limit, ignore an interrupt or crash, so it gets a process of its own
 that the worker can kill. The conversation, after READY: the worker sends a Job; the child sends
-NEED_INPUTS and is sent them, unless it is still warm for them; the child sends the result.
+NEED_INPUTS and is sent them, unless it is still warm for them; the child sends the result,
+with the seconds that it spent solving.
 """
 
 import ctypes
 import os
 import signal
 import sys
+import time
 from contextlib import suppress
 from functools import lru_cache
 from multiprocessing.connection import Connection
@@ -27,6 +29,7 @@ def main(descriptor: int, solver: str, warm_runs: int) -> None:
     _die_with_parent()
     _yield_to_daemons()
     # Imported here because they are slow, and because the worker imports this module too.
+    from tieline.area.paperwork import paperwork
     from tieline.area.responder import Responder
     from tieline.solvers.choice import choose_solver
 
@@ -44,7 +47,10 @@ def main(descriptor: int, solver: str, warm_runs: int) -> None:
         worker.send(READY)
         while True:
             job = worker.recv()
-            worker.send(responder(job.inputs).answer(job))
+            answer = responder(job.inputs).answer
+            started, paperwork.seconds = time.monotonic(), 0.0
+            result = answer(job)
+            worker.send((result, time.monotonic() - started - paperwork.seconds))
 
 
 def _die_with_parent() -> None:

@@ -12,7 +12,7 @@ from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2_grpc import WorkerServiceStub
 from tieline.worker.config import WorkerConfig
 from tieline.worker.lease import Lease
-from tieline.worker.solver_process import AbandonedError, CrashedError, SolverProcess
+from tieline.worker.solver_process import AbandonedError, CrashedError, Solved, SolverProcess
 
 log = logging.getLogger(__name__)
 
@@ -57,32 +57,34 @@ class Worker:
         taken = self._gateway.call(lambda stub: stub.TakeJob, request, PATIENCE_S, IDLE_HEDGE_S)
         if not taken.HasField("job"):
             return
-        started = time.monotonic()
+        started, solving_s = time.monotonic(), 0.0
         with Lease(self._gateway, taken.job.id) as lease, suppress(AbandonedError):
-            result = self._solve(taken.job, lease)
-            if not lease.lost.wait(started + self._config.solve_floor_s - time.monotonic()):
+            result, solving_s = self._solve(taken.job, lease)
+            padding_s = max(0.0, started + self._config.solve_floor_s - time.monotonic())
+            if not lease.lost.wait(padding_s):
+                solving_s += padding_s
                 result.job = taken.job.id
                 self._gateway.call(lambda stub: stub.FinishJob, result, PATIENCE_S)
         log.info(
-            "run %s: %s %s after %.3f s",
+            "run %s: %s %s after %.3f s, of which %.3f s solving",
             taken.job.run,
             Task.Kind.Name(taken.job.task.kind),
             "dropped" if lease.lost.is_set() else "done",
             time.monotonic() - started,
+            solving_s,
         )
 
-    def _solve(self, job: pb.Job, lease: Lease) -> pb.FinishJobRequest:
+    def _solve(self, job: pb.Job, lease: Lease) -> Solved:
         for _ in range(CRASHES):
             try:
                 return self._call_solver(job, lease)
             except CrashedError as error:
                 log.warning("run %s: %s", job.run, error)
                 failure = str(error)
-        return pb.FinishJobRequest(
-            answer=Answer(status=Answer.STATUS_SOLVER_FAILED), failure=failure
-        )
+        failed = Answer(status=Answer.STATUS_SOLVER_FAILED)
+        return Solved(pb.FinishJobRequest(answer=failed, failure=failure), solving_s=0.0)
 
-    def _call_solver(self, job: pb.Job, lease: Lease) -> pb.FinishJobRequest:
+    def _call_solver(self, job: pb.Job, lease: Lease) -> Solved:
         request = pb.GetInputsRequest(run=job.run, inputs=job.inputs)
         try:
             return self._solver().answer(

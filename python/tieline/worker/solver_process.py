@@ -6,7 +6,7 @@ import subprocess
 import sys
 from collections.abc import Callable
 from multiprocessing import Pipe
-from typing import Any
+from typing import Any, NamedTuple
 
 from tieline.v1 import worker_pb2 as pb
 from tieline.worker import child
@@ -26,6 +26,13 @@ class CrashedError(Exception):
 
 class AbandonedError(Exception):
     """The call was given up, and the process is in no state to take another."""
+
+
+class Solved(NamedTuple):
+    """A job's result, and the time that the solver itself took over it."""
+
+    result: pb.FinishJobRequest
+    solving_s: float
 
 
 class SolverProcess:
@@ -54,14 +61,13 @@ class SolverProcess:
 
     def answer(
         self, job: pb.Job, inputs: Callable[[], pb.GetInputsResponse], give_up: Callable[[], bool]
-    ) -> pb.FinishJobRequest:
+    ) -> Solved:
         """Makes one solver call. After any exception the process must be killed."""
         self._send(job)
         if (reply := self._receive(give_up)) == child.NEED_INPUTS:
             self._send(inputs())
             reply = self._receive(give_up)
-        assert isinstance(reply, pb.FinishJobRequest)
-        return reply
+        return Solved(*reply)
 
     def kill(self) -> None:
         self._process.kill()

@@ -7,6 +7,7 @@ mistake there cannot hide here.
 from dataclasses import dataclass
 
 from tieline.area.inputs import AreaInputs
+from tieline.area.paperwork import paperwork
 from tieline.area.plan import Plan
 from tieline.area.validator.cost import plan_cost
 from tieline.area.validator.findings import Findings, Violation
@@ -29,6 +30,7 @@ class Verdict:
         return not self.violations
 
 
+@paperwork
 def validate(inputs: AreaInputs, plan: Plan) -> Verdict:
     """Check that the past is unchanged, and that the rest obeys every rule and follows from it."""
     findings = Findings(inputs.name, inputs.brief.from_period)
