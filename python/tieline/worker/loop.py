@@ -57,7 +57,7 @@ class Worker:
         taken = self._gateway.call(lambda stub: stub.TakeJob, request, PATIENCE_S, IDLE_HEDGE_S)
         if not taken.HasField("job"):
             return
-        started, solving_s = time.monotonic(), 0.0
+        started, solving_s, fate = time.monotonic(), 0.0, "dropped"
         with Lease(self._gateway, taken.job.id) as lease, suppress(AbandonedError):
             result, solving_s = self._solve(taken.job, lease)
             padding_s = max(0.0, started + self._config.solve_floor_s - time.monotonic())
@@ -65,11 +65,12 @@ class Worker:
                 solving_s += padding_s
                 result.job = taken.job.id
                 self._gateway.call(lambda stub: stub.FinishJob, result, PATIENCE_S)
+                fate = "done"
         log.info(
             "run %s: %s %s after %.3f s, of which %.3f s solving",
             taken.job.run,
             Task.Kind.Name(taken.job.task.kind),
-            "dropped" if lease.lost.is_set() else "done",
+            fate,
             time.monotonic() - started,
             solving_s,
         )
