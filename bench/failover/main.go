@@ -1,148 +1,128 @@
-// Failover measures how long a run stands still when the leader of a group dies.
+// Failover measures what the death of a leader or a worker costs a cold run. See ../README.md.
 //
 // The pause is the longest time, from the death on, in which the run's round does not advance as
-// a client sees it. Progress is published a few times a second, so the row with no fault shows how
-// much of that is not the failover's. Run it with `make bench-failover`.
+// a client sees it. That includes a solve, and progress is published a few times a second, so the
+// row with no fault shows how much of it is not the failover's. Run it with `make bench-failover`.
 package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/tests/faults/record"
 	"tieline/tests/faults/testbed"
 )
 
-// A death strikes a leader, and returns what brings it back.
-type death func(*testbed.Cluster, *testbed.Node) (undo func() error)
+var (
+	repeats  = flag.Int("repeats", 5, "runs for each kind of death")
+	study    = flag.String("study", "", "use this study instead of a small one")
+	only     = flag.String("only", "", "a regular expression that picks the rows")
+	slowArea = flag.String("slow-area", "", "strike in this area's solves instead, each as long as -floor")
+	floor    = flag.Duration("floor", 40*time.Second, "for -slow-area")
+)
 
-func spared(*testbed.Cluster, *testbed.Node) func() error { return func() error { return nil } }
-
-func killed(c *testbed.Cluster, leader *testbed.Node) func() error {
-	c.Kill(leader)
-	return func() error { return c.Revive(leader) }
+type fault struct {
+	name    string
+	victim  victim
+	death   death
+	moment  moment
+	workers int
 }
 
-// frozen is how a machine dies: it closes no connection.
-func frozen(c *testbed.Cluster, leader *testbed.Node) func() error {
-	c.Pause(leader)
-	return func() error { return killed(c, leader)() }
+var faults = []fault{
+	{"none dies", coordinatorLeader, spared, midRun, 1},
+	{"coordinator killed", coordinatorLeader, killed, midRun, 1},
+	{"coordinator frozen", coordinatorLeader, frozen, midRun, 1},
+	{"coordinator killed, publishing", coordinatorLeader, killed, publishing, 1},
+	{"gateway killed", gatewayLeader, killed, midRun, 1},
+	{"gateway frozen", gatewayLeader, frozen, midRun, 1},
+	{"gateway killed, publishing", gatewayLeader, killed, publishing, 1},
+	{"worker killed, restarted", busiestWorker, restarted, committing, 1},
+	{"worker killed, with a spare", busiestWorker, killed, committing, 2},
 }
 
 func main() {
-	repeats := flag.Int("repeats", 10, "runs for each kind of death")
 	flag.Parse()
-	if err := measure(context.Background(), *repeats); err != nil {
+	if err := measure(context.Background()); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func measure(ctx context.Context, repeats int) error {
-	scratch, err := os.MkdirTemp("", "tieline-failover-")
+func measure(ctx context.Context) error {
+	picked, err := regexp.Compile(*only)
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(scratch)
-	study := filepath.Join(scratch, "study")
-	if err := testbed.Tieline("generate", study, "--areas=3", "--generators=6:10", "--periods=8"); err != nil {
-		return err
-	}
-	cluster, err := testbed.Start(testbed.Options{
-		Study: study, Dir: filepath.Join(scratch, "cluster"), Up: []string{"--solve-floor=0.1"},
-		Daemon: "tielined", Exited: func(exit record.Exit) { log.Print(exit) },
-	})
-	if err != nil {
-		return err
-	}
-	defer cluster.Close()
-
-	area := cluster.Groups()[1]
-	fmt.Printf("%-28s %13s %13s %13s\n", "leader", "median pause", "worst pause", "median run")
-	for _, row := range []struct {
-		name, group string
-		death       death
-	}{
-		{"none dies", area, spared},
-		{"coordinator's, killed", record.Coordinator, killed},
-		{"coordinator's, frozen", record.Coordinator, frozen},
-		{"a gateway's, killed", area, killed},
-		{"a gateway's, frozen", area, frozen},
-	} {
-		pauses, totals := make([]float64, repeats), make([]float64, repeats)
-		for i := range repeats {
-			pause, total, err := oneRun(ctx, cluster, row.group, row.death)
-			if err != nil {
-				return fmt.Errorf("%s: %w", row.name, err)
-			}
-			pauses[i], totals[i] = pause.Seconds(), total.Seconds()
+	var up []string
+	if *study == "" {
+		scratch, err := os.MkdirTemp("", "tieline-failover-")
+		if err != nil {
+			return err
 		}
-		slices.Sort(pauses)
-		slices.Sort(totals)
-		fmt.Printf("%-28s %11.2f s %11.2f s %11.2f s\n",
-			row.name, pauses[repeats/2], pauses[repeats-1], totals[repeats/2])
+		defer os.RemoveAll(scratch)
+		*study, up = filepath.Join(scratch, "study"), []string{"--solve-floor=0.1"}
+		if err := testbed.Tieline("generate", *study, "--areas=3", "--generators=6:10", "--periods=8"); err != nil {
+			return err
+		}
+	}
+	if *slowArea != "" {
+		return measureSlow(ctx, *study, *slowArea, *floor)
+	}
+	fmt.Printf("%-32s %13s %13s %13s %13s\n", "", "median pause", "worst pause", "median run", "worst run")
+	for _, f := range faults {
+		if !picked.MatchString(f.name) {
+			continue
+		}
+		if err := f.printRow(ctx, up); err != nil {
+			return fmt.Errorf("%s: %w", f.name, err)
+		}
 	}
 	return nil
 }
 
-func oneRun(
-	ctx context.Context, cluster *testbed.Cluster, group string, die death,
-) (pause, total time.Duration, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
-	defer cancel()
-	if err := cluster.AwaitReady(ctx); err != nil {
-		return 0, 0, err
-	}
-	leader := cluster.Leader(ctx, group)
-	if leader == nil {
-		return 0, 0, fmt.Errorf("%s has no leader", group)
-	}
-	witness := cluster.Where(func(n *testbed.Node) bool { return n.Area == "" && n != leader })[0]
-	submitted, err := witness.Coordinator.SubmitRun(ctx, &pb.SubmitRunRequest{
-		Key: fmt.Sprint(rand.Uint64()), Deadline: durationpb.New(2 * time.Minute),
-	})
-	if err != nil {
-		return 0, 0, err
-	}
-	run := submitted.Run
-	for fatal := 3 + rand.Uint32N(20); run.GetProgress().GetRound() < fatal; {
-		if run, err = advance(ctx, witness, run); err != nil {
-			return 0, 0, err
+func (f fault) printRow(ctx context.Context, up []string) error {
+	up = append(up, fmt.Sprint("--workers=", f.workers))
+	var pauses, totals []float64
+	for range *repeats {
+		err := try(ctx, *study, up, func(ctx context.Context, t *trial) error {
+			pause, err := f.inflict(ctx, t)
+			pauses = append(pauses, pause.Seconds())
+			totals = append(totals, t.run.Decided.AsTime().Sub(t.run.Submitted.AsTime()).Seconds())
+			return err
+		})
+		if err != nil {
+			return err
 		}
 	}
-	time.Sleep(rand.N(100 * time.Millisecond)) // Not always just after a checkpoint.
-	since, undo := time.Now(), die(cluster, leader)
-	for run.Outcome != pb.Run_OUTCOME_COMMITTED {
-		if run, err = advance(ctx, witness, run); err != nil {
-			return 0, 0, err
-		}
-		pause, since = max(pause, time.Since(since)), time.Now()
-	}
-	return pause, run.Decided.AsTime().Sub(run.Submitted.AsTime()), undo()
+	fmt.Printf("%-32s %11.2f s %11.2f s %11.2f s %11.2f s\n",
+		f.name, median(pauses), slices.Max(pauses), median(totals), slices.Max(totals))
+	return nil
 }
 
-// advance polls until the run has reached a later round, or has committed.
-func advance(ctx context.Context, witness *testbed.Node, run *pb.Run) (*pb.Run, error) {
-	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		poll, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
-		reply, _ := witness.Coordinator.GetRun(poll, &pb.GetRunRequest{Run: run.Id})
-		cancel()
-		switch now := reply.GetRun(); {
-		case now.GetOutcome() == pb.Run_OUTCOME_REFUSED:
-			return nil, fmt.Errorf("refused: %s", now.Reason)
-		case now.GetOutcome() == pb.Run_OUTCOME_COMMITTED,
-			now.GetProgress().GetRound() > run.GetProgress().GetRound():
-			return now, nil
-		}
+// inflict strikes at the fault's moment, and follows the run until it has committed.
+func (f fault) inflict(ctx context.Context, t *trial) (pause time.Duration, err error) {
+	var victim *testbed.Node
+	if err := f.moment(ctx, t, func() { victim = f.victim(ctx, t) }); err != nil {
+		return 0, err
 	}
-	return nil, ctx.Err()
+	if victim == nil {
+		return 0, errors.New("the group has no leader")
+	}
+	f.death(t, victim)
+	for !t.committed() && err == nil {
+		since, round := time.Now(), t.run.GetProgress().GetRound()
+		err = t.await(ctx, victim, func(p *pb.Progress) bool { return p.GetRound() > round })
+		pause = max(pause, time.Since(since))
+	}
+	return pause, err
 }
+
+func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
