@@ -1,14 +1,25 @@
 package admm
 
 import (
-	"math"
+	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
 
 // A lagging area cannot afford the dozens of rounds that committing and settling take. It commits
-// first, in one call, and is then anchored: its supply curve becomes as good as vertical, and the
-// others commit and settle around it.
+// first, in one call, and is then anchored: a stiff supply curve answers for it while the others
+// commit and settle, and it is next called to confirm. From then on its curve is vertical, so that
+// the others make up for whatever it could not do. Two calls are usually all that it gets.
+
+const (
+	// An anchored area's curve is this many times stiffer than if it could answer for itself.
+	anchorStiffening = 3
+	// The weights of a vertical curve, in opening weights. Where the area has shown that it can go
+	// no further, it must prevail even over an anchored neighbour.
+	rigid, unyielding = 1e7, 1e11
+	// After so many missed confirmations, settling again is unlikely to help.
+	mostMisses = 4
+)
 
 // commitLaggards reports whether every lagging area has committed, and asks those that have not.
 func (r *Run) commitLaggards() bool {
@@ -24,21 +35,100 @@ func (r *Run) commitLaggards() bool {
 		}
 		task := a.task(pb.Task_KIND_COMMIT)
 		task.CommitShare, task.Polish = 1, true
+		if r.Committing.Passes > 1 {
+			task.Variation = uint32(r.Committing.Passes)
+		}
+		for _, weights := range [][]float64{task.TieWeights, task.NetWeights} {
+			for i := range weights {
+				weights[i] *= knob("lone", 1)
+			}
+		}
 		return task
 	})
 	return r.every(done)
 }
 
-func (r *Run) anchor(a *area) {
-	a.Anchored, a.Curve = true, a.Latest
-	r.rescale(a, func(int) (float64, float64) { return math.Inf(1), math.Inf(1) })
+// reviewAnchors anchors the areas that began to lag while settling, and frees those that no longer
+// do: two failovers in a row look like lagging too.
+func (r *Run) reviewAnchors() {
+	for i, a := range r.Areas {
+		switch {
+		case !a.Anchored && r.lagging(a) && idle(a):
+			r.anchor(a)
+		case a.Anchored && !r.lagging(a):
+			a.Anchored, a.Curve, a.Penalty = false, r.Settling.Start.Curves[i], r.Settling.Start.Penalties[i]
+		}
+	}
 }
 
-// anchoredTask has an anchored area confirm its plan while the others are still at work. It does
-// so again only if the flows have moved all the same, as they do between two anchored areas.
-func (r *Run) anchoredTask(a *area) *pb.Task {
-	if a.Confirmed && a.within(toleratedMW/2) || !a.Confirmed && a.short() {
-		return nil
+func anchored(a *area) bool { return a.Anchored }
+
+func (r *Run) anchor(a *area) {
+	a.Anchored, a.Curve.ExportsMW, a.Confirmed = true, a.Latest.ExportsMW, false
+	r.rescale(a, func(int) (float64, float64) {
+		return knob("anchor", anchorStiffening), knob("anchor", anchorStiffening)
+	})
+}
+
+// followTargets presumes that an anchored area can meet its new targets. Confirming will tell.
+func (a *area) followTargets() {
+	if a.Anchored && !(a.Confirmed && a.within(toleratedMW/2)) {
+		a.Confirmed, a.Latest.ExportsMW = false, a.Terms.ExportsMW
 	}
-	return a.confirmation()
+}
+
+// pin makes an anchored area's curve vertical at the plan that it has just confirmed.
+func (r *Run) pin(a *area) {
+	opening := openingWeight(r.TypicalPrice, a.CapacityMW)
+	a.Curve = a.Latest
+	a.Penalty = penalty{make([]float64, r.Periods), make([]float64, r.Periods)}
+	for t := range r.Periods {
+		a.Penalty.Split[t] = rigid * opening
+		if furthestMW(a.Latest, a.Terms, t) > toleratedMW/2 {
+			a.Penalty.Split[t] = unyielding * opening
+		}
+	}
+}
+
+// resettle returns to settling if an anchored area has missed its targets, and reports whether it did.
+func (r *Run) resettle() bool {
+	missed := func(a *area) bool { return a.Anchored && a.Confirmed && !a.within(toleratedMW/2) }
+	if !slices.ContainsFunc(r.Areas, missed) || r.Committing.Misses >= mostMisses {
+		return false
+	}
+	r.Committing.Misses++
+	r.restore(r.Settling.Start)
+	r.enter(stageSettle)
+	return true
+}
+
+// inviteAnchored opens an auction among the anchored areas, because nobody else could close the
+// gaps. It reports whether any of them borders on one and has not just had its turn.
+func (r *Run) inviteAnchored() bool {
+	p := &r.Repairing
+	if slices.ContainsFunc(p.Bidders, func(b *bidder) bool { return r.Areas[b.Area].Anchored }) {
+		return false
+	}
+	p.Bidders = nil
+	for index, a := range r.Areas {
+		if !a.Anchored {
+			continue
+		}
+		// It is on its targets by construction, so its share of a gap is what its neighbours lack.
+		targets, lacking := a.Terms.ExportsMW, r.rowsOf(a, r.mismatchesMW())
+		a.Terms.ExportsMW = tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
+			return a.Latest.ExportsMW[i][t] - lacking[i][t]
+		})
+		calls := make([]call, r.Periods)
+		for t, gapMW := range p.GapMW {
+			if gapMW > 0 && furthestMW(a.Latest, a.Terms, t) > exactMW {
+				calls[t] = call{Areas: []*area{a}, MW: gapMW + headroomMW}
+			}
+		}
+		if b := r.invite(index, calls); b != nil {
+			p.Bidders = append(p.Bidders, b)
+		}
+		a.Terms.ExportsMW = targets
+	}
+	return len(p.Bidders) > 0
 }

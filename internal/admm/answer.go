@@ -36,9 +36,6 @@ func (r *Run) Receive(name string, round uint32, answer *pb.Answer, left time.Du
 
 	r.setClock(left)
 	task := a.Open.Task
-	if r.slow(a) {
-		r.Staleness = 0
-	}
 	a.Pace.record(a.Open.Left - left)
 	a.Open, a.AnsweredIn = nil, r.Round
 	a.Solves++
@@ -146,11 +143,10 @@ func (r *Run) absorb(a *area, task *pb.Task, answer *pb.Answer) {
 	case kind == pb.Task_KIND_CONFIRM || kind == pb.Task_KIND_RECOMMIT:
 		a.Latest.Multipliers = previous.Multipliers // a pinned solve shows no true price
 		if a.Anchored && kind == pb.Task_KIND_CONFIRM {
-			a.Curve = a.Latest
+			r.pin(a)
 		}
 	case kind == pb.Task_KIND_PRICE:
-		a.Curve = r.readPoint(a, task.GetTargetsMw(), task.GetMultipliers()).toward(a.Latest, knob("theta", pricingStep))
-		r.learnSlopes(a, previous)
+		r.learn(a, r.readPoint(a, task.GetTargetsMw(), task.GetMultipliers()), previous)
 	default:
 		asked := r.readPoint(a, task.GetTargetsMw(), task.GetMultipliers())
 		a.Curve = asked.toward(a.Latest, knob("theta2", plainStep))

@@ -46,6 +46,7 @@ func (r *Run) clear() {
 		a.Terms = point{targets, tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
 			return a.Curve.Multipliers[i][t] - a.Penalty.slope(targets, a.Curve.ExportsMW, i, t)
 		})}
+		a.followTargets()
 	}
 }
 

@@ -15,6 +15,7 @@ type committing struct {
 	Step   int
 	// WholeFor counts the latest rounds in a row that left nothing fractional.
 	WholeFor int
+	Misses   int // confirmations at which an anchored area missed its targets
 }
 
 func (r *Run) startCommitting() {
@@ -60,7 +61,7 @@ func (r *Run) commit() {
 	if c.WholeFor++; !whole {
 		c.WholeFor = 0
 	}
-	if c.Step >= c.Length+int(knob("tail", 6)) && whole {
+	if c.Step >= c.Length+int(knob("tail", 6)) && whole || r.every(anchored) {
 		r.startSettling()
 		return
 	}
@@ -71,10 +72,10 @@ func (r *Run) commit() {
 	r.stiffen(math.Pow(knob("stiff", 20), float64(min(next, c.Length)-min(c.Step, c.Length))/float64(c.Length)))
 	c.Step = next
 	r.clear()
-	trace("commit %d: mismatch %.2f MW, valued %.5f, dual %.5f", r.Round, r.mismatchMW(), r.valuedMismatch()/r.valueTraded(), r.valuedPriceGap()/r.valueTraded())
+	trace("commit %d: mismatch %.2f MW, valued %.5f, dual %.5f", r.Round, r.mismatchMW(), r.valuedMismatch()/r.valueTraded(), r.estimatedGap()/r.valueTraded())
 	r.ask(func(a *area) *pb.Task {
 		if a.Anchored {
-			return r.anchoredTask(a)
+			return nil
 		}
 		task := a.task(pb.Task_KIND_COMMIT)
 		task.CommitShare = max(knob("share", 0.2), 1/float64(max(c.Length-c.Step+1, 1)))

@@ -17,7 +17,7 @@ const (
 // confirm has every area meet its targets exactly and validate the plan. An area that cannot, being
 // at the edge of what its units allow, gets its way, and its neighbours confirm again.
 func (r *Run) confirm() {
-	if !r.every(idle) {
+	if !r.every(idle) || r.resettle() {
 		return
 	}
 	if r.StageRounds == 0 || r.confirmed() && r.mismatchMW() > exactMW && r.StageRounds < mostConfirmPasses {

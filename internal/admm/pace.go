@@ -1,11 +1,21 @@
 package admm
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
+// Slow areas are found by watching them. journal/slow-areas.md has the measurements.
 const (
-	// An area is slow if it takes this many times as long as the median one, and at least so long.
+	// An area is slow if it takes this many times as long as the median one,
 	slowFactor = 5
-	slowFloor  = 3 * time.Second
+	// unless a call is too short to matter, by the clock and against the deadline.
+	briefCall       = 3 * time.Second
+	briefCallsInRun = 150
+	// Whatever the others do, it is slow if the run has room for fewer calls than a whole
+	// negotiation takes, or the time left for fewer than an orderly end does.
+	callsToNegotiate = 50
+	callsToEnd       = 8
 	// The others play at most this many rounds against a slow area's last curve, and then wait.
 	mostStaleness = 10
 )
@@ -31,15 +41,18 @@ func (r *Run) setClock(left time.Duration) {
 
 // slow reports whether the area has been, or is now being, too slow to wait for in every round.
 func (r *Run) slow(a *area) bool {
-	taken := a.Pace.usual()
-	if a.Open != nil && a.Open.Left != 0 {
-		taken = max(taken, a.Open.Left-r.Left)
-	}
-	return r.tooLong(taken)
+	return r.lagging(a) || a.Open != nil && a.Open.Left != 0 && r.outpaced(a.Open.Left-r.Left)
 }
 
-func (r *Run) tooLong(taken time.Duration) bool {
-	if taken <= slowFloor {
+// lagging reports whether the area has been slow twice running, so that the run plans around it.
+func (r *Run) lagging(a *area) bool {
+	affordable := min(r.Span/callsToNegotiate, max(r.spare(), 0)/callsToEnd)
+	return r.outpaced(a.Pace.usual()) || a.Pace.usual() > affordable
+}
+
+// outpaced reports whether a call that takes so long holds the other areas up.
+func (r *Run) outpaced(taken time.Duration) bool {
+	if taken <= min(briefCall, r.Span/briefCallsInRun) {
 		return false
 	}
 	paces := make([]time.Duration, len(r.Areas))
@@ -54,14 +67,13 @@ func (r *Run) tooLong(taken time.Duration) bool {
 
 // tooStale reports whether the others must now wait for a slow area.
 func (r *Run) tooStale() bool {
-	if r.every(idle) {
-		r.Staleness = 0
+	if r.Stage == stagePrice && r.Pricing.astray() {
+		return !r.every(idle)
 	}
-	return r.Staleness >= mostStaleness
+	return slices.ContainsFunc(r.Areas, func(a *area) bool {
+		return a.Open != nil && r.Round >= a.Open.Round+uint32(knob("stale", mostStaleness))
+	})
 }
-
-// lagging reports whether the area has been slow twice running, so that the run plans around it.
-func (r *Run) lagging(a *area) bool { return r.tooLong(a.Pace.usual()) }
 
 // spare is the time left, less the slack kept for publication and for a failover.
 func (r *Run) spare() time.Duration { return r.Left - r.Span/10 }
@@ -79,14 +91,14 @@ func (r *Run) roundTime() time.Duration {
 
 func (r *Run) affordableRounds() int { return int(r.spare() / r.roundTime()) }
 
-// hurried reports whether pricing must end now for the later stages to fit before the deadline. The
-// slowest area needs calls to finish this round, to bound and to commit; then it confirms while the
-// others commit and settle.
+// hurried reports whether pricing must end now for the later stages to fit before the deadline.
+// The slowest area needs a call each to bound, commit and confirm, and as many again in case that
+// fails. The others need their rounds in between, but never half of the run.
 func (r *Run) hurried() bool {
-	const laterRounds = 60
+	const laterCalls, laterRounds = 6, 60
 	var slowest time.Duration
 	for _, a := range r.Areas {
 		slowest = max(slowest, a.Pace.usual())
 	}
-	return r.spare() < 3*slowest+max(3*slowest, laterRounds*r.roundTime())
+	return r.spare() < laterCalls*slowest+min(laterRounds*r.roundTime(), r.Span/2)
 }

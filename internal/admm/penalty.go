@@ -12,6 +12,8 @@ type penalty struct {
 const (
 	// A secant estimate moves a weight by at most this factor, before it is damped.
 	largestSecantFactor = 4
+	// Smaller moves than this say more of the breakpoints in a solver's penalty than of its costs.
+	stillMW = 2
 	// Split stays above this share of Net, so that flows round a loop stay determined.
 	leastSplitShare = 0.01
 	// Weights stay within these multiples of the opening weight, which keeps solvers accurate.
@@ -57,7 +59,7 @@ func (p penalty) scaled(opening float64, factors func(t int) (net, split float64
 
 // secantFactors compares the weights with the slopes that an area showed between two answers.
 // Each period is pooled with its neighbours, because a single period's cost is piecewise linear.
-// `trust` damps the move; it must fade for ADMM's convergence proof to apply (He et al. 2000).
+// `trust` damps the move.
 func (p penalty) secantFactors(before, after point, trust float64) func(int) (float64, float64) {
 	moves := make([]movement, len(p.Net))
 	for t := range moves {
@@ -97,7 +99,6 @@ func movementBetween(before, after point, t int) movement {
 
 // secantFactor is the ratio of the slope shown to the weight, or 1 if nothing moved.
 func secantFactor(weight, squaredPrice, squaredMW float64) float64 {
-	stillMW := knob("still", 2)
 	priceAsMW := math.Sqrt(squaredPrice) / weight
 	ratio := (priceAsMW + stillMW) / (math.Sqrt(squaredMW) + stillMW)
 	return clamp(ratio, 1.0/largestSecantFactor, largestSecantFactor)

@@ -11,12 +11,28 @@ const (
 	// and one is Peaceman-Rachford splitting (Eckstein and Bertsekas 1992).
 	plainStep   = 0.5
 	pricingStep = 0.75
+	// A weight moves by this power of its secant estimate at first, and by half of that after so
+	// many sweeps. The moves must fade for ADMM's convergence proof to apply (He et al. 2000).
+	openingTrust = 0.5
+	fadingSweeps = 20
+	// A slow area's calls are precious, so the others get this many rounds to respond to each.
+	restRounds = 3
+	// After so many sweeps that brought the flows no closer, the run waits for every answer.
+	mostSetbacks = 3
+	// Every so many sweeps in which the flows have not met, the penalties double.
+	patientSweeps = 20
 )
 
 // pricing is the state of the first stage, in which areas solve their convex relaxations.
 type pricing struct {
-	NextCheck uint32 // the earliest round for the next stopping test
-	NextReach uint32 // the earliest round for the next try at proving that no agreement exists
+	// A sweep lasts until every area has answered. Without slow areas it is one round.
+	Sweeps    int
+	NextCheck int // the earliest sweep for the next stopping test
+	NextReach int // the earliest sweep for the next try at proving that no agreement exists
+
+	LeastMismatch float64 // valued, at the end of any sweep
+	Setbacks      int     // sweeps since then
+
 	// Prices has one multiplier for each tie and period, at which every area proved its bound.
 	Prices    table
 	Converged *snapshot
@@ -43,9 +59,6 @@ func (r *Run) open() {
 	}
 	for _, a := range r.Areas {
 		a.Penalty = openingPenalty(r.TypicalPrice, a.CapacityMW, r.Periods)
-		if plainRule() {
-			a.Penalty = r.plainPenalty(a)
-		}
 	}
 	r.enter(stagePrice)
 }
@@ -55,34 +68,81 @@ func (r *Run) price() {
 		return
 	}
 	r.clear()
-	r.accelerate()
-	trace("price %d: mismatch %.2f MW, valued %.5f, dual %.5f, traded %.4g", r.Round, r.mismatchMW(), r.valuedMismatch()/r.valueTraded(), r.valuedPriceGap()/r.valueTraded(), r.valueTraded())
+	together := r.every(idle) && r.rested()
+	if together && r.every(func(a *area) bool { return a.Asked }) && r.endSweep() {
+		return
+	}
+	r.ask(func(a *area) *pb.Task {
+		if r.sparing(a) && !together {
+			return nil
+		}
+		return a.task(pb.Task_KIND_PRICE)
+	})
+}
+
+// sparing reports whether the area is called only once a sweep. Such areas keep in step, or no
+// moment might come at which all are free for the stopping test.
+func (r *Run) sparing(a *area) bool { return r.lagging(a) || r.outpaced(a.Pace.Latest) }
+
+// rested reports whether the others, if there are any, have responded to the slow areas' answers.
+func (r *Run) rested() bool {
+	return r.Pricing.astray() || r.every(r.sparing) || r.every(func(a *area) bool {
+		return !r.sparing(a) || r.Round >= a.AnsweredIn+uint32(knob("rest", restRounds))
+	})
+}
+
+// astray reports whether playing against stale curves has stopped bringing the flows together.
+func (p pricing) astray() bool { return p.Setbacks >= mostSetbacks }
+
+// endSweep takes stock, and reports whether the run has moved to another stage.
+func (r *Run) endSweep() bool {
+	p := &r.Pricing
+	p.Sweeps++
+	p.Setbacks++
+	if mismatch := r.valuedMismatch(); p.Sweeps == 1 || mismatch < p.LeastMismatch {
+		p.LeastMismatch, p.Setbacks = mismatch, 0
+	}
+	trace("sweep %d price %d: mismatch %.2f MW, valued %.5f, product %.5f", p.Sweeps, r.Round, r.mismatchMW(), r.valuedMismatch()/r.valueTraded(), r.estimatedGap()/r.valueTraded())
 	switch {
-	case r.StageRounds > 0 && r.Round >= r.Pricing.NextReach && r.suspect():
-		r.Pricing.NextReach = 3*r.Round/2 + 3
-		r.tryToDisprove(stagePrice)
-	case r.StageRounds > 0 && r.Round >= r.Pricing.NextCheck && r.every(idle) && r.worthChecking():
-		r.Pricing.Prices = r.meanMultipliers()
+	case p.Sweeps >= p.NextCheck && r.worthChecking():
+		p.Prices = r.meanMultipliers()
 		r.enter(stageBound)
-	default:
-		r.ask(func(a *area) *pb.Task {
-			// A lagging area's calls are precious: let the others respond to its last one first.
-			if r.lagging(a) && r.Round < a.AnsweredIn+uint32(knob("rest", 3)) && r.StageRounds > 0 {
-				return nil
-			}
-			return a.task(pb.Task_KIND_PRICE)
-		})
+		return true
+	case p.Sweeps >= p.NextReach && r.suspect():
+		p.NextReach = 3*p.Sweeps/2 + 2
+		r.tryToDisprove(stagePrice)
+		return true
+	case p.Sweeps%patientSweeps == 0 && !r.flowsMeet():
+		r.rebalance(2)
+	}
+	return false
+}
+
+// learn moves an area's curve toward its answer, and its penalty toward the slopes between its
+// last two answers.
+func (r *Run) learn(a *area, asked, previous point) {
+	step := pricingStep
+	if r.sparing(a) {
+		step = knob("slowstep", pricingStep)
+	}
+	a.Curve = asked.toward(a.Latest, step)
+	if len(a.Ends) > 0 {
+		age := float64(r.Pricing.Sweeps + 2)
+		if knob("oldfade", 1) == 1 {
+			age = float64(a.Solves)
+		}
+		trust := openingTrust / (1 + age/fadingSweeps)
+		r.rescale(a, a.Penalty.secantFactors(previous, a.Latest, trust))
 	}
 }
 
-// learnSlopes moves an area's penalty toward the slopes between its last two answers.
-func (r *Run) learnSlopes(a *area, previous point) {
-	if plainRule() {
-		r.applyPlainRule(a, a.Terms)
-	} else if len(a.Ends) > 0 {
-		trust := knob("trust", 0.5) / (1 + float64(a.Solves)/knob("fade", 20))
-		r.rescale(a, a.Penalty.secantFactors(previous, a.Latest, trust))
+// rebalance is residual balancing (He et al. 2000) on the two halves of the stopping test. It keeps
+// the run from stalling where answers move too little for a secant to be read from them.
+func (r *Run) rebalance(factor float64) {
+	for _, a := range r.Areas {
+		r.rescale(a, func(int) (float64, float64) { return factor, factor })
 	}
+	r.clear()
 }
 
 func (r *Run) rescale(a *area, factors func(t int) (net, split float64)) {
@@ -97,12 +157,8 @@ func (r *Run) bound() {
 		return
 	}
 	if !r.pricesConverged() {
-		r.Pricing.NextCheck = r.Round + max(4, r.Round/5)
-		// The flows agree but the prices are wrong, so the penalty is holding the flows back. This
-		// is residual balancing (He et al. 2000), on the residual that counts.
-		for _, a := range r.Areas {
-			r.rescale(a, func(int) (float64, float64) { return 0.5, 0.5 })
-		}
+		r.Pricing.NextCheck = r.Pricing.Sweeps + max(3, r.Pricing.Sweeps/5)
+		r.rebalance(0.5) // the flows agree on wrong prices, so the penalty is holding them back
 		r.enter(stagePrice)
 		return
 	}

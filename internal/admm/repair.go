@@ -141,8 +141,9 @@ func (r *Run) repair() {
 	}) {
 		return
 	}
-	if !r.award() {
-		r.unanchor()
+	if !r.award() && r.inviteAnchored() {
+		r.enter(stageRepair)
+		return
 	}
 	r.restore(r.Settling.Start)
 	r.enter(stageSettle)
@@ -160,7 +161,7 @@ func (r *Run) award() bool {
 			offeredMW += r.closedMW(b, t)
 			neededMW += min(r.closedMW(b, t), openMW[t])
 		}
-		if a.Recommitted && (neededMW > offeredMW/4 || slices.Contains(b.Short, true)) {
+		if (a.Recommitted || a.Anchored) && (neededMW > offeredMW/4 || slices.Contains(b.Short, true)) {
 			trace("  %s wins at %.4g a MW, residual %.4g", a.Name, r.bid(b), a.Residual)
 			for t := range openMW {
 				openMW[t] = max(openMW[t]-r.closedMW(b, t), 0)
@@ -193,15 +194,4 @@ func (r *Run) closedMW(b *bidder, t int) float64 {
 		return 0
 	}
 	return min(before-after, r.Repairing.GapMW[t])
-}
-
-// unanchor lets lagging areas move again, because nobody else could close the gap.
-func (r *Run) unanchor() {
-	for i, a := range r.Areas {
-		if a.Anchored {
-			a.Anchored, a.Penalty = false, r.Pricing.Converged.Penalties[i]
-			r.rescale(a, func(int) (float64, float64) { return 100, 100 })
-			r.Settling.Start.Penalties[i] = a.Penalty
-		}
-	}
 }

@@ -39,7 +39,6 @@ func (r *Run) ask(taskFor func(*area) *pb.Task) {
 	if opened {
 		r.Round++
 		r.StageRounds++
-		r.Staleness++
 	}
 }
 

@@ -22,7 +22,6 @@ type negotiation struct {
 	Stage       stage
 	Round       uint32        // counts the times that tasks were handed out
 	StageRounds int           // how many of those fell in this stage
-	Staleness   int           // rounds since a slow area last answered, while one is being waited for
 	Left, Span  time.Duration // until the deadline: now, and when the run was first told
 
 	// TypicalPrice sets the money scale. It is zero until the first answers are in.
@@ -173,7 +172,7 @@ func (r *Run) advance() {
 
 func (r *Run) enter(next stage) {
 	trace("round %d left %v: stage %d", r.Round, r.Left.Round(time.Millisecond), next)
-	r.Stage, r.StageRounds, r.Staleness = next, 0, 0
+	r.Stage, r.StageRounds = next, 0
 	for _, a := range r.Areas {
 		a.Asked = false
 	}

@@ -29,23 +29,19 @@ func (r *Run) settle() {
 	if r.tooStale() {
 		return
 	}
-	for _, a := range r.Areas {
-		if r.lagging(a) && !a.Anchored && idle(a) && r.Repairing.Total == 0 {
-			r.anchor(a)
-		}
-	}
+	r.reviewAnchors()
 	r.clear()
-	trace("settle %d: mismatch %.2f MW, valued %.5f, dual %.5f", r.Round, r.mismatchMW(), r.valuedMismatch()/r.valueTraded(), r.valuedPriceGap()/r.valueTraded())
+	trace("settle %d: mismatch %.2f MW, valued %.5f, dual %.5f", r.Round, r.mismatchMW(), r.valuedMismatch()/r.valueTraded(), r.estimatedGap()/r.valueTraded())
 	switch {
-	case r.StageRounds > 0 && !r.anywhere(r.unsettled),
+	case (r.StageRounds > 0 || r.every(anchored)) && !r.anywhere(r.unsettled),
 		r.StageRounds >= mostSettleRounds/2 && r.mismatchMW() <= settledMW && !r.anywhere((*area).shortIn):
 		r.enter(stageConfirm)
-	case r.StageRounds > 0 && r.anywhere(r.stuck):
+	case (r.StageRounds > 0 || r.every(anchored)) && r.anywhere(r.stuck):
 		r.startRepairing()
 	default:
 		r.ask(func(a *area) *pb.Task {
 			if a.Anchored {
-				return r.anchoredTask(a)
+				return nil
 			}
 			return a.task(pb.Task_KIND_SETTLE)
 		})
@@ -73,7 +69,7 @@ func (r *Run) tighten(a *area, asked point) {
 }
 
 func (r *Run) unsettled(a *area, t int) bool {
-	return a.shortIn(t) || furthestMW(a.Latest, a.Terms, t) > r.Settling.GoalMW
+	return a.shortIn(t) || !a.Anchored && furthestMW(a.Latest, a.Terms, t) > r.Settling.GoalMW
 }
 
 // stuck reports whether the commitments, the area's own or others', keep it from its targets.

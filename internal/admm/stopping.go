@@ -1,19 +1,28 @@
 package admm
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // The stopping test compares money with money, so it does not depend on the currency or its scale.
-// Both tolerances are shares of the value traded.
+// The tolerances are shares of the value traded. journal/stopping-test.md shows how they were set.
 const (
-	mismatchTolerance = 5e-3
+	mismatchTolerance = 2e-2
+	estimateTolerance = 1e-4
 	residualTolerance = 1e-3
+	// The estimate is not trusted to hold up the real test for longer than this.
+	mostEstimatedSweeps = 20
 )
 
 // worthChecking is the part of the stopping test that costs no solver call.
 func (r *Run) worthChecking() bool {
-	traded := r.valueTraded() * r.leniency()
-	return r.valuedMismatch() <= knob("mtol", mismatchTolerance)*traded &&
-		(r.valuedPriceGap() <= knob("dtol", mismatchTolerance)*traded || r.Round >= 20)
+	return r.flowsMeet() && (r.Pricing.Sweeps >= mostEstimatedSweeps ||
+		r.estimatedGap() <= estimateTolerance*r.leniency()*r.leniency()*r.valueTraded())
+}
+
+func (r *Run) flowsMeet() bool {
+	return r.valuedMismatch() <= mismatchTolerance*r.leniency()*r.valueTraded()
 }
 
 // pricesConverged is the part that needs the areas' optimality residuals.
@@ -23,16 +32,20 @@ func (r *Run) pricesConverged() bool {
 		sum += a.Residual
 	}
 	trace("residual %.5f", sum/r.valueTraded())
-	return sum <= knob("rtol", residualTolerance)*r.valueTraded()*r.leniency()
+	return sum <= residualTolerance*r.leniency()*r.valueTraded()
 }
 
-// leniency widens the tolerances when time is short. Beyond that the prices have not converged,
-// and the run goes on until it is refused.
+// leniency widens the tolerances when calls are dear, and more when time is short. Beyond that the
+// prices have not converged, and the run goes on until it is refused.
 func (r *Run) leniency() float64 {
-	if r.hurried() {
-		return 5
+	switch {
+	case r.hurried():
+		return 4
+	case slices.ContainsFunc(r.Areas, r.lagging):
+		return 2
+	default:
+		return 1
 	}
-	return 1
 }
 
 // valuation is the price at which the tests value a MW. It is kept near the typical price, so that
@@ -65,11 +78,11 @@ func (r *Run) valuedMismatch() float64 {
 	})
 }
 
-// valuedPriceGap is the dual residual in money: how far areas' own prices are from their multipliers.
-func (r *Run) valuedPriceGap() float64 {
+// estimatedGap multiplies the primal residual by the dual one. A MW off target costs only as much as
+// the area's own price differs from its multiplier, so this follows the true gap as neither does alone.
+func (r *Run) estimatedGap() float64 {
 	return r.sumOverEnds(func(a *area, i, t int) float64 {
-		gap := math.Abs(a.Latest.Multipliers[i][t] - a.Terms.Multipliers[i][t])
-		return gap * math.Abs(a.Terms.ExportsMW.net(t)) / float64(len(a.Ends))
+		return math.Abs(a.offTargetMW(i, t) * (a.Latest.Multipliers[i][t] - a.Terms.Multipliers[i][t]))
 	})
 }
 
