@@ -69,8 +69,8 @@ func (r *Replica) etcdConfig() *embed.Config {
 	// Entries here are kilobytes to megabytes, so far fewer than etcd's
 	// thousands may stay in memory and in the log files.
 	c.SnapshotCount, c.SnapshotCatchUpEntries, c.MaxWalFiles = 512, 256, 2
-	// The log is what makes a write durable, so the database need not sync ten times a second too.
-	c.BackendBatchInterval = time.Second
+	// The log is what makes a write durable. The database is written by keepUp, with a census.
+	c.BackendBatchInterval = time.Minute
 	return c
 }
 

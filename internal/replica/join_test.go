@@ -30,6 +30,23 @@ var harms = map[string]harm{
 	"value flipped":   rewrite("member/snap/db", flipMarker),
 	"db cut short":    rewrite("member/snap/db", func(b []byte) []byte { return b[:3*4096] }),
 	"db overwritten":  rewrite("member/snap/db", overwrite),
+	"record lost":     loseRecord,
+}
+
+// loseRecord leaves a database well formed but short of a record, as a copy of one in use can be.
+func loseRecord(t *testing.T, dir string) func() {
+	return func() {
+		db, err := bolt.Open(filepath.Join(dir, "member/snap/db"), 0o600, nil)
+		must(t, err)
+		must(t, db.Update(func(tx *bolt.Tx) error {
+			records := tx.Bucket([]byte("key")).Cursor()
+			for _, record := records.First(); !bytes.Contains(record, []byte(marker)); {
+				_, record = records.Next()
+			}
+			return records.Delete()
+		}))
+		must(t, db.Close())
+	}
 }
 
 func rewrite(pattern string, change func([]byte) []byte) harm {
@@ -71,29 +88,6 @@ func TestAMemberReturnsWithAnyDisk(t *testing.T) {
 			g.put("after", "yes")
 		})
 	}
-}
-
-// A copy of a database in use can come out well formed but short of records.
-func TestAMemberReturnsWithASoundDatabaseThatLacksARecord(t *testing.T) {
-	g := startGroup(t, 3)
-	g.put("version", marker)
-	_, _, followers := g.roles()
-	victim := followers[0]
-	g.expect("version", marker, victim)
-	g.stop(victim)
-
-	db, err := bolt.Open(filepath.Join(victim.DataDir, "member/snap/db"), 0o600, nil)
-	must(t, err)
-	must(t, db.Update(func(tx *bolt.Tx) error {
-		records := tx.Bucket([]byte("key")).Cursor()
-		for _, record := records.First(); !bytes.Contains(record, []byte(marker)); {
-			_, record = records.Next()
-		}
-		return records.Delete()
-	}))
-	must(t, db.Close())
-	g.start(victim)
-	g.expect("version", marker, victim)
 }
 
 // The harmed member is one of only two that hold the last write.

@@ -8,30 +8,41 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tieline/internal/replica/disk"
 )
 
-// keepUp bounds the store's size until ctx ends or etcd stops.
+// flushesPerUpkeep makes it one a second.
+const flushesPerUpkeep = 10
+
+// keepUp writes the database and bounds its size, until ctx ends or etcd stops.
 func (r *Replica) keepUp(ctx context.Context, e *etcd) {
-	ticker := time.NewTicker(r.settings.upkeepInterval)
+	ticker := time.NewTicker(r.settings.upkeepInterval / flushesPerUpkeep)
 	defer ticker.Stop()
-	for {
+	var flushed int64
+	for tick := 1; ctx.Err() == nil; tick++ {
 		select {
-		case <-ctx.Done():
-			return
+		case <-ctx.Done(): // after one last flush
 		case <-e.server.StopNotify():
 			return
 		case <-ticker.C:
 		}
-		err := errors.Join(compact(ctx, e), r.defragment(e), r.liftAlarms(ctx, e))
+		var err error
+		earlier := flushed // which every member's census has reached by now
+		if e.server.KV().Rev() != flushed {
+			flushed, err = disk.Flush(ctx, e.server)
+		}
+		if tick%flushesPerUpkeep == 0 && ctx.Err() == nil {
+			err = errors.Join(err, compact(ctx, e, earlier), r.defragment(e), r.liftAlarms(ctx, e))
+		}
 		if err != nil && ctx.Err() == nil {
 			r.log.Warn("upkeep failed", "cause", err)
 		}
 	}
 }
 
-// compact drops all history, since store.Reader offers none.
-func compact(ctx context.Context, e *etcd) error {
-	revision := e.server.KV().Rev()
+// compact drops the history before a revision, since store.Store offers none.
+func compact(ctx context.Context, e *etcd, revision int64) error {
 	if !e.leads() || revision <= e.server.KV().FirstRev() {
 		return nil
 	}

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -92,7 +93,7 @@ func readDatabase(path string) (applied rejoin.Position, err error) {
 		meta := tx.Bucket(schema.Meta.Name())
 		applied.Term = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
 		applied.Index = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
-		return <-tx.Check()
+		return cmp.Or(<-tx.Check(), checkCensus(tx, applied.Index))
 	})
 	return applied, err
 }

@@ -98,8 +98,7 @@ func TestTheLogContinuesTheDatabase(t *testing.T) {
 
 var damages = flag.Int("damages", 100, "how many damaged databases to inspect")
 
-// Damage that passes inspection may not have changed a record. It can have
-// hidden some, by lowering a page's count of them: see docs/nodes.md.
+// Damage that passes inspection has neither changed a record nor lost one.
 func TestInspectionSurvivesAnyDamage(t *testing.T) {
 	_, image := founded(t)
 	fill(t, image.Database)
@@ -117,15 +116,35 @@ func TestInspectionSurvivesAnyDamage(t *testing.T) {
 			continue
 		}
 		must(t, err)
-		got := records(t, path)
-		if slices.ContainsFunc(got, func(record string) bool { return !slices.Contains(want, record) }) {
-			t.Errorf("seed %d: a changed record passed", seed)
-		}
-		if len(got) < len(want) {
-			outcomes["records hidden"]++
+		if got := records(t, path); !slices.Equal(got, want) {
+			t.Errorf("seed %d: %d records passed, which are not the %d written", seed, len(got), len(want))
 		}
 	}
 	t.Logf("of %d: %v", *damages, outcomes)
+}
+
+func TestRevisionsAfterTheCensusMustFollowOnFromIt(t *testing.T) {
+	for _, c := range []struct {
+		revisions []int64
+		applied   uint64
+		sound     bool
+	}{
+		{[]int64{200, 201}, 2, true},
+		{[]int64{201}, 2, false},
+		{[]int64{200, 201}, 1, false},
+	} {
+		_, image := founded(t)
+		fill(t, image.Database)
+		must(t, updateDatabase(image.Database, func(tx *bolt.Tx) error {
+			for _, revision := range c.revisions {
+				putRecord(t, tx.Bucket(schema.Key.Name()), revision)
+			}
+			if err := checkCensus(tx, c.applied); (err == nil) != c.sound {
+				t.Errorf("revisions %v from %d entries: %v", c.revisions, c.applied, err)
+			}
+			return nil
+		}))
+	}
 }
 
 const page = 4096
@@ -152,16 +171,23 @@ func fill(t *testing.T, path string) {
 	must(t, updateDatabase(path, func(tx *bolt.Tx) error {
 		bucket, err := tx.CreateBucket(schema.Key.Name())
 		must(t, err)
-		for i := range int64(200) {
-			key := fmt.Sprint("run/", i)
-			record, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte(key), ModRevision: i, Value: Seal(key, bytes.Repeat([]byte{1}, 100))})
-			must(t, err)
-			must(t, bucket.Put(mvcc.RevToBytes(mvcc.Revision{Main: i}, mvcc.NewRevBytes()), record))
+		taken := census{Revision: 199}
+		for i := range taken.Revision + 1 {
+			taken.Digest += fingerprint(putRecord(t, bucket, i))
 		}
-		return nil
+		return tx.Bucket(schema.Meta.Name()).Put(censusKey, taken.encode())
 	}))
 	// Both of bbolt's meta pages now lead to these records.
 	must(t, updateDatabase(path, func(*bolt.Tx) error { return nil }))
+}
+
+func putRecord(t *testing.T, bucket *bolt.Bucket, revision int64) *mvccpb.KeyValue {
+	key := fmt.Sprint("run/", revision)
+	record := &mvccpb.KeyValue{Key: []byte(key), ModRevision: revision, Value: Seal(key, bytes.Repeat([]byte{1}, 100))}
+	encoded, err := proto.Marshal(record)
+	must(t, err)
+	must(t, bucket.Put(mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()), encoded))
+	return record
 }
 
 func records(t *testing.T, path string) (all []string) {

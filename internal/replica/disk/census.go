@@ -1,0 +1,130 @@
+package disk
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+)
+
+// censusKey is in the bucket of etcd's own bookkeeping, and so on another page than any record.
+var censusKey = []byte("tielineCensus")
+
+// census says which records a database had at one revision. Each value has a checksum, but a
+// database can lose whole records and still be well formed: a copy of one in use often has.
+type census struct {
+	Revision int64
+	// Applied is an entry of the log that had been applied by that revision.
+	Applied uint64
+	// Digest is the sum of the fingerprints of the keys that existed.
+	Digest uint64
+}
+
+func fingerprint(record *mvccpb.KeyValue) uint64 {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%d %s", record.ModRevision, record.Key))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// Flush writes what a running member has applied to its database file, together with a census,
+// and returns the revision of that. It reads only etcd's index of keys, which is in memory.
+func Flush(ctx context.Context, server *etcdserver.EtcdServer) (revision int64, err error) {
+	database, c := server.Backend(), census{Applied: server.AppliedIndex()}
+	snapshot := server.KV().Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
+	all, err := snapshot.Range(ctx, []byte{0}, []byte{}, mvcc.RangeOptions{FastKeysOnly: true})
+	snapshot.End()
+	if err != nil {
+		return 0, err
+	}
+	c.Revision = all.Rev
+	for _, record := range all.KVs {
+		c.Digest += fingerprint(record)
+	}
+	tx := database.BatchTx()
+	tx.LockOutsideApply()
+	tx.UnsafePut(schema.Meta, censusKey, c.encode())
+	tx.Unlock()
+	database.ForceCommit()
+	return c.Revision, nil
+}
+
+func (c census) encode() []byte {
+	encoded, _ := binary.Append(nil, binary.BigEndian, c) // cannot fail
+	return Seal(string(censusKey), encoded)
+}
+
+// readCensus returns that of a new store if none has been taken.
+func readCensus(meta *bolt.Bucket) (c census, err error) {
+	sealed := meta.Get(censusKey)
+	if sealed == nil {
+		return census{Revision: 1}, nil
+	}
+	encoded, err := Unseal(string(censusKey), sealed)
+	if err == nil {
+		_, err = binary.Decode(encoded, binary.BigEndian, &c)
+	}
+	return c, err
+}
+
+// checkCensus checks that no record is missing or too many, in a database that has applied the log
+// up to an index. Up to the census its digest shows that. Later revisions must follow without a gap.
+func checkCensus(tx *bolt.Tx, applied uint64) error {
+	meta := tx.Bucket(schema.Meta.Name())
+	c, err := readCensus(meta)
+	if err != nil {
+		return err
+	}
+	if compacted := meta.Get(schema.ScheduledCompactKeyName); compacted != nil && mvcc.BytesToRev(compacted).Main > c.Revision {
+		return nil // The member was catching up, and has dropped the history that the census is of.
+	}
+	existing, last := map[string]uint64{}, mvcc.Revision{Main: c.Revision}
+	err = forEachRecord(tx, func(key []byte, record *mvccpb.KeyValue) error {
+		switch at := mvcc.BytesToRev(key); {
+		case at.Main <= c.Revision && mvcc.IsTombstone(key):
+			delete(existing, string(record.Key))
+		case at.Main <= c.Revision:
+			existing[string(record.Key)] = fingerprint(record)
+		case at == mvcc.Revision{Main: last.Main + 1}, at == mvcc.Revision{Main: last.Main, Sub: last.Sub + 1}:
+			last = at
+		default:
+			return fmt.Errorf("records are missing before revision %d", at.Main)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var digest uint64
+	for _, part := range existing {
+		digest += part
+	}
+	if digest != c.Digest {
+		return fmt.Errorf("the records up to revision %d do not match their census", c.Revision)
+	}
+	if later := uint64(last.Main - c.Revision); later > 0 && c.Applied+later > applied {
+		return errors.New("it has more revisions than entries to have made them")
+	}
+	return nil
+}
+
+func forEachRecord(tx *bolt.Tx, visit func(key []byte, record *mvccpb.KeyValue) error) error {
+	bucket := tx.Bucket(schema.Key.Name())
+	if bucket == nil {
+		return nil
+	}
+	return bucket.ForEach(func(key, encoded []byte) error {
+		var record mvccpb.KeyValue
+		if err := proto.Unmarshal(encoded, &record); err != nil {
+			return err
+		}
+		return visit(key, &record)
+	})
+}
