@@ -4,6 +4,7 @@ The gateway stores it, so that any worker can take the next call. It never leave
 """
 
 import io
+import zlib
 from dataclasses import dataclass, fields
 from typing import Self
 
@@ -42,14 +43,16 @@ class State:
     @classmethod
     @paperwork
     def from_bytes(cls, data: bytes) -> Self:
-        with np.load(io.BytesIO(data)) as arrays:
-            return cls(**{field.name: arrays[field.name][()] for field in fields(cls)})
+        buffer = io.BytesIO(zlib.decompress(data))
+        return cls(*(np.load(buffer)[()] for _ in fields(cls)))
 
     @paperwork
     def to_bytes(self) -> bytes:
+        """One .npy after another. A zip archive of them takes three times as long, in every round."""
         buffer = io.BytesIO()
-        np.savez_compressed(buffer, **vars(self))
-        return buffer.getvalue()
+        for field in fields(self):
+            np.save(buffer, getattr(self, field.name))
+        return zlib.compress(buffer.getvalue(), level=1)
 
     def residual(self) -> float:
         """How far the latest answer is from the area's best one at the bound's multipliers."""

@@ -7,6 +7,7 @@ with the seconds that it spent solving.
 """
 
 import ctypes
+import gc
 import os
 import signal
 import sys
@@ -31,10 +32,12 @@ def main(descriptor: int, solver: str, warm_runs: int) -> None:
     # Imported here because they are slow, and because the worker imports this module too.
     from tieline.area.paperwork import paperwork
     from tieline.area.responder import Responder
-    from tieline.solvers.choice import choose_solver
+    from tieline.solvers.choice import load_solver
 
     # A worker whose solver cannot be loaded must never say that it is ready.
-    choose_solver(solver)
+    load_solver(solver)
+    # Or each full collection would spend a tenth of a second on what has been imported.
+    gc.freeze()
     worker = Connection(descriptor)
 
     @lru_cache(maxsize=warm_runs)
