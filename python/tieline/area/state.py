@@ -48,7 +48,7 @@ class State:
 
     @paperwork
     def to_bytes(self) -> bytes:
-        """One .npy after another. A zip archive of them takes three times as long, in every round."""
+        """One .npy after another. A zip archive of them takes three times as long."""
         buffer = io.BytesIO()
         for field in fields(self):
             np.save(buffer, getattr(self, field.name))

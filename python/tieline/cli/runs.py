@@ -4,6 +4,7 @@ import json
 import logging
 import sys
 from datetime import timedelta
+from importlib import import_module
 from pathlib import Path
 from typing import Annotated, NoReturn
 
@@ -45,6 +46,8 @@ def run(
             time_allowed, scenario=scenario, from_period=from_period, what_if=what_if, key=key
         )
         try:
+            if out:
+                import_module("tieline.study")  # slow, so do it while the run is under way
             decided = follow(coordinator, submitted)
         except KeyboardInterrupt:
             raise UnavailableError(

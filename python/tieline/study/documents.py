@@ -92,10 +92,14 @@ def parse(
 
 
 def write_json(path: Path, document: object) -> None:
+    write_whole(path, json.dumps(document, allow_nan=False).encode())
+
+
+def write_whole(path: Path, encoded: bytes) -> None:
     """Write a document so that a reader finds the old file or the new one, never a part."""
     path.parent.mkdir(parents=True, exist_ok=True)
     partial = path.with_name(f".{path.name}.partial")
-    partial.write_text(json.dumps(document, allow_nan=False) + "\n", encoding="utf-8")
+    partial.write_bytes(encoded + b"\n")
     partial.replace(path)
 
 

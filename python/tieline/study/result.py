@@ -1,11 +1,12 @@
 """A result folder: the public schedule, and each area's private plan for the same version."""
 
+import json
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from tieline.arrays import Floats
-from tieline.study.documents import Source, parse, write_json
+from tieline.study.documents import Source, parse, write_json, write_whole
 from tieline.study.errors import InputError
 from tieline.study.fields import Count, Model, Number
 
@@ -30,15 +31,23 @@ class _Schedule(_Versioned):
 def write_result(folder: Path, result: Result) -> None:
     """Write schedule.json and dispatch/, replacing any result that the folder held."""
     plans = [Source(f"dispatch/{area}.json", plan) for area, plan in result.plan_json.items()]
-    documents = {plan.name: plan.decode() for plan in plans}
+    documents = {plan.name: _with_version(plan, result.version) for plan in plans}
     # The schedule goes first and comes back last, so a folder that has one is whole.
     for old in [folder / "schedule.json", *folder.glob("dispatch/*.json")]:
         old.unlink(missing_ok=True)
     for file, document in documents.items():
-        document.pop("version", None)
-        write_json(folder / file, {"version": result.version} | document)
+        write_whole(folder / file, document)
     flows = {tie: [float(mw) for mw in flow] for tie, flow in result.flows_mw.items()}
     write_json(folder / "schedule.json", {"version": result.version, "flows": flows})
+
+
+def _with_version(plan: Source, version: int | None) -> bytes:
+    document = plan.decode()
+    if document and "version" not in document:
+        # Encoding a plan's numbers again would take twice as long as reading them has.
+        members = plan.content.strip().removeprefix(b"{")
+        return f'{{"version":{json.dumps(version)},'.encode() + members
+    return json.dumps(document | {"version": version}).encode()
 
 
 def read_result(folder: Path) -> Result:
