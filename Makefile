@@ -30,7 +30,7 @@ test: lint ## Run every linter, type check and test
 	pytest --numprocesses $(JOBS) --dist loadgroup
 
 simulate: go ## Simulate a million schedules of faults
-	go test ./internal/sim -run '^TestSchedules$$' -timeout 0 -v -schedules 1000000
+	go test ./internal/sim -run '^TestSchedules' -timeout 0 -v -schedules 1000000
 
 fuzz: install ## Fuzz the border's messages and the study files, for FUZZ_SECONDS each
 	for target in $$(go test ./internal/hostile -list '^Fuzz' | grep '^Fuzz'); do \

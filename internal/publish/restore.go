@@ -93,7 +93,7 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Testimo
 	if err != nil {
 		return err
 	}
-	base, err := areas.version(number, known.Version)
+	base, err := areas.version(number, known)
 	if err != nil {
 		return err
 	}
@@ -136,8 +136,12 @@ func (l Ledger) passDoubt(ctx context.Context, latest uint64, doubt bool) error 
 	if err != nil || !doubt && known.Version.Number == latest {
 		return err
 	}
-	known.Version.Repeats, known.Version.Number = known.Version.Number, latest+2
-	return l.append(ctx, void(latest+1), known)
+	return l.append(ctx, void(latest+1), repeat(known, latest+2))
+}
+
+func repeat(known Base, number uint64) Base {
+	old := known.Version
+	return Base{Version: &pb.Version{Number: number, Key: old.Key, Flows: old.Flows, Repeats: old.Number}, Basis: known.Basis}
 }
 
 func void(number uint64) Base {

@@ -44,13 +44,13 @@ func (t Testimony) newest(after uint64) (uint64, error) {
 
 // version returns the version with a number that `newest` has covered. The versions before it are
 // in the ledger, and `known` is the last of those that is not void.
-func (t Testimony) version(number uint64, known *pb.Version) (Base, error) {
+func (t Testimony) version(number uint64, known Base) (Base, error) {
 	areas := t.areas()
 	witness := areas[slices.IndexFunc(areas, func(area string) bool { return installed(t[area], number) != nil })]
 	claim := heading(installed(t[witness], number).Version)
 	var parts []*pb.Holding
 	for _, area := range areas {
-		part, agrees := corroborate(t[area], claim, known)
+		part, agrees := corroborate(t[area], claim, known.Version)
 		if !agrees {
 			return Base{}, fmt.Errorf("%w: %s and %s differ on version %d", ErrContradiction, witness, area, number)
 		}
@@ -60,6 +60,9 @@ func (t Testimony) version(number uint64, known *pb.Version) (Base, error) {
 	}
 	if claim.Void {
 		return void(number), nil
+	}
+	if repeats(claim, known.Version) { // It took no vote, so some areas may have no part of it.
+		return repeat(known, number), nil
 	}
 	base, whole, err := assemble(claim, parts)
 	switch {
@@ -106,8 +109,11 @@ func corroborate(memory *pb.Recollection, claim, known *pb.Version) (part *pb.Ho
 		return nil, claim.Void && voted && len(memory.Prepared) > 0
 	}
 	// It went on past that number, which takes no vote: see passDoubt.
-	repeats := claim.Repeats == known.Number && proto.Equal(claim.Key, known.Key)
-	return nil, (claim.Void || repeats) && claim.Number <= memory.InstalledVersion+3
+	return nil, (claim.Void || repeats(claim, known)) && claim.Number <= memory.InstalledVersion+3
+}
+
+func repeats(claim, known *pb.Version) bool {
+	return claim.Repeats == known.Number && proto.Equal(claim.Key, known.Key)
 }
 
 // describing counts the parts that still describe their ties, which are stored with the plan.

@@ -14,7 +14,7 @@ func TestHonestAreasDoNotContradictEachOther(t *testing.T) {
 	ties, flows := []*pb.Tie{{Name: "tie"}}, []*pb.Flow{{Tie: "tie", Mw: []float64{7}}}
 	first := &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "first", Digest: Digest(flows)}, Flows: flows}
 	second := &pb.Version{Number: 2, Key: &pb.PlanKey{Run: "second", Digest: Digest(flows), BaseVersion: 1}, Flows: flows}
-	repeat := &pb.Version{Number: 3, Key: first.Key, Flows: flows, Repeats: 1}
+	again := &pb.Version{Number: 3, Key: first.Key, Flows: flows, Repeats: 1}
 	has := func(version *pb.Version, ties []*pb.Tie) *pb.Recollection {
 		return &pb.Recollection{InstalledVersion: version.Number, Installed: []*pb.Holding{{Version: version, Ties: ties}}}
 	}
@@ -33,16 +33,16 @@ func TestHonestAreasDoNotContradictEachOther(t *testing.T) {
 		"both ends have lost their plans":    {Testimony{"a": has(second, nil), "b": has(second, nil)}, givenUp},
 		"one has not heard of a void number": {Testimony{"a": has(givenUp, nil), "b": voted}, givenUp},
 	} {
-		if got, err := c.areas.version(2, first); err != nil || !proto.Equal(got.Version, c.want) {
+		if got, err := c.areas.version(2, Base{Version: first}); err != nil || !proto.Equal(got.Version, c.want) {
 			t.Errorf("%s: got %v, %v", name, got.Version, err)
 		}
 	}
 
-	afterVoid := Testimony{"a": has(repeat, ties), "b": voted}
-	if got, err := afterVoid.version(3, first); err != nil || !proto.Equal(got.Version, repeat) {
+	afterVoid := Testimony{"a": has(again, ties), "b": voted}
+	if got, err := afterVoid.version(3, Base{Version: first}); err != nil || !proto.Equal(got.Version, again) {
 		t.Errorf("one has not heard of a repeat: got %v, %v", got.Version, err)
 	}
-	if _, err := afterVoid.version(3, second); !errors.Is(err, ErrContradiction) {
+	if _, err := afterVoid.version(3, Base{Version: second}); !errors.Is(err, ErrContradiction) {
 		t.Errorf("a repeat that would undo version 2: got %v", err)
 	}
 }

@@ -8,5 +8,5 @@
 //
 //	go test ./internal/sim                                       10,000 schedules, and the stories
 //	make simulate                                                a million
-//	go test ./internal/sim -run TestSchedules -seed 4711 -v      one, with a trace
+//	go test ./internal/sim -run TestSchedules$ -seed 4711 -v     one, with a trace
 package sim

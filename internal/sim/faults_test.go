@@ -56,7 +56,7 @@ func (w *world) backUp(g *group) (restore func()) {
 		for _, l := range g.leaders {
 			l.dead = true
 		}
-		g.entries, g.epoch = entries, epoch
+		g.entries, g.epoch = slices.Clone(entries), epoch
 		g.life++
 		g.write(store.Change{Put: []store.Entry{{Key: store.RestoredKey}}})
 		w.loseMajority(g, restoreTakes)

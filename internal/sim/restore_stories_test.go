@@ -55,6 +55,25 @@ func TestARestoredCoordinatorPassesOverAVersionInDoubt(t *testing.T) {
 	s.wantCommitted(s.submit(intraday(time.Minute)), 4)
 }
 
+func TestASecondRestoreKeepsARepeatThatOneAreaHasInstalled(t *testing.T) {
+	s := newStory(t, 1)
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+	s.submit(dayAhead(time.Minute))
+	s.until(ordersPrepare, carryOn)
+	restore := s.backUp(s.coordinator)
+	s.until(beforeDecision, func(*leader) { restore() })
+
+	s.until(afterDecision, func(*leader) { // Version 2 is void, and 3 repeats 1. Only north will hear.
+		s.cutOff(s.south, restoreTakes, restoreTakes)
+		s.cutOff(s.west, restoreTakes, restoreTakes)
+	})
+	s.runFor(2 * time.Second)
+	s.wantLatest(3, s.north)
+	restore()
+	s.runFor(restoreTakes + 3*time.Second)
+	s.wantLatest(3, s.groups()...)
+}
+
 func (s *story) cutOffAll(d time.Duration) {
 	for _, g := range s.areas {
 		s.cutOff(g, d, d)

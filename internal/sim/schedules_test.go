@@ -30,16 +30,20 @@ const storm = 2 * time.Second
 type schedule struct {
 	*world
 	submissions []*submission
+	// restore, once there is a backup, loses its group and restores it.
+	restore func()
+	// aftermath is when the last restore is due.
+	aftermath time.Duration
 }
 
-func simulate(seed uint64, trace func(string, ...any)) *schedule {
+func simulate(seed uint64, planRestores func(*schedule), trace func(string, ...any)) *schedule {
 	areas := []string{"north", "south", "west"}[:2+seed%2]
 	// The toy negotiation is cheap, and its flows differ from run to run, so a mix-up shows.
 	method, isADMM := toy.Method(int(seed/2%3)+1), seed%5 == 0
 	if isADMM {
 		method = coordinator.ADMM
 	}
-	s := &schedule{world: newWorld(seed, method, areas...)}
+	s := &schedule{world: newWorld(seed, method, areas...), restore: func() {}}
 	defer s.close()
 	s.trace = trace
 	for _, g := range s.areas {
@@ -53,12 +57,15 @@ func simulate(seed uint64, trace func(string, ...any)) *schedule {
 		s.await(s.submissions[0])
 	}
 	s.planClients()
-	s.planFaults()
+	s.planFaults(planRestores)
 	if isADMM {
 		s.weather.solverErrors = 0 // It rightly gives up on an area that keeps failing.
 	}
 	s.runFor(storm)
 	s.weather, s.onStep = weather{}, nil
+	if s.aftermath > s.now {
+		s.runFor(s.aftermath - s.now)
+	}
 	s.finish()
 	return s
 }
@@ -88,27 +95,49 @@ func (s *schedule) planClients() {
 
 // planFaults leaves out some kinds of fault in each schedule, so that the others get deep into a
 // run (Groce et al., "Swarm Testing", ISSTA 2012).
-func (s *schedule) planFaults() {
+func (s *schedule) planFaults(planRestores func(*schedule)) {
 	rate := func() float64 { return pick(&s.scheduler, 0, 0, 0.02, 0.15) }
 	s.weather = weather{loss: rate(), duplication: rate(), delay: rate() / 2, storeErrors: rate(), solverErrors: rate()}
 	for range s.IntN(5) {
 		s.after(s.upTo(storm), nil, s.strike)
 	}
-	restore := func() {}
-	if s.chance(0.1) {
-		lost := pick(&s.scheduler, s.coordinator, pick(&s.scheduler, s.areas...))
-		s.after(s.upTo(storm/4), nil, func() { restore = sync.OnceFunc(s.backUp(lost)) })
-		s.after(storm/4+s.upTo(storm/2), nil, func() { restore() })
-	}
+	planRestores(s)
 	atAnyStep, atPublication := rate()/20, rate()
 	s.onStep = func(at step) {
 		publishing := at.kind == readClock || at.report.GetVote() != 0 || at.instruction.GetDecisions() != nil || len(at.change.Delete) > 0
 		if publishing && s.chance(atPublication) || s.chance(atAnyStep) {
 			s.interrupt(at.leader)
 		} else if publishing && s.chance(atPublication) {
-			restore()
+			s.restore()
 		}
 	}
+}
+
+// seldomRestore loses one group in a tenth of the schedules.
+func seldomRestore(s *schedule) {
+	if s.chance(0.1) {
+		lost := pick(&s.scheduler, s.coordinator, pick(&s.scheduler, s.areas...))
+		s.planRestore(func() func() { return s.backUp(lost) })
+	}
+}
+
+// restoreTwice loses the coordinator, an area or both, and does so again while they are recovering.
+func restoreTwice(s *schedule) {
+	s.planRestore(func() func() {
+		coordinator, area := s.backUp(s.coordinator), s.backUp(pick(&s.scheduler, s.areas...))
+		lose := func() { pick(&s.scheduler, coordinator, coordinator, area, func() { coordinator(); area() })() }
+		return func() {
+			lose()
+			again := restoreTakes + s.upTo(storm)
+			s.after(again, nil, lose)
+			s.aftermath = s.now + again
+		}
+	})
+}
+
+func (s *schedule) planRestore(backUp func() (restore func())) {
+	s.after(s.upTo(storm/4), nil, func() { s.restore = sync.OnceFunc(backUp()) })
+	s.after(storm/4+s.upTo(storm/2), nil, func() { s.restore() })
 }
 
 // finish checks that the service recovers, and then that it has kept every promise.
@@ -139,9 +168,13 @@ func (w *world) audit(submissions ...*submission) {
 	w.do(func() { w.promises.audit(submissions) })
 }
 
-func TestSchedules(t *testing.T) {
+func TestSchedules(t *testing.T) { simulateAll(t, *schedules, seldomRestore) }
+
+func TestSchedulesWithTwoRestores(t *testing.T) { simulateAll(t, *schedules/10, restoreTwice) }
+
+func simulateAll(t *testing.T, seeds uint64, planRestores func(*schedule)) {
 	if *onlySeed != 0 {
-		if violations := simulate(*onlySeed, t.Logf).promises.violations; len(violations) > 0 {
+		if violations := simulate(*onlySeed, planRestores, t.Logf).promises.violations; len(violations) > 0 {
 			t.Fatal(strings.Join(violations, "\n"))
 		}
 		return
@@ -153,8 +186,8 @@ func TestSchedules(t *testing.T) {
 	outcomes := map[string]int{}
 	for range runtime.GOMAXPROCS(0) {
 		simulators.Go(func() {
-			for seed := next.Add(1); seed <= *schedules && !t.Failed(); seed = next.Add(1) {
-				s := simulate(seed, nil)
+			for seed := next.Add(1); seed <= seeds && !t.Failed(); seed = next.Add(1) {
+				s := simulate(seed, planRestores, nil)
 				if violations := s.promises.violations; len(violations) > 0 {
 					t.Errorf("seed %d: %s", seed, violations[0])
 				}
@@ -176,7 +209,7 @@ func TestASeedAlwaysGivesTheSameSchedule(t *testing.T) {
 	for seed := uint64(1); seed <= 30; seed++ {
 		var traces [2]strings.Builder
 		for i := range traces {
-			simulate(seed, func(format string, args ...any) { fmt.Fprintf(&traces[i], format, args...) })
+			simulate(seed, seldomRestore, func(format string, args ...any) { fmt.Fprintf(&traces[i], format, args...) })
 		}
 		if traces[0].String() != traces[1].String() {
 			t.Errorf("seed %d gave two different traces", seed)
