@@ -114,7 +114,7 @@ class _Stage:
         opening: dict[str, Any] = {"Grid": _encode(study.grid.message().SerializeToString())}
         if (base := self._setting.base) and base.result:
             opening["FromPeriod"], opening["WarmStart"] = self._setting.from_period, base.warm_start
-            opening["Past"] = [{"tie": tie, "mw": mw} for tie, mw in base.result.flows_mw.items()]
+            opening["Base"] = [{"tie": tie, "mw": mw} for tie, mw in base.result.flows_mw.items()]
         return opening
 
     def _left_s(self) -> float:

@@ -21,7 +21,7 @@ import (
 type start struct {
 	Grid       []byte
 	FromPeriod int
-	Past       []*pb.Flow
+	Base       []*pb.Flow
 	WarmStart  []byte
 }
 
@@ -58,7 +58,7 @@ func negotiate(in *json.Decoder, out *json.Encoder) error {
 	if err := errors.Join(in.Decode(&first), proto.Unmarshal(first.Grid, grid)); err != nil {
 		return err
 	}
-	run := admm.New(admm.Problem{Grid: grid, FromPeriod: first.FromPeriod, Past: first.Past, WarmStart: first.WarmStart})
+	run := admm.New(admm.Problem{Grid: grid, FromPeriod: first.FromPeriod, Base: first.Base, WarmStart: first.WarmStart})
 	reported := map[string]uint32{}
 	for {
 		now := standing{Progress: run.Progress()}

@@ -38,7 +38,7 @@ func (r *Run) agreementNow() *agreement {
 // Residuals are rounded up by as much as a tenth, so only a clearly lower bound shows a lower cost.
 func (r *Run) keepIfBetter() {
 	found, best := r.agreementNow(), r.Agreement
-	if best == nil || found.GapBound < best.GapBound/1.1 ||
+	if best == nil || found.GapBound < best.GapBound/roundingFactor ||
 		found.Exact && !best.Exact && found.GapBound < 1.5*best.GapBound {
 		r.Agreement = found
 	}
@@ -46,6 +46,10 @@ func (r *Run) keepIfBetter() {
 
 // conclude ends the run, or commits again in another way if the gap is wide and time is ample.
 func (r *Run) conclude() {
+	if r.tooBrisk() {
+		r.takeLongWay()
+		return
+	}
 	wide := r.Agreement.GapBound > knob("wide", 0.02)*r.Pricing.Traded
 	ample := r.Left > r.Span/2 && r.every(func(a *area) bool { return !r.lagging(a) })
 	if wide && ample && r.Committing.Passes < int(knob("passes", 1)) {

@@ -74,7 +74,7 @@ func (r *Run) check(a *area, answer *pb.Answer) error {
 		return nil
 	case pb.Answer_STATUS_SOLVED:
 	case pb.Answer_STATUS_NOT_CONFIRMED:
-		if kind != pb.Task_KIND_CONFIRM {
+		if kind != pb.Task_KIND_CONFIRM && kind != pb.Task_KIND_KEEP {
 			return errors.New("status: the task asked for no confirmation")
 		}
 	default:
@@ -125,6 +125,10 @@ func (r *Run) absorb(a *area, task *pb.Task, answer *pb.Answer) {
 	a.State, a.Failures = answer.GetState(), 0
 	a.Residual, a.ExcessMW = answer.GetResidual(), answer.GetExcessMw()
 	kind := task.GetKind()
+	if kind == pb.Task_KIND_KEEP {
+		a.Stands = answer.GetStatus() == pb.Answer_STATUS_SOLVED
+		return
+	}
 	if kind == pb.Task_KIND_BOUND || kind == pb.Task_KIND_REACH {
 		return
 	}
@@ -133,7 +137,7 @@ func (r *Run) absorb(a *area, task *pb.Task, answer *pb.Answer) {
 	a.Latest = r.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers())
 	a.Whole, a.Short = answer.GetWhole(), answer.GetShort()
 	a.Confirmed = kind == pb.Task_KIND_CONFIRM && answer.GetStatus() == pb.Answer_STATUS_SOLVED
-	if kind == pb.Task_KIND_COMMIT {
+	if kind == pb.Task_KIND_COMMIT || kind == pb.Task_KIND_ROUND {
 		a.Latest = r.tempered(a, a.Latest)
 	}
 	a.Recommitted = answer.GetRecommitted()

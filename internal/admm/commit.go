@@ -53,6 +53,10 @@ func (r *Run) usualPrice(a *area, i, t int) float64 {
 }
 
 func (r *Run) commit() {
+	if r.brisk() {
+		r.commitBriskly()
+		return
+	}
 	if r.tooStale() || !r.commitLaggards() {
 		return
 	}

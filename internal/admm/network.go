@@ -27,7 +27,7 @@ func readTies(problem Problem) []tie {
 		for _, limit := range public.GetReverseLimitMw()[from:] {
 			ties[k].LowMW = append(ties[k].LowMW, -limit)
 		}
-		for _, past := range problem.Past {
+		for _, past := range problem.Base {
 			if past.GetTie() == public.GetName() {
 				copy(ties[k].PastMW, past.GetMw())
 			}
@@ -51,6 +51,13 @@ func readEnds(problem Problem, area string) []end {
 
 // capacityMW is the most that a tie ever carries, either way.
 func (k tie) capacityMW() float64 { return max(slices.Max(k.HighMW), -slices.Min(k.LowMW)) }
+
+// leastFlows are the flows nearest to none that the ties' limits allow.
+func (r *Run) leastFlows() table {
+	return tabulate(len(r.Ties), r.Periods, func(k, t int) float64 {
+		return clamp(0, r.Ties[k].LowMW[t], r.Ties[k].HighMW[t])
+	})
+}
 
 // exportsOf turns the flows of all ties into one area's exports.
 func (r *Run) exportsOf(a *area, flowsMW table) table {

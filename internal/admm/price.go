@@ -1,8 +1,6 @@
 package admm
 
 import (
-	"math"
-
 	pb "tieline/internal/gen/tieline/v1"
 )
 
@@ -46,15 +44,7 @@ func (r *Run) open() {
 	}) {
 		return
 	}
-	var prices []float64
-	for _, a := range r.Areas {
-		for _, multiplier := range a.Latest.Multipliers.flatten() {
-			if math.Abs(multiplier) > 1/largestNumber {
-				prices = append(prices, math.Abs(multiplier))
-			}
-		}
-	}
-	if r.TypicalPrice = median(prices); r.TypicalPrice == 0 {
+	if r.TypicalPrice = r.quotedPrice(); r.TypicalPrice == 0 {
 		r.TypicalPrice = 1 // nothing has a price, so any scale serves
 	}
 	for _, a := range r.Areas {
@@ -65,6 +55,10 @@ func (r *Run) open() {
 
 func (r *Run) price() {
 	if r.tooStale() {
+		return
+	}
+	if r.misled() {
+		r.startCold()
 		return
 	}
 	r.clear()
@@ -167,5 +161,5 @@ func (r *Run) bound() {
 	for _, a := range r.Areas {
 		a.BoundState = a.State
 	}
-	r.startCommitting()
+	r.leavePricing()
 }

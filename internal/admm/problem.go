@@ -5,10 +5,11 @@ import pb "tieline/internal/gen/tieline/v1"
 // Problem is the public side of a run.
 type Problem struct {
 	Grid *pb.Grid
-	// FromPeriod is the first period that may change. Past gives the flows before it; a tie that
-	// is missing from Past carried nothing.
+	// FromPeriod is the first period that may change.
 	FromPeriod int
-	Past       []*pb.Flow
+	// Base has the flows of the version that the run starts from, if there is one. They stay as they
+	// are before FromPeriod, where a tie that is missing carried nothing.
+	Base []*pb.Flow
 	// WarmStart is an earlier Agreement's, or nil. One that does not fit the grid is ignored.
 	WarmStart []byte
 }

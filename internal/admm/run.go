@@ -28,6 +28,7 @@ type negotiation struct {
 	TypicalPrice float64
 	FlowsMW      table // the latest clearing
 
+	Base       inheritance
 	Pricing    pricing
 	Reaching   reaching
 	Committing committing
@@ -56,6 +57,8 @@ type area struct {
 	ExcessMW float64
 	// Confirmed says that Latest has a validated plan behind it.
 	Confirmed bool
+	// Stands says that its plan of the base version holds on today's data.
+	Stands bool
 
 	Recommitted bool
 	BoundState  uint64 // the state in which it proved its bound, with nothing fixed
@@ -81,6 +84,7 @@ const (
 	stageSettle
 	stageRepair
 	stageConfirm
+	stageKeep
 	stageDone
 )
 
@@ -98,14 +102,8 @@ func New(problem Problem) *Run {
 		}
 		r.Areas = append(r.Areas, a)
 	}
-	r.FlowsMW = tabulate(len(r.Ties), r.Periods, func(k, t int) float64 {
-		return clamp(0, r.Ties[k].LowMW[t], r.Ties[k].HighMW[t])
-	})
-	if r.startWarm(problem.WarmStart) {
-		r.enter(stagePrice)
-	} else {
-		r.enter(stageOpen)
-	}
+	r.FlowsMW = r.leastFlows()
+	r.start(problem)
 	return r
 }
 
@@ -166,6 +164,8 @@ func (r *Run) advance() {
 		r.repair()
 	case stageConfirm:
 		r.confirm()
+	case stageKeep:
+		r.keep()
 	case stageDone:
 	}
 }
@@ -256,6 +256,7 @@ var publicStages = map[stage]pb.Progress_Stage{
 	stageOpen:    pb.Progress_STAGE_PRICE,
 	stagePrice:   pb.Progress_STAGE_PRICE,
 	stageBound:   pb.Progress_STAGE_PRICE,
+	stageKeep:    pb.Progress_STAGE_PRICE,
 	stageCommit:  pb.Progress_STAGE_COMMIT,
 	stageRepair:  pb.Progress_STAGE_COMMIT,
 	stageSettle:  pb.Progress_STAGE_SETTLE,

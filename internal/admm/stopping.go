@@ -41,6 +41,8 @@ func (r *Run) leniency() float64 {
 	switch {
 	case r.hurried():
 		return 4
+	case r.brisk():
+		return knob("blen", briskLeniency)
 	case slices.ContainsFunc(r.Areas, r.lagging):
 		return 2
 	default:

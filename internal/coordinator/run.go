@@ -122,11 +122,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	r.earlier = &pb.Progress{Round: max(r.progress.GetRound(), r.nextRound), Solves: r.progress.GetSolves()}
 	r.grid, r.base, r.unsaved = grid, l.latest.Version.Number, true
 	clear(r.orders)
-	problem := admm.Problem{Grid: grid, FromPeriod: from, WarmStart: warmStart}
-	if from > 0 {
-		problem.Past = l.latest.Version.Flows
-	}
-	r.negotiation = l.Method.New(problem)
+	r.negotiation = l.Method.New(admm.Problem{Grid: grid, FromPeriod: from, Base: l.latest.Version.Flows, WarmStart: warmStart})
 }
 
 func (l *Leader) tick(r *run) {

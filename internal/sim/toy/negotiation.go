@@ -19,7 +19,7 @@ import (
 func Method(rounds int) coordinator.Method {
 	return coordinator.Method{
 		New: func(problem admm.Problem) coordinator.Negotiation {
-			n := &negotiation{Grid: problem.Grid, From: problem.FromPeriod, Past: problem.Past, RoundsLeft: rounds}
+			n := &negotiation{Grid: problem.Grid, From: problem.FromPeriod, Past: problem.Base, RoundsLeft: rounds}
 			for _, name := range problem.Grid.Areas {
 				n.Areas = append(n.Areas, &area{Name: name})
 			}

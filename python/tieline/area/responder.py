@@ -14,6 +14,8 @@ from tieline.area.revision import polish, recommit, recommit_exactly
 from tieline.area.stretch import fractional
 from tieline.area.inputs import AreaInputs
 from tieline.area.problem import AreaProblem, InfeasibleAreaError
+from tieline.area.rounding import round_off
+from tieline.area.standing import standing_plan
 from tieline.area.state import State
 from tieline.area.terms import TermsReader
 from tieline.area.validator import validate
@@ -73,6 +75,8 @@ class Responder:
             Task.KIND_RECOMMIT: self._recommit,
             Task.KIND_SETTLE: self._settle,
             Task.KIND_CONFIRM: self._confirm,
+            Task.KIND_KEEP: self._keep,
+            Task.KIND_ROUND: self._round,
         }
         return calls[job.task.kind](job.task, state)
 
@@ -81,10 +85,13 @@ class Responder:
         return self._offer(task, state, self._solver.solve(self._terms.read(task), state.fixings))
 
     def _bound(self, task: Task, state: State) -> FinishJobRequest:
+        state = self._bounded(task, state)
+        return _solved(state, Answer(residual=round_up(state.residual())))
+
+    def _bounded(self, task: Task, state: State) -> State:
         multipliers = self._terms.table(task.multipliers)
         bound = self._solver.bound(multipliers, self._terms.shortfall_price(task))
-        state = replace(state, bound=bound, bound_multipliers=multipliers)
-        return _solved(state, Answer(residual=round_up(state.residual())))
+        return replace(state, bound=bound, bound_multipliers=multipliers)
 
     def _reach(self, task: Task, state: State) -> FinishJobRequest:
         direction = self._terms.table(task.multipliers)
@@ -131,6 +138,26 @@ class Responder:
             reply.answer.residual = round_up(confirmed.residual())
             reply.plan_json = plan.to_json()
         return reply
+
+    def _keep(self, task: Task, state: State) -> FinishJobRequest:
+        if state.bound == -np.inf:
+            state = self._bounded(task, state)
+        targets_mw = self._terms.table(task.targets_mw)
+        reply = _solved(state, Answer(exports_mw=task.targets_mw, multipliers=task.multipliers))
+        if standing := standing_plan(self._inputs, targets_mw):
+            cost, exports_mw = standing
+            kept = replace(state, cost=cost, exports_mw=targets_mw)
+            reply.answer.exports_mw[:] = exports_mw.ravel().tolist()
+            reply.answer.residual = round_up(kept.residual())
+            reply.plan_json = self._message.base_plan_json
+        else:
+            reply.answer.status = Answer.STATUS_NOT_CONFIRMED
+        return reply
+
+    def _round(self, task: Task, state: State) -> FinishJobRequest:
+        diver = Diver(self._solver, self._problem, self._terms.read(task), seed=0)
+        node = round_off(diver, diver.solve(state.fixings), task.commit_share)
+        return self._offer(task, replace(state, fixings=node.fixings), node.solution)
 
     def _offer(self, task: Task, state: State, solution: Solution) -> FinishJobRequest:
         """Report a solution's exports and prices, and remember it."""

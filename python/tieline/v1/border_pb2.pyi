@@ -215,6 +215,12 @@ class Task(_message.Message):
         """Keep every commitment decision, meet the targets, and have the validator check the plan."""
         KIND_RECOMMIT: Task._Kind.ValueType  # 7
         """Search for other commitments in the released periods, with which to meet the targets."""
+        KIND_KEEP: Task._Kind.ValueType  # 8
+        """Have the validator check the base version's plan, whose flows are the targets, and report its
+        optimality residual. Unless the state has a bound, prove one as for KIND_BOUND.
+        """
+        KIND_ROUND: Task._Kind.ValueType  # 9
+        """As KIND_COMMIT, but by rounding many decisions at once, without a search."""
 
     class Kind(_Kind, metaclass=_KindEnumTypeWrapper): ...
     KIND_UNSPECIFIED: Task.Kind.ValueType  # 0
@@ -232,6 +238,12 @@ class Task(_message.Message):
     """Keep every commitment decision, meet the targets, and have the validator check the plan."""
     KIND_RECOMMIT: Task.Kind.ValueType  # 7
     """Search for other commitments in the released periods, with which to meet the targets."""
+    KIND_KEEP: Task.Kind.ValueType  # 8
+    """Have the validator check the base version's plan, whose flows are the targets, and report its
+    optimality residual. Unless the state has a bound, prove one as for KIND_BOUND.
+    """
+    KIND_ROUND: Task.Kind.ValueType  # 9
+    """As KIND_COMMIT, but by rounding many decisions at once, without a search."""
 
     KIND_FIELD_NUMBER: _builtins.int
     FROM_STATE_FIELD_NUMBER: _builtins.int

@@ -149,6 +149,11 @@ const (
 	Task_KIND_CONFIRM Task_Kind = 6
 	// Search for other commitments in the released periods, with which to meet the targets.
 	Task_KIND_RECOMMIT Task_Kind = 7
+	// Have the validator check the base version's plan, whose flows are the targets, and report its
+	// optimality residual. Unless the state has a bound, prove one as for KIND_BOUND.
+	Task_KIND_KEEP Task_Kind = 8
+	// As KIND_COMMIT, but by rounding many decisions at once, without a search.
+	Task_KIND_ROUND Task_Kind = 9
 )
 
 // Enum value maps for Task_Kind.
@@ -162,6 +167,8 @@ var (
 		5: "KIND_SETTLE",
 		6: "KIND_CONFIRM",
 		7: "KIND_RECOMMIT",
+		8: "KIND_KEEP",
+		9: "KIND_ROUND",
 	}
 	Task_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -172,6 +179,8 @@ var (
 		"KIND_SETTLE":      5,
 		"KIND_CONFIRM":     6,
 		"KIND_RECOMMIT":    7,
+		"KIND_KEEP":        8,
+		"KIND_ROUND":       9,
 	}
 )
 
@@ -1847,7 +1856,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"fromPeriod\x12!\n" +
 	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\x12#\n" +
 	"\x04ties\x18\x06 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\x17\n" +
-	"\awhat_if\x18\a \x01(\bR\x06whatIf\"\x81\x04\n" +
+	"\awhat_if\x18\a \x01(\bR\x06whatIf\"\xa0\x04\n" +
 	"\x04Task\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.tieline.v1.Task.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -1864,7 +1873,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\arelease\x18\t \x03(\bR\arelease\x12\x1c\n" +
 	"\tvariation\x18\n" +
 	" \x01(\rR\tvariation\x12\x16\n" +
-	"\x06polish\x18\v \x01(\bR\x06polish\"\x93\x01\n" +
+	"\x06polish\x18\v \x01(\bR\x06polish\"\xb2\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1876,7 +1885,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vKIND_COMMIT\x10\x04\x12\x0f\n" +
 	"\vKIND_SETTLE\x10\x05\x12\x10\n" +
 	"\fKIND_CONFIRM\x10\x06\x12\x11\n" +
-	"\rKIND_RECOMMIT\x10\a\"\xc7\x03\n" +
+	"\rKIND_RECOMMIT\x10\a\x12\r\n" +
+	"\tKIND_KEEP\x10\b\x12\x0e\n" +
+	"\n" +
+	"KIND_ROUND\x10\t\"\xc7\x03\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
