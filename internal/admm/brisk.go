@@ -12,6 +12,8 @@ import (
 // comes out wide, the run takes up pricing again and goes on as a cold one would.
 
 const (
+	// The widest gap that is taken from the short way, as a share of the value traded.
+	briskGap      = 2e-3
 	briskLeniency = 2
 	briskRounds   = 3
 	// The penalties grow by this factor over those rounds.
@@ -46,7 +48,8 @@ func (r *Run) commitBriskly() {
 
 // tooBrisk reports whether the short way led to a wide gap, and there is time for the long one.
 func (r *Run) tooBrisk() bool {
-	return r.Base.Brisk && !r.narrow(r.Agreement) && r.Left > r.Span/2 && r.every(func(a *area) bool { return !r.lagging(a) })
+	return r.Base.Brisk && r.Agreement.GapBound > briskGap*r.Pricing.Traded &&
+		r.Left > r.Span/2 && r.every(func(a *area) bool { return !r.lagging(a) })
 }
 
 // takeLongWay returns to pricing. The agreement stays until there is one with a narrower gap.

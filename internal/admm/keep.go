@@ -52,7 +52,7 @@ func (r *Run) keep() {
 	if standing == nil {
 		r.Base.FlowsMW = nil
 	}
-	enough := standing != nil && (r.narrow(standing) || standing.GapBound <= roundingFactor*r.Base.AttainedGap)
+	enough := standing != nil && standing.GapBound <= max(narrowGap*r.valueTraded(), roundingFactor*r.Base.AttainedGap)
 	if !priced && !enough {
 		r.Base.Brisk = r.Base.Brisk && standing == nil
 		r.enter(stagePrice)
@@ -97,7 +97,3 @@ func (r *Run) baseAgreement() *agreement {
 
 // kept reports whether the run's agreement is the base version.
 func (r *Run) kept() bool { return slices.Equal(r.Agreement.States, r.Base.States) }
-
-func (r *Run) narrow(found *agreement) bool {
-	return found.GapBound <= knob("narrow", narrowGap)*r.valueTraded()
-}

@@ -120,7 +120,7 @@ func (r *Run) inherit(encoded []byte) bool {
 		a.Latest = a.Curve
 	}
 	r.Base.Warm, r.Base.AttainedGap = true, warm.AttainedGap
-	r.Base.Brisk = warm.AttainedGap <= knob("narrow", narrowGap)*r.valueTraded()*float64(warm.Periods)/float64(r.Periods)
+	r.Base.Brisk = warm.AttainedGap <= briskGap*r.valueTraded()*float64(warm.Periods)/float64(r.Periods)
 	trace("warm: attained %.5f brisk %v", warm.AttainedGap/r.valueTraded(), r.Base.Brisk)
 	return true
 }
