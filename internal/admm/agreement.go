@@ -2,16 +2,17 @@ package admm
 
 import (
 	"slices"
+	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
 
 // An agreement is an Agreement over the periods that the run may change.
 type agreement struct {
-	FlowsMW  table
-	States   []uint64
-	GapBound float64
-	Exact    bool
+	FlowsMW       table
+	States        []uint64
+	GapBound      float64
+	MismatchValue float64
 }
 
 // agreementNow reads the agreement off the confirmed answers. It takes the mean of each tie's two
@@ -21,7 +22,7 @@ type agreement struct {
 // central optimum. A residual is f(x) + λ·x less that bound, so the residuals less Σ λ·x, which is
 // the value of the remaining mismatch, bound the schedule's excess cost.
 func (r *Run) agreementNow() *agreement {
-	found := &agreement{Exact: r.exact()}
+	found := &agreement{MismatchValue: 100 * r.TypicalPrice * r.totalMismatchMW()}
 	found.FlowsMW = r.sumByTie(func(a *area, i, t int) float64 {
 		return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] / 2
 	})
@@ -30,19 +31,20 @@ func (r *Run) agreementNow() *agreement {
 		found.GapBound += a.Residual - r.rowsOf(a, r.Pricing.Prices).dot(a.Latest.ExportsMW)
 	}
 	found.GapBound = max(found.GapBound, 0)
-	trace("agreed: gap %.5g = %.5f of traded, exact %v", found.GapBound, found.GapBound/r.Pricing.Traded, found.Exact)
+	trace("agreed: gap %.5g = %.5f of traded", found.GapBound, found.GapBound/r.Pricing.Traded)
 	return found
 }
 
 // keepIfBetter makes the confirmed answers the run's agreement, unless it has a better one.
-// Residuals are rounded up by as much as a tenth, so only a clearly lower bound shows a lower cost.
 func (r *Run) keepIfBetter() {
 	found, best := r.agreementNow(), r.Agreement
-	if best == nil || found.GapBound < best.GapBound/roundingFactor ||
-		found.Exact && !best.Exact && found.GapBound < 1.5*best.GapBound {
+	if best == nil || found.score() < best.score() && (!r.kept() || found.GapBound < best.GapBound/roundingFactor) {
 		r.Agreement = found
 	}
 }
+
+// score ranks agreements. One that leans on the tolerance must be clearly cheaper to win.
+func (g *agreement) score() float64 { return g.GapBound + g.MismatchValue }
 
 // conclude ends the run, or commits again in another way if the gap is wide and time is ample.
 func (r *Run) conclude() {
@@ -51,8 +53,9 @@ func (r *Run) conclude() {
 		return
 	}
 	wide := r.Agreement.GapBound > knob("wide", 0.02)*r.Pricing.Traded
-	ample := r.Left > r.Span/2 && r.every(func(a *area) bool { return !r.lagging(a) })
-	if wide && ample && r.Committing.Passes < int(knob("passes", 1)) {
+	ample := r.Span-r.Left < min(r.Span/4, time.Duration(knob("extra", 3)*1e9)) && r.every(func(a *area) bool { return !r.lagging(a) })
+	veryWide := r.Agreement.GapBound > knob("verywide", 0.1)*r.Pricing.Traded && r.Committing.Passes < 2 && r.Left > r.Span/2 && r.every(func(a *area) bool { return !r.lagging(a) })
+	if veryWide || wide && ample && r.Committing.Passes < int(knob("passes", 6)) {
 		r.startCommitting()
 	} else {
 		r.finish()

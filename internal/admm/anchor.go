@@ -33,7 +33,7 @@ func (r *Run) commitLaggards() bool {
 		if done(a) {
 			return nil
 		}
-		task := a.task(pb.Task_KIND_COMMIT)
+		task := r.commitTask(a)
 		task.CommitShare, task.Polish = 1, true
 		if r.Committing.Passes > 1 {
 			task.Variation = uint32(r.Committing.Passes)

@@ -125,6 +125,7 @@ func (r *Run) absorb(a *area, task *pb.Task, answer *pb.Answer) {
 	a.State, a.Failures = answer.GetState(), 0
 	a.Residual, a.ExcessMW = answer.GetResidual(), answer.GetExcessMw()
 	kind := task.GetKind()
+	a.Confirmed = kind == pb.Task_KIND_CONFIRM && answer.GetStatus() == pb.Answer_STATUS_SOLVED
 	if kind == pb.Task_KIND_KEEP {
 		a.Stands = answer.GetStatus() == pb.Answer_STATUS_SOLVED
 		return
@@ -136,7 +137,6 @@ func (r *Run) absorb(a *area, task *pb.Task, answer *pb.Answer) {
 	previous := a.Latest
 	a.Latest = r.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers())
 	a.Whole, a.Short = answer.GetWhole(), answer.GetShort()
-	a.Confirmed = kind == pb.Task_KIND_CONFIRM && answer.GetStatus() == pb.Answer_STATUS_SOLVED
 	if kind == pb.Task_KIND_COMMIT || kind == pb.Task_KIND_ROUND {
 		a.Latest = r.tempered(a, a.Latest)
 	}
@@ -156,6 +156,8 @@ func (r *Run) absorb(a *area, task *pb.Task, answer *pb.Answer) {
 		a.Curve = asked.toward(a.Latest, knob("theta2", plainStep))
 		if kind == pb.Task_KIND_SETTLE {
 			r.tighten(a, asked)
+		} else {
+			r.resist(a, asked)
 		}
 	}
 }

@@ -21,12 +21,23 @@ type committing struct {
 func (r *Run) startCommitting() {
 	r.Committing = committing{Passes: r.Committing.Passes + 1}
 	r.Committing.Length = min(int(knob("crounds", 16)), max(r.affordableRounds()/4, 2))
+	troubled := r.Repairing.Attempts
 	r.Repairing = repairing{Attempts: make([]int, r.Periods)}
 	for _, a := range r.Areas {
-		a.State, a.Whole, a.Anchored = a.BoundState, false, false
+		a.Afresh, a.Whole, a.Anchored = true, false, false
 	}
 	r.restore(r.Pricing.Converged)
-	r.stiffen(knob("stiff0", 2))
+	r.stiffen([]float64{knob("stiff0", 2), 10, 0.3, 1}[(r.Committing.Passes-1)%4])
+	// Where the last pass needed repairs, this one rounds with less reliance on the others.
+	for _, a := range r.Areas {
+		r.rescale(a, func(t int) (float64, float64) {
+			if troubled == nil || troubled[t] == 0 {
+				return 1, 1
+			}
+			caution := math.Pow(10, float64((r.Committing.Passes-1)%3))
+			return caution, caution
+		})
+	}
 	r.enter(stageCommit)
 }
 
@@ -36,6 +47,22 @@ func (r *Run) stiffen(factor float64) {
 	for _, a := range r.Areas {
 		r.rescale(a, func(int) (float64, float64) { return factor, factor })
 	}
+}
+
+// resist raises an area's penalty where it stays far from its targets: it has counted on help that
+// does not come, and the price must say so while there are still units left to decide.
+func (r *Run) resist(a *area, asked point) {
+	offMW := make([]float64, r.Periods)
+	for t := range offMW {
+		offMW[t] = furthestMW(a.Latest, asked, t)
+	}
+	r.rescale(a, func(t int) (net, split float64) {
+		if a.WasOffMW != nil && offMW[t] > max(0.8*a.WasOffMW[t], knob("far", 0.002)*a.CapacityMW) {
+			return knob("resist", 1), knob("resist", 1)
+		}
+		return 1, 1
+	})
+	a.WasOffMW = offMW
 }
 
 // tempered keeps an answer's multipliers near the relaxation's. An area that a rounding has left
@@ -50,6 +77,15 @@ func (r *Run) tempered(a *area, answer point) point {
 // usualPrice is the size that a multiplier may be expected to have, once the prices have converged.
 func (r *Run) usualPrice(a *area, i, t int) float64 {
 	return r.TypicalPrice + math.Abs(r.Pricing.Prices[a.Ends[i].Tie][t])
+}
+
+func (r *Run) commitTask(a *area) *pb.Task {
+	task := a.task(pb.Task_KIND_COMMIT)
+	task.Variation = uint32(r.Committing.Passes - 1)
+	if a.Afresh {
+		task.Release, a.Afresh = slices.Repeat([]bool{true}, r.Periods), false
+	}
+	return task
 }
 
 func (r *Run) commit() {
@@ -81,15 +117,12 @@ func (r *Run) commit() {
 		if a.Anchored {
 			return nil
 		}
-		task := a.task(pb.Task_KIND_COMMIT)
+		task := r.commitTask(a)
 		task.CommitShare = max(knob("share", 0.2), 1/float64(max(c.Length-c.Step+1, 1)))
 		// Areas take turns, or they would all answer the same price with the same correction.
 		turns := int(knob("turns", 2))
 		j := c.Step - c.Length - 1
 		task.Polish = j >= 0 && j < int(knob("tail", 6)-2) && (j+slices.Index(r.Areas, a))%turns == 0 || c.Step == int(knob("early", -1))+slices.Index(r.Areas, a)%2
-		if c.Passes > 1 {
-			task.Variation = uint32(c.Passes)
-		}
 		return task
 	})
 }

@@ -20,6 +20,10 @@ func (r *Run) confirm() {
 	if !r.every(idle) || r.resettle() {
 		return
 	}
+	if r.StageRounds > 0 && r.confirmed() && r.mismatchMW() <= toleratedMW {
+		r.keepIfBetter()
+		r.Settling.Agreed = true
+	}
 	if r.StageRounds == 0 || r.confirmed() && r.mismatchMW() > exactMW && r.StageRounds < mostConfirmPasses {
 		r.yield()
 		r.ask(func(a *area) *pb.Task {
@@ -32,28 +36,29 @@ func (r *Run) confirm() {
 			return
 		}
 	}
-	trace("confirm %d: valid %v mismatch %.4f", r.Round, r.confirmed(), r.mismatchMW())
-	if r.confirmed() && r.mismatchMW() <= toleratedMW {
+	if r.StageRounds == 0 && r.mismatchMW() <= toleratedMW { // all had confirmed before
 		r.keepIfBetter()
+		r.Settling.Agreed = true
 	}
+	trace("confirm %d: valid %v mismatch %.4f", r.Round, r.confirmed(), r.mismatchMW())
 	switch {
-	case r.Settling.GoalMW > finelySettledMW && (!r.confirmed() || !r.exact()):
+	case r.Settling.GoalMW > finelySettledMW && (!r.confirmed() || r.totalMismatchMW() > toleratedMW):
 		r.Settling.GoalMW = finelySettledMW
 		r.enter(stageSettle)
-	case r.Agreement != nil:
+	case r.Settling.Agreed:
 		r.conclude()
 	default:
-		r.startCommitting()
+		r.Settling.Exhausted = true
+		r.startRepairing()
 	}
 }
 
-// exact reports whether all mismatches together are within what one may be.
-func (r *Run) exact() bool {
+func (r *Run) totalMismatchMW() float64 {
 	sum := 0.0
 	for _, mw := range r.mismatchesMW().flatten() {
 		sum += math.Abs(mw)
 	}
-	return sum <= toleratedMW
+	return sum
 }
 
 func (r *Run) confirmed() bool { return r.every(func(a *area) bool { return a.Confirmed }) }

@@ -83,7 +83,7 @@ func (r *Run) leavePricing() {
 // baseAgreement returns the base version as an agreement, or nil if some area's plan has fallen.
 // These residuals value the targets, which cancel between a tie's ends, so they simply add up.
 func (r *Run) baseAgreement() *agreement {
-	standing := &agreement{FlowsMW: r.Base.FlowsMW, Exact: true}
+	standing := &agreement{FlowsMW: r.Base.FlowsMW}
 	for _, a := range r.Areas {
 		if !a.Stands {
 			return nil

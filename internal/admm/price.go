@@ -158,8 +158,5 @@ func (r *Run) bound() {
 	}
 	r.Pricing.Converged = r.snapshot()
 	r.Pricing.Traded = r.valueTraded()
-	for _, a := range r.Areas {
-		a.BoundState = a.State
-	}
 	r.leavePricing()
 }

@@ -21,10 +21,11 @@ const (
 	headroomMW    = 1
 	plainAttempts = 3
 	// After so many repairs the commitments are given up, and decided afresh in another way.
-	mostRepairs = 40
+	mostRepairs = 20
 )
 
 type repairing struct {
+	Fruitless int // the latest auctions in a row that nobody won
 	Total     int
 	NextReach int
 	Attempts  []int // for each period
@@ -37,6 +38,7 @@ type bidder struct {
 	Area      int
 	TargetsMW table
 	Released  []bool
+	PinShares []float64
 	// What it had before, which it keeps if it loses.
 	State  uint64
 	Latest point
@@ -45,7 +47,11 @@ type bidder struct {
 
 func (r *Run) startRepairing() {
 	p := &r.Repairing
-	if p.Total++; p.Total > mostRepairs*r.Committing.Passes {
+	if p.Total++; r.Agreement != nil && p.Total > 5 {
+		r.conclude()
+		return
+	}
+	if p.Total > mostRepairs*r.Committing.Passes || p.Fruitless >= 4+r.Committing.Passes%4 {
 		r.startCommitting()
 		return
 	}
@@ -123,6 +129,14 @@ func (r *Run) invite(index int, calls []call) *bidder {
 	if !slices.Contains(b.Released, true) {
 		return nil
 	}
+	// The way out may be to open a gap in another period, where the others can close it.
+	elsewhere := []float64{1, 1, 0.03, 0.003}[(slices.Max(r.Repairing.Attempts)-1)%4]
+	for t := range r.Periods {
+		b.PinShares = append(b.PinShares, elsewhere)
+		if slices.Contains(calls[t].Areas, a) {
+			b.PinShares[t] = 1
+		}
+	}
 	b.TargetsMW = tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
 		return a.Latest.ExportsMW[i][t] - stretch[t]*a.offTargetMW(i, t)
 	})
@@ -137,14 +151,25 @@ func (r *Run) repair() {
 			return nil
 		}
 		b := p.Bidders[i]
-		return &pb.Task{Kind: pb.Task_KIND_RECOMMIT, TargetsMw: b.TargetsMW.flatten(), Release: b.Released, Variation: uint32(p.Total - 1), Polish: slices.Max(p.Attempts)%4 == 0}
+		attempts := slices.Max(p.Attempts)
+		return &pb.Task{
+			Kind:      pb.Task_KIND_RECOMMIT,
+			TargetsMw: b.TargetsMW.flatten(),
+			PinShares: b.PinShares,
+			Release:   b.Released,
+			Variation: uint32(attempts - 1),
+			Polish:    attempts%4 == 0,
+		}
 	}) {
 		return
 	}
-	if !r.award() && r.inviteAnchored() {
+	if p.Fruitless++; r.award() {
+		p.Fruitless = 0
+	} else if r.inviteAnchored() {
 		r.enter(stageRepair)
 		return
 	}
+	r.Settling.Exhausted = false
 	r.restore(r.Settling.Start)
 	r.enter(stageSettle)
 }
@@ -161,7 +186,7 @@ func (r *Run) award() bool {
 			offeredMW += r.closedMW(b, t)
 			neededMW += min(r.closedMW(b, t), openMW[t])
 		}
-		if (a.Recommitted || a.Anchored) && (neededMW > offeredMW/4 || slices.Contains(b.Short, true)) {
+		if (a.Recommitted || a.Anchored) && (neededMW > offeredMW/4 && a.Residual <= r.reservePrice() || slices.Contains(b.Short, true)) {
 			trace("  %s wins at %.4g a MW, residual %.4g", a.Name, r.bid(b), a.Residual)
 			for t := range openMW {
 				openMW[t] = max(openMW[t]-r.closedMW(b, t), 0)
@@ -175,6 +200,11 @@ func (r *Run) award() bool {
 		a.State, a.Latest, a.Short = b.State, b.Latest, b.Short
 	}
 	return awarded
+}
+
+// reservePrice keeps a desperate bid from winning before a wider search has been tried.
+func (r *Run) reservePrice() float64 {
+	return knob("reserve", 0.02) * r.Pricing.Traded * math.Pow(4, float64(r.Repairing.Fruitless+r.Committing.Passes-2))
 }
 
 // bid is the price of a MW of the gaps closed.

@@ -61,7 +61,7 @@ type area struct {
 	Stands bool
 
 	Recommitted bool
-	BoundState  uint64 // the state in which it proved its bound, with nothing fixed
+	Afresh      bool // its next commit task is to release every fixing
 	Anchored    bool
 	WasOffMW    []float64 // in its last answer while settling, for each period
 	AnsweredIn  uint32

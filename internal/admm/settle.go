@@ -8,15 +8,17 @@ import (
 
 const (
 	settledMW         = 0.2
-	finelySettledMW   = 0.06 // just above the first breakpoint of the solvers' penalty
+	finelySettledMW   = 0.02
 	leastSettleRounds = 5
 	mostSettleRounds  = 50
 )
 
 // settling is the state of the third stage. With every commitment fixed the problem is convex again.
 type settling struct {
-	Start  *snapshot
-	GoalMW float64
+	Start     *snapshot
+	GoalMW    float64
+	Agreed    bool // on these commitments
+	Exhausted bool // settling has done all that it can
 }
 
 func (r *Run) startSettling() {
@@ -74,7 +76,7 @@ func (r *Run) unsettled(a *area, t int) bool {
 
 // stuck reports whether the commitments, the area's own or others', keep it from its targets.
 func (r *Run) stuck(a *area, t int) bool {
-	return a.shortIn(t) || r.unsettled(a, t) && (r.strain(a, t) > 1 && r.StageRounds >= leastSettleRounds || r.StageRounds >= mostSettleRounds)
+	return a.shortIn(t) || r.unsettled(a, t) && (r.strain(a, t) > 1 && r.StageRounds >= leastSettleRounds || r.StageRounds >= mostSettleRounds || r.Settling.Exhausted)
 }
 
 // strain says how far the area's multipliers have run from the relaxation's. With no agreement

@@ -15,7 +15,7 @@ import (
 // What is kept of a run while it is open, and of the errors in runs that are over.
 const (
 	resultsKept  = 200
-	plansKept    = 20
+	plansKept    = 100
 	failuresKept = 200
 
 	maxFailureBytes = 64 << 10

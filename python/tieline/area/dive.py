@@ -51,9 +51,8 @@ class Diver:
     def __init__(self, solver: Relaxation, problem: AreaProblem, terms: Terms, seed: int) -> None:
         self._solver, self._terms = solver, terms
         self.sizes_mw = np.array([unit.maximum_mw for unit in problem.units])
-        self._priorities = self.sizes_mw.copy()
-        if seed:
-            self._priorities *= np.random.default_rng(seed).lognormal(0, knob("noise", 0.5), len(problem.units))
+        self._random, self._spread = np.random.default_rng(seed), 0.5 * bool(seed)
+        self._priorities = self.sizes_mw * self._random.lognormal(0, self._spread, len(problem.units))
         self.solves = 0
 
     def solve(self, fixings: Fixings) -> Node:
@@ -122,7 +121,10 @@ class Diver:
         """Try a stretch the other way too. Return the cheaper branch, then the dearer."""
         other = self.fix(node.fixings, [(stretch, ON + OFF - _nearest(stretch))])
         if rounded and other:
-            return min(rounded, other), max(rounded, other)
+            odds = self._random.lognormal(0, knob("odds", 2) * self._spread)
+            if rounded.objective - node.objective <= odds * (other.objective - node.objective):
+                return rounded, other
+            return other, rounded
         if only := rounded or other:
             return only, None
         if stretch.stop == stretch.start + 1:

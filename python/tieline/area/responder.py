@@ -102,7 +102,9 @@ class Responder:
 
     def _commit(self, task: Task, state: State) -> FinishJobRequest:
         diver = Diver(self._solver, self._problem, self._terms.read(task), task.variation)
-        node = diver.advance(diver.solve(state.fixings), task.commit_share)
+        fixings = state.fixings.copy()
+        fixings[:, np.flatnonzero(task.release)] = FREE
+        node = diver.advance(diver.solve(fixings), task.commit_share)
         if task.polish:
             node = polish(diver, node)
         return self._offer(task, replace(state, fixings=node.fixings), node.solution)

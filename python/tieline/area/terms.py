@@ -4,16 +4,16 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from tieline.area.problem import AreaProblem
+from tieline.area.problem import AreaProblem, Unit
 from tieline.arrays import Floats
 from tieline.solvers.money import typical_price
 from tieline.solvers.relaxation import Solution, Terms
 from tieline.v1.border_pb2 import Task
 
-# In typical prices. An area misses its target before it goes short, and pays almost anything
-# before it misses its target.
-SHORTFALL_PRICE = 3000
-PIN_PRICE = 300
+# An area pays almost anything before it misses a pinned target, and misses it before it goes short.
+PIN_IN_TYPICAL_PRICES = 300
+PIN_IN_DEAREST_PRICES = 10
+SHORTFALL_IN_PIN_PRICES = 10
 
 
 class TermsReader:
@@ -22,6 +22,7 @@ class TermsReader:
     def __init__(self, problem: AreaProblem) -> None:
         self._shape = len(problem.ties), problem.periods
         self._own_price = typical_price(problem.units)
+        self._dearest_price = max(map(_dearest_price, problem.units), default=0.0)
         self._capacity_mw = sum(
             max(tie.maximum_mw.max(), -tie.minimum_mw.min()) for tie in problem.ties
         )
@@ -30,7 +31,7 @@ class TermsReader:
         return np.array(values, dtype=float).reshape(self._shape)
 
     def shortfall_price(self, task: Task) -> float:
-        return SHORTFALL_PRICE * self._price(task)
+        return SHORTFALL_IN_PIN_PRICES * self._pin_price(task)
 
     def read(self, task: Task) -> Terms:
         if not task.typical_price:
@@ -51,7 +52,7 @@ class TermsReader:
             multipliers=np.zeros(self._shape),
             tie_weights=np.zeros(self._shape),
             net_weights=np.zeros(self._shape[1]),
-            pin_price=PIN_PRICE * self._price(task),
+            pin_price=self._pin_price(task) * np.array(task.pin_shares or 1.0),
             shortfall_price=self.shortfall_price(task),
         )
 
@@ -76,3 +77,18 @@ class TermsReader:
 
     def _price(self, task: Task) -> float:
         return max(task.typical_price, self._own_price or 0) or 1.0
+
+    def _pin_price(self, task: Task) -> float:
+        # Where most units run for next to nothing, the typical price says little of the last MW.
+        return max(
+            PIN_IN_TYPICAL_PRICES * self._price(task), PIN_IN_DEAREST_PRICES * self._dearest_price
+        )
+
+
+def _dearest_price(unit: Unit) -> float:
+    """The most that a MW from this unit can cost: on its curve, or starting it for one period."""
+    if unit.maximum_mw <= 0:
+        return 0.0
+    slopes = np.diff(unit.curve_cost) / np.diff(unit.curve_mw)
+    start_cost = max((startup.cost for startup in unit.startups), default=0.0)
+    return float(slopes.max(initial=(unit.curve_cost[-1] + start_cost) / unit.maximum_mw))

@@ -15,7 +15,7 @@ from tieline.solvers.program import Program
 from tieline.solvers.relaxation import Terms
 from tieline.solvers.system import System
 
-FIRST_BREAKPOINT_MW = 0.05
+FIRST_BREAKPOINT_MW = 0.004  # ADMM cannot settle much finer than this
 _SHORTFALL_IN_TYPICAL_PRICES = 100  # roughly; it only picks a unit of money
 
 
@@ -74,7 +74,7 @@ class _Deviation:
         builder.add(self._rows, below)
 
     def apply(
-        self, program: Program, target_mw: ArrayLike, weights: Floats, pin_price: float
+        self, program: Program, target_mw: ArrayLike, weights: Floats, pin_price: float | Floats
     ) -> None:
         program.set_row_bounds(self._rows, target_mw, target_mw)
         program.set_costs(self._segments, weights * self._midpoints_mw + pin_price)

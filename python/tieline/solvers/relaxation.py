@@ -23,7 +23,7 @@ class Terms:
     """What the coordinator adds to the area's cost. With exports x and d = x - targets_mw, it is
 
         sum(multipliers * x) + sum(tie_weights * d**2) / 2 + sum(net_weights * d.sum(0)**2) / 2
-                             + pin_price * sum(abs(d))
+                             + sum(pin_price * abs(d))
 
     Tables are [tie, period], and `net_weights` is [period]. Weights may be zero.
     """
@@ -32,7 +32,7 @@ class Terms:
     multipliers: Floats
     tie_weights: Floats
     net_weights: Floats
-    pin_price: float
+    pin_price: float | Floats  # one for all periods, or one for each
     # The price of a MW of imbalance at a bus, either way, or of missing reserve. Allowing these
     # gives every call an answer; no plan that uses them is ever confirmed.
     shortfall_price: float

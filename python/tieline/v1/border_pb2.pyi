@@ -256,6 +256,7 @@ class Task(_message.Message):
     RELEASE_FIELD_NUMBER: _builtins.int
     VARIATION_FIELD_NUMBER: _builtins.int
     POLISH_FIELD_NUMBER: _builtins.int
+    PIN_SHARES_FIELD_NUMBER: _builtins.int
     kind: Global___Task.Kind.ValueType
     from_state: _builtins.int
     """The `state` of the earlier Answer to continue from, or 0 to start afresh."""
@@ -283,7 +284,11 @@ class Task(_message.Message):
 
     @_builtins.property
     def release(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bool]:
-        """For KIND_RECOMMIT: the periods in which commitments may change. One a period."""
+        """The periods whose commitments are to be decided afresh. One a period, or none."""
+
+    @_builtins.property
+    def pin_shares(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """For KIND_RECOMMIT: how much it matters to meet the targets, from 0 to 1. One a period."""
 
     def __init__(
         self,
@@ -299,10 +304,11 @@ class Task(_message.Message):
         release: _abc.Iterable[_builtins.bool] | None = ...,
         variation: _builtins.int = ...,
         polish: _builtins.bool = ...,
+        pin_shares: _abc.Iterable[_builtins.float] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["commit_share", b"commit_share", "from_state", b"from_state", "kind", b"kind", "multipliers", b"multipliers", "net_weights", b"net_weights", "polish", b"polish", "release", b"release", "targets_mw", b"targets_mw", "tie_weights", b"tie_weights", "typical_price", b"typical_price", "variation", b"variation"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["commit_share", b"commit_share", "from_state", b"from_state", "kind", b"kind", "multipliers", b"multipliers", "net_weights", b"net_weights", "pin_shares", b"pin_shares", "polish", b"polish", "release", b"release", "targets_mw", b"targets_mw", "tie_weights", b"tie_weights", "typical_price", b"typical_price", "variation", b"variation"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

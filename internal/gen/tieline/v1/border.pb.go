@@ -549,12 +549,14 @@ type Task struct {
 	TypicalPrice float64 `protobuf:"fixed64,7,opt,name=typical_price,json=typicalPrice,proto3" json:"typical_price,omitempty"`
 	// For KIND_COMMIT: the share of what is still fractional to fix in this call, from 0 to 1.
 	CommitShare float64 `protobuf:"fixed64,8,opt,name=commit_share,json=commitShare,proto3" json:"commit_share,omitempty"`
-	// For KIND_RECOMMIT: the periods in which commitments may change. One a period.
+	// The periods whose commitments are to be decided afresh. One a period, or none.
 	Release []bool `protobuf:"varint,9,rep,packed,name=release,proto3" json:"release,omitempty"`
 	// Unless 0, a seed with which to choose commitments differently from before.
 	Variation uint32 `protobuf:"varint,10,opt,name=variation,proto3" json:"variation,omitempty"`
 	// Spend more effort: reconsider earlier decisions, or for KIND_RECOMMIT search exactly.
-	Polish        bool `protobuf:"varint,11,opt,name=polish,proto3" json:"polish,omitempty"`
+	Polish bool `protobuf:"varint,11,opt,name=polish,proto3" json:"polish,omitempty"`
+	// For KIND_RECOMMIT: how much it matters to meet the targets, from 0 to 1. One a period.
+	PinShares     []float64 `protobuf:"fixed64,12,rep,packed,name=pin_shares,json=pinShares,proto3" json:"pin_shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +666,13 @@ func (x *Task) GetPolish() bool {
 		return x.Polish
 	}
 	return false
+}
+
+func (x *Task) GetPinShares() []float64 {
+	if x != nil {
+		return x.PinShares
+	}
+	return nil
 }
 
 // Answer is an area's reply to a Task.
@@ -1856,7 +1865,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"fromPeriod\x12!\n" +
 	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\x12#\n" +
 	"\x04ties\x18\x06 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\x17\n" +
-	"\awhat_if\x18\a \x01(\bR\x06whatIf\"\xa0\x04\n" +
+	"\awhat_if\x18\a \x01(\bR\x06whatIf\"\xbf\x04\n" +
 	"\x04Task\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.tieline.v1.Task.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -1873,7 +1882,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\arelease\x18\t \x03(\bR\arelease\x12\x1c\n" +
 	"\tvariation\x18\n" +
 	" \x01(\rR\tvariation\x12\x16\n" +
-	"\x06polish\x18\v \x01(\bR\x06polish\"\xb2\x01\n" +
+	"\x06polish\x18\v \x01(\bR\x06polish\x12\x1d\n" +
+	"\n" +
+	"pin_shares\x18\f \x03(\x01R\tpinShares\"\xb2\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -102,7 +102,7 @@ def _ramps(ties: Sequence[TieEnd], periods: int) -> tuple[list[Block], Floats]:
 
 
 def _penalty(
-    targets_mw: Floats, limits_mw: Floats, weights: Floats, pin_price: float, multipliers: Floats
+    targets_mw: Floats, limits_mw: Floats, weights: Floats, pin_price: float | Floats, multipliers: Floats
 ) -> Curves:
     """Return the terms on a table of flows, on the same breakpoints as the plain model has."""
     reach_mw = np.abs(limits_mw - targets_mw).max(initial=FIRST_BREAKPOINT_MW)
@@ -111,7 +111,8 @@ def _penalty(
     knots_mw = np.concatenate([-knots_mw[::-1], [0], knots_mw])
     middles_mw = (knots_mw[:-1] + knots_mw[1:]) / 2
     weight = weights.reshape(-1, 1)
-    slopes = multipliers.reshape(-1, 1) + weight * middles_mw + pin_price * np.sign(middles_mw)
+    pin = np.broadcast_to(pin_price, targets_mw.shape).reshape(-1, 1)
+    slopes = multipliers.reshape(-1, 1) + weight * middles_mw + pin * np.sign(middles_mw)
     # Without a weight, the only kink is at the target.
     kinks_mw = targets_mw.reshape(-1, 1) + knots_mw[1:-1] * (weight > 0)
     curves = Curves.table(kinks_mw, slopes, limits_mw[0], limits_mw[1], targets_mw)
