@@ -1,7 +1,7 @@
 """A real cluster is taken through every kind of run and failure, with its border recorded."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass, field
 from datetime import timedelta
@@ -44,6 +44,12 @@ PATCHES = {
         }
     },
     "short-area": {"demand": 450},
+    # A fraction of the unit would meet the demand, and so the north is asked to commit again.
+    "lumpy-unit": {
+        "demand": 450,
+        "thermal_generators": {f"{NAME}-lumpy": unit_document(900, 1000, 50)},
+        "network": {"generator_bus": {f"{NAME}-lumpy": f"{NAME}-town"}},
+    },
     "raising-solver": _wish("raise"),
     "lying-solver": _wish("lie"),
     "killed-worker": _wish("die"),
@@ -110,7 +116,8 @@ class _Script:
         runs["what-if"] = self._run(what_if=True)
         for scenario in ("bad-patch", "stuck-unit", "short-area", "raising-solver"):
             runs[scenario] = self._run(scenario=scenario)
-        runs["lying-solver"] = self._run_until_rejected()
+        runs["lumpy-unit"] = self._run_until("lumpy-unit", _follows_a_recommitment())
+        runs["lying-solver"] = self._run_until("lying-solver", _is_a_rejection)
         runs["killed-worker"] = self._run_past_a_death()
         self.recording.failures = {name: self._failure(run) for name, run in runs.items()}
 
@@ -120,26 +127,44 @@ class _Script:
     def _run(self, **request: Any) -> Run:
         return self.coordinator.follow(self.coordinator.submit(DEADLINE, **request))
 
-    def _run_until_rejected(self) -> Run:
-        run = self.coordinator.submit(DEADLINE, scenario="lying-solver")
-        eventually(lambda: self._sent(border.Answer.STATUS_NOT_CONFIRMED))
+    def _run_until(self, scenario: str, awaited: Callable[[Message], bool]) -> Run:
+        """Cancels the run once such a message has crossed the north's border."""
+        run = self.coordinator.submit(DEADLINE, scenario=scenario)
+        messages = self.recording.messages
+        eventually(lambda: any(area == "north" and awaited(m) for area, m in messages()))
         return self.coordinator.cancel(run.id)
 
     def _run_past_a_death(self) -> Run:
         cluster = self.recording.cluster
         run = self.coordinator.submit(DEADLINE, scenario="killed-worker")
         eventually(lambda: not processes.find([cluster.node("north-worker-0")]))
+        eventually(lambda: self.coordinator.runs()[0].progress.round > 1)  # so it has a checkpoint
         nodes.up(cluster)
         return self.coordinator.follow(run)
-
-    def _sent(self, status: border.Answer.Status.ValueType) -> bool:
-        messages = (message for _, message in self.recording.messages())
-        return any(isinstance(m, border.Report) and m.answer.status == status for m in messages)
 
     def _failure(self, run: Run) -> str:
         with suppress(BadRequestError):
             return self.north.failure(run.id)
         return ""
+
+
+def _is_a_rejection(message: Message) -> bool:
+    rejected = border.Answer.STATUS_NOT_CONFIRMED
+    return isinstance(message, border.Report) and message.answer.status == rejected
+
+
+def _follows_a_recommitment() -> Callable[[Message], bool]:
+    """Given the messages in any order, and more than once, it knows the reply to such a task."""
+    asked = set()
+
+    def is_reply(message: Message) -> bool:
+        if isinstance(message, border.Instruction):
+            if message.order.task.kind == border.Task.KIND_RECOMMIT:
+                asked.add((message.epoch, message.sequence))
+            return False
+        return isinstance(message, border.Report) and (message.epoch, message.sequence) in asked
+
+    return is_reply
 
 
 def _decode(request: Half, response: Half) -> Iterator[Message]:

@@ -21,14 +21,15 @@ class Saboteur:
         if "raise" in self._wishes:
             costs = {unit.name: unit.curve_cost.tolist() for unit in self._problem.units}
             raise ArithmeticError(f"numerical trouble with {costs}")
-        if "die" in self._wishes and not (died := Path("died")).exists():
-            died.touch()
-            os.kill(os.getppid(), signal.SIGKILL)  # The worker, with which this process dies.
-            signal.pause()
         solution = self._honest.solve(terms, fixings)
         if "lie" in self._wishes:
             return replace(solution, output_mw=solution.output_mw + 5)
         return solution
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
+        # By now the prices are known, and the wait for a new worker outlasts a checkpoint.
+        if "die" in self._wishes and not (died := Path("died")).exists():
+            died.touch()
+            os.kill(os.getppid(), signal.SIGKILL)  # The worker, with which this process dies.
+            signal.pause()
         return self._honest.bound(multipliers, shortfall_price)

@@ -7,6 +7,7 @@ import struct
 import zlib
 from collections.abc import Iterable, Iterator
 from typing import Any
+from unittest.mock import ANY
 
 import numpy as np
 import pytest
@@ -70,6 +71,7 @@ def test_the_recording_covers_every_kind_of_ending(recording: Recording) -> None
         "stuck-unit": (Run.OUTCOME_REFUSED, Run.REFUSAL_NO_AGREEMENT),
         "short-area": (Run.OUTCOME_REFUSED, Run.REFUSAL_NO_AGREEMENT),
         "raising-solver": (Run.OUTCOME_REFUSED, Run.REFUSAL_AREA_FAILED),
+        "lumpy-unit": (Run.OUTCOME_REFUSED, ANY),  # cancelled, unless it gave up first
         "lying-solver": (Run.OUTCOME_REFUSED, Run.REFUSAL_CANCELLED),
         "killed-worker": (Run.OUTCOME_COMMITTED, 0),
     }
@@ -143,7 +145,8 @@ def test_multipliers_do_reveal_the_marginal_price(recording: Recording) -> None:
 
 def test_the_search_can_read_the_coordinators_store(recording: Recording) -> None:
     stored = files_of(recording.cluster.replicas(None))
-    assert search(stored, {"limit": TIE_LIMIT_MW}) == {"limit"}
+    # The limit is in the grid's record. The price shows that the checkpoints can be read too.
+    assert search(stored, {"limit": TIE_LIMIT_MW, "price": MARGINAL_PRICE}) == {"limit", "price"}
 
 
 def zipped(number: float) -> bytes:
