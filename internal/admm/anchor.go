@@ -17,8 +17,8 @@ const (
 	// The weights of a vertical curve, in opening weights. Where the area has shown that it can go
 	// no further, it must prevail even over an anchored neighbour.
 	rigid, unyielding = 1e7, 1e11
-	// After so many missed confirmations, settling again is unlikely to help.
-	mostMisses = 4
+	// Anchored areas get a turn after this many auctions among the others for the same period.
+	auctionsBeforeAnchored = 3
 )
 
 // commitLaggards reports whether every lagging area has committed, and asks those that have not.
@@ -35,9 +35,6 @@ func (r *Run) commitLaggards() bool {
 		}
 		task := r.commitTask(a)
 		task.CommitShare, task.Polish = 1, true
-		if r.Committing.Passes > 1 {
-			task.Variation = uint32(r.Committing.Passes)
-		}
 		for _, weights := range [][]float64{task.TieWeights, task.NetWeights} {
 			for i := range weights {
 				weights[i] *= knob("lone", 1)
@@ -84,45 +81,73 @@ func (r *Run) pin(a *area) {
 	a.Penalty = penalty{make([]float64, r.Periods), make([]float64, r.Periods)}
 	for t := range r.Periods {
 		a.Penalty.Split[t] = rigid * opening
-		if furthestMW(a.Latest, a.Terms, t) > toleratedMW/2 {
+		if a.missed(t) {
 			a.Penalty.Split[t] = unyielding * opening
 		}
 	}
 }
 
-// resettle returns to settling if an anchored area has missed its targets, and reports whether it did.
+func (a *area) missed(t int) bool {
+	return a.Anchored && a.Confirmed && furthestMW(a.Latest, a.Terms, t) > toleratedMW/2
+}
+
+// resettle reports whether an anchored area has missed its targets, and if so takes the run back.
+// The others get one chance to make up for it. A second miss in the same period shows two
+// commitments that do not fit, usually of two anchored neighbours, and the area must change its own.
 func (r *Run) resettle() bool {
-	missed := func(a *area) bool { return a.Anchored && a.Confirmed && !a.within(toleratedMW/2) }
-	if !slices.ContainsFunc(r.Areas, missed) || r.Committing.Misses >= mostMisses {
+	if !r.anywhere((*area).missed) {
 		return false
 	}
-	r.Committing.Misses++
-	r.restore(r.Settling.Start)
-	r.enter(stageSettle)
+	p := &r.Repairing
+	again := r.anywhere(func(a *area, t int) bool { return a.missed(t) && p.Attempts[t] > 0 })
+	p.GapMW, p.Bidders = make([]float64, r.Periods), nil
+	calls := make([]call, r.Periods)
+	for t := range calls {
+		for _, a := range r.Areas {
+			if a.missed(t) {
+				p.GapMW[t] = max(p.GapMW[t], distanceMW(a.Latest.ExportsMW, a.Terms.ExportsMW, t))
+				calls[t] = call{append(calls[t].Areas, a), p.GapMW[t] + headroomMW}
+			}
+		}
+		p.Attempts[t] += min(len(calls[t].Areas), 1)
+	}
+	if !again {
+		r.restore(r.Settling.Start)
+		r.enter(stageSettle)
+		return true
+	}
+	for index := range r.Areas {
+		if b := r.invite(index, calls); b != nil {
+			p.Bidders = append(p.Bidders, b)
+		}
+	}
+	r.enter(stageRepair)
 	return true
 }
 
-// inviteAnchored opens an auction among the anchored areas, because nobody else could close the
-// gaps. It reports whether any of them borders on one and has not just had its turn.
-func (r *Run) inviteAnchored() bool {
+// inviteAnchored follows an auction that nobody won, or several that did not help, with one among
+// the anchored areas. It reports whether any of them borders on a gap.
+func (r *Run) inviteAnchored(won bool) bool {
 	p := &r.Repairing
-	if slices.ContainsFunc(p.Bidders, func(b *bidder) bool { return r.Areas[b.Area].Anchored }) {
+	overdue := r.anywhere(func(_ *area, t int) bool { return p.GapMW[t] > 0 && p.Attempts[t]%auctionsBeforeAnchored == 0 })
+	if won && !overdue || slices.ContainsFunc(p.Bidders, func(b *bidder) bool { return r.Areas[b.Area].Anchored }) {
 		return false
 	}
+	// An anchored area is on its targets by construction. Its part is what its neighbours lack.
+	lacking := r.mismatchesMW()
 	p.Bidders = nil
 	for index, a := range r.Areas {
 		if !a.Anchored {
 			continue
 		}
-		// It is on its targets by construction, so its share of a gap is what its neighbours lack.
-		targets, lacking := a.Terms.ExportsMW, r.rowsOf(a, r.mismatchesMW())
+		targets := a.Terms.ExportsMW
 		a.Terms.ExportsMW = tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
-			return a.Latest.ExportsMW[i][t] - lacking[i][t]
+			return a.Latest.ExportsMW[i][t] - lacking[a.Ends[i].Tie][t]
 		})
 		calls := make([]call, r.Periods)
 		for t, gapMW := range p.GapMW {
 			if gapMW > 0 && furthestMW(a.Latest, a.Terms, t) > exactMW {
-				calls[t] = call{Areas: []*area{a}, MW: gapMW + headroomMW}
+				calls[t] = call{[]*area{a}, gapMW + headroomMW}
 			}
 		}
 		if b := r.invite(index, calls); b != nil {

@@ -15,7 +15,6 @@ type committing struct {
 	Step   int
 	// WholeFor counts the latest rounds in a row that left nothing fractional.
 	WholeFor int
-	Misses   int // confirmations at which an anchored area missed its targets
 }
 
 func (r *Run) startCommitting() {

@@ -12,8 +12,6 @@ type penalty struct {
 const (
 	// A secant estimate moves a weight by at most this factor, before it is damped.
 	largestSecantFactor = 4
-	// Smaller moves than this say more of the breakpoints in a solver's penalty than of its costs.
-	stillMW = 2
 	// Split stays above this share of Net, so that flows round a loop stay determined.
 	leastSplitShare = 0.01
 	// Weights stay within these multiples of the opening weight, which keeps solvers accurate.
@@ -57,10 +55,14 @@ func (p penalty) scaled(opening float64, factors func(t int) (net, split float64
 	return q
 }
 
+// noiseMW is the size of a move that says more of the breakpoints in a solver's piecewise-linear
+// penalty than of the area's costs.
+func noiseMW(capacityMW float64) float64 { return clamp(capacityMW/knob("noise", 200), 0.05, 2) }
+
 // secantFactors compares the weights with the slopes that an area showed between two answers.
 // Each period is pooled with its neighbours, because a single period's cost is piecewise linear.
 // `trust` damps the move.
-func (p penalty) secantFactors(before, after point, trust float64) func(int) (float64, float64) {
+func (p penalty) secantFactors(before, after point, stillMW, trust float64) func(int) (float64, float64) {
 	moves := make([]movement, len(p.Net))
 	for t := range moves {
 		moves[t] = movementBetween(before, after, t)
@@ -73,8 +75,8 @@ func (p penalty) secantFactors(before, after point, trust float64) func(int) (fl
 			pooled.splitMW += m.splitMW
 			pooled.splitPrice += m.splitPrice
 		}
-		return math.Pow(secantFactor(p.Net[t], pooled.meanPrice, pooled.netMW), trust),
-			math.Pow(secantFactor(p.Split[t], pooled.splitPrice, pooled.splitMW), trust)
+		return math.Pow(secantFactor(p.Net[t], pooled.meanPrice, pooled.netMW, stillMW), trust),
+			math.Pow(secantFactor(p.Split[t], pooled.splitPrice, pooled.splitMW, stillMW), trust)
 	}
 }
 
@@ -98,7 +100,7 @@ func movementBetween(before, after point, t int) movement {
 }
 
 // secantFactor is the ratio of the slope shown to the weight, or 1 if nothing moved.
-func secantFactor(weight, squaredPrice, squaredMW float64) float64 {
+func secantFactor(weight, squaredPrice, squaredMW, stillMW float64) float64 {
 	priceAsMW := math.Sqrt(squaredPrice) / weight
 	ratio := (priceAsMW + stillMW) / (math.Sqrt(squaredMW) + stillMW)
 	return clamp(ratio, 1.0/largestSecantFactor, largestSecantFactor)

@@ -126,7 +126,7 @@ func (r *Run) learn(a *area, asked, previous point) {
 			age = float64(a.Solves)
 		}
 		trust := openingTrust / (1 + age/fadingSweeps)
-		r.rescale(a, a.Penalty.secantFactors(previous, a.Latest, trust))
+		r.rescale(a, a.Penalty.secantFactors(previous, a.Latest, noiseMW(a.CapacityMW), trust))
 	}
 }
 

@@ -43,6 +43,10 @@ func largest(m table) float64 {
 // along one that separates the areas' feasible sets (Banjac et al. 2019). The ordinary prices
 // beside them would only blur it.
 func (r *Run) tryToDisprove(resume stage) {
+	if resume == stageRepair && r.hurried() {
+		r.enter(resume) // the time is better spent on looking for an agreement
+		return
+	}
 	prices := r.meanMultipliers()
 	size := largest(prices)
 	r.Reaching = reaching{Resume: resume, Direction: tabulate(len(r.Ties), r.Periods, func(k, t int) float64 {
@@ -70,7 +74,6 @@ func (r *Run) reach() {
 	for _, a := range r.Areas {
 		excessMW += a.ExcessMW
 	}
-	trace("excess %g", excessMW)
 	if excessMW <= provenExcessMW {
 		r.enter(r.Reaching.Resume)
 		return
@@ -78,16 +81,23 @@ func (r *Run) reach() {
 	r.fail(Failure{Refusal: pb.Run_REFUSAL_NO_AGREEMENT, Reason: r.describeProof()})
 }
 
+// describeProof names the ties that the proof rests on, and those that cannot save an area that is short.
 func (r *Run) describeProof() string {
+	blamed := r.sumByTie(func(a *area, i, t int) float64 {
+		if a.shortIn(t) {
+			return 1
+		}
+		return math.Abs(r.Reaching.Direction[a.Ends[i].Tie][t])
+	})
 	var findings []string
 	for k, tie := range r.Ties {
-		if periods := r.describePeriods(func(t int) bool { return r.Reaching.Direction[k][t] != 0 }); periods != "" {
+		if periods := r.describePeriods(func(t int) bool { return blamed[k][t] > 0 }); periods != "" {
 			findings = append(findings, "tie "+tie.Name+" in "+periods)
 		}
 	}
 	for _, a := range r.Areas {
 		if a.short() {
-			findings = append(findings, a.Name+" is short in "+r.describePeriods(func(t int) bool { return a.Short[t] }))
+			findings = append(findings, a.Name+" is short in "+r.describePeriods(a.shortIn))
 		}
 	}
 	return "no agreement exists, even with fractional commitments: " + strings.Join(findings, "; ")

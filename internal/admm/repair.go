@@ -163,9 +163,11 @@ func (r *Run) repair() {
 	}) {
 		return
 	}
-	if p.Fruitless++; r.award() {
+	won := r.award()
+	if p.Fruitless++; won {
 		p.Fruitless = 0
-	} else if r.inviteAnchored() {
+	}
+	if r.inviteAnchored(won) {
 		r.enter(stageRepair)
 		return
 	}
@@ -186,7 +188,7 @@ func (r *Run) award() bool {
 			offeredMW += r.closedMW(b, t)
 			neededMW += min(r.closedMW(b, t), openMW[t])
 		}
-		if (a.Recommitted || a.Anchored) && (neededMW > offeredMW/4 && a.Residual <= r.reservePrice() || slices.Contains(b.Short, true)) {
+		if (a.Recommitted || a.Anchored) && (neededMW > offeredMW/4 && (a.Anchored || a.Residual <= r.reservePrice()) || slices.Contains(b.Short, true)) {
 			trace("  %s wins at %.4g a MW, residual %.4g", a.Name, r.bid(b), a.Residual)
 			for t := range openMW {
 				openMW[t] = max(openMW[t]-r.closedMW(b, t), 0)

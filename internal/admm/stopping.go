@@ -13,6 +13,9 @@ const (
 	residualTolerance = 1e-3
 	// The estimate is not trusted to hold up the real test for longer than this.
 	mostEstimatedSweeps = 20
+
+	laggingLeniency, hurriedLeniency = 2, 4
+	strictSweeps                     = 40
 )
 
 // worthChecking is the part of the stopping test that costs no solver call.
@@ -32,22 +35,27 @@ func (r *Run) pricesConverged() bool {
 		sum += a.Residual
 	}
 	trace("residual %.5f", sum/r.valueTraded())
-	return sum <= residualTolerance*r.leniency()*r.valueTraded()
+	leniency := r.leniency()
+	if slices.ContainsFunc(r.Areas, r.lagging) {
+		leniency = max(leniency, hurriedLeniency) // to fail would cost it the calls that repairs need
+	}
+	return sum <= residualTolerance*leniency*r.valueTraded()
 }
 
 // leniency widens the tolerances when calls are dear, and more when time is short. Beyond that the
-// prices have not converged, and the run goes on until it is refused.
+// prices have not converged, and the run goes on. It also grows slowly in a very long run, where
+// the solvers' own accuracy may be what is left. The gap bound holds whatever is accepted here.
 func (r *Run) leniency() float64 {
+	leniency := 1.0
 	switch {
 	case r.hurried():
-		return 4
+		leniency = hurriedLeniency
 	case r.brisk():
-		return knob("blen", briskLeniency)
+		leniency = knob("blen", briskLeniency)
 	case slices.ContainsFunc(r.Areas, r.lagging):
-		return 2
-	default:
-		return 1
+		leniency = laggingLeniency
 	}
+	return max(leniency, float64(r.Pricing.Sweeps)/strictSweeps)
 }
 
 // valuation is the price at which the tests value a MW. It is kept near the typical price, so that
