@@ -164,19 +164,9 @@ func readSnapshot(ctx context.Context, ledger publish.Ledger, latest publish.Bas
 			return s, err
 		}
 	}
-	for _, id := range s.agenda.OpenRuns {
-		if slices.ContainsFunc(known, func(r *run) bool { return r.Id == id }) {
-			continue
-		}
-		work, err := ledger.Resume(ctx, id)
-		if err != nil {
-			return s, err
-		}
-		if work != nil {
-			s.fresh = append(s.fresh, work)
-		}
-	}
-	return s, nil
+	isKnown := func(id string) bool { return slices.ContainsFunc(known, func(r *run) bool { return r.Id == id }) }
+	s.fresh, err = ledger.Resume(ctx, slices.DeleteFunc(slices.Clone(s.agenda.OpenRuns), isKnown)...)
+	return s, err
 }
 
 // adopt takes up the new runs, and drops those that have been decided.

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -97,14 +98,15 @@ func (l Ledger) Runs(ctx context.Context, limit int) ([]*pb.Run, error) {
 		return nil, err
 	}
 	runs := make([]*pb.Run, len(found))
+	var progresses []store.Query
 	for i, record := range found {
-		if record.Run.Outcome == pb.Run_OUTCOME_UNSPECIFIED {
-			var err error
-			if record, err = l.record(ctx, record.Run.Id); err != nil {
-				return nil, err
-			}
-		}
 		runs[i], record.Run.Flows = record.Run, nil
+		if record.Run.Outcome == pb.Run_OUTCOME_UNSPECIFIED {
+			progresses = append(progresses, store.One(progressKey(record.Run.Id), &record.Run.Progress))
+		}
+	}
+	if err := store.Read(ctx, l.Store, progresses...); err != nil {
+		return nil, err
 	}
 	slices.SortFunc(runs, func(a, b *pb.Run) int { return strings.Compare(b.Id, a.Id) })
 	return runs, nil
@@ -125,21 +127,31 @@ type Work struct {
 	Proposal   *records.Proposal
 }
 
-// Resume reads an undecided run. It returns nil if the run has been decided.
-func (l Ledger) Resume(ctx context.Context, id string) (*Work, error) {
-	var work Work
-	var record *records.Run
-	var progress *pb.Progress
-	err := store.Read(ctx, l.Store,
-		store.One(runPrefix+id, &record), store.One(OpenKey(id), &work.Grid), store.One(progressKey(id), &progress),
-		store.One(checkpointKey(id), &work.Checkpoint), store.One(proposalKey(id), &work.Proposal))
-	if err != nil || work.Grid == nil {
+// Resume reads those of the runs that are still undecided, in one read however many they are.
+func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, err error) {
+	found := make([]struct {
+		Work
+		record   *records.Run
+		progress *pb.Progress
+	}, len(ids))
+	var queries []store.Query
+	for i, id := range ids {
+		f := &found[i]
+		queries = append(queries,
+			store.One(runPrefix+id, &f.record), store.One(OpenKey(id), &f.Grid), store.One(progressKey(id), &f.progress),
+			store.One(checkpointKey(id), &f.Checkpoint), store.One(proposalKey(id), &f.Proposal))
+	}
+	if err := store.Read(ctx, l.Store, queries...); err != nil {
 		return nil, err
 	}
-	if work.Run = record.Run; progress != nil {
-		work.Run.Progress = progress
+	for _, f := range found {
+		if f.Grid != nil {
+			f.Run = f.record.Run
+			f.Run.Progress = cmp.Or(f.progress, f.Run.Progress)
+			undecided = append(undecided, &f.Work)
+		}
 	}
-	return &work, nil
+	return undecided, nil
 }
 
 // Save stores where a run stands, unless it has been decided.

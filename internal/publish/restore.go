@@ -50,14 +50,18 @@ func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error
 	for _, plan := range prepared {
 		recollection.Prepared = append(recollection.Prepared, &pb.Holding{Version: plan.Holding.GetVersion(), Ties: plan.Holding.GetTies()})
 	}
-	for n := after; n < recollection.InstalledVersion && len(recollection.Installed) < versionsPerMessage; n++ {
-		holding := &pb.Holding{}
-		var plan *records.Prepared
-		if err := store.Read(ctx, a.Store, store.One(versionKey(n+1), &holding.Version), store.One(planKey(n+1), &plan)); err != nil {
-			return nil, err
-		}
-		holding.Ties = plan.GetHolding().GetTies()
+	plans := make([]*records.Prepared, nextVersions(after, recollection.InstalledVersion))
+	var queries []store.Query
+	for i := range plans {
+		number, holding := after+uint64(i)+1, &pb.Holding{}
 		recollection.Installed = append(recollection.Installed, holding)
+		queries = append(queries, store.One(versionKey(number), &holding.Version), store.One(planKey(number), &plans[i]))
+	}
+	if err := store.Read(ctx, a.Store, queries...); err != nil {
+		return nil, err
+	}
+	for i, plan := range plans {
+		recollection.Installed[i].Ties = plan.GetHolding().GetTies()
 	}
 	return recollection, nil
 }
@@ -98,14 +102,14 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Testimo
 		return err
 	}
 	version := base.Version
-	work, err := l.Resume(ctx, version.Key.GetRun())
+	open, err := l.Resume(ctx, version.Key.GetRun())
 	if err != nil {
 		return err
 	}
-	if work == nil {
+	if len(open) == 0 {
 		return l.append(ctx, base)
 	}
-	run := work.Run
+	run := open[0].Run
 	run.Decided, run.Flows, run.GapBound = timestamppb.New(now()), version.Flows, math.Inf(1) // The bound is lost.
 	_, err = l.commit(ctx, run, &records.Proposal{Key: version.Key, Flows: version.Flows, Basis: base.Basis})
 	return err

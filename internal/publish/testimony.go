@@ -27,7 +27,7 @@ func (t Testimony) newest(after uint64) (uint64, error) {
 	newest := after
 	for _, area := range t.areas() {
 		memory := t[area]
-		listed := min(max(memory.InstalledVersion, after)-after, versionsPerMessage)
+		listed := nextVersions(after, memory.InstalledVersion)
 		if uint64(len(memory.Installed)) != listed {
 			return 0, fmt.Errorf("%w: %s claims version %d, but lists %d after %d",
 				ErrContradiction, area, memory.InstalledVersion, len(memory.Installed), after)

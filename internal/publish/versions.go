@@ -10,8 +10,17 @@ import (
 	"tieline/internal/store"
 )
 
-// versionsPerMessage keeps a message small when one side is far behind the other.
-const versionsPerMessage = 32
+const (
+	// versionsPerMessage keeps a message small when one side is far behind the other.
+	versionsPerMessage = 32
+	// runsPerRead saves round trips, and bounds the memory that an inquiry can take.
+	runsPerRead = 64
+)
+
+// nextVersions counts the versions after one and up to another that go in one message.
+func nextVersions(after, latest uint64) uint64 {
+	return min(max(latest, after)-after, versionsPerMessage)
+}
 
 // Base is a version as a later run builds on it. Version 0 has neither flows nor a basis.
 type Base struct {
@@ -68,26 +77,39 @@ func (l Ledger) Decisions(ctx context.Context, area string, inquiry *pb.Inquiry)
 	if err != nil {
 		return nil, err
 	}
+	bases := make([]Base, nextVersions(inquiry.InstalledVersion, agenda.LatestVersion))
+	var queries []store.Query
+	for i := range bases {
+		number := inquiry.InstalledVersion + uint64(i) + 1
+		queries = append(queries, store.One(versionKey(number), &bases[i].Version), store.One(basisKey(number), &bases[i].Basis))
+	}
+	if err := store.Read(ctx, l.Store, queries...); err != nil {
+		return nil, err
+	}
 	decisions := &pb.Decisions{LatestVersion: agenda.LatestVersion, OpenRuns: agenda.OpenRuns}
-	for n := inquiry.InstalledVersion; n < agenda.LatestVersion && len(decisions.Versions) < versionsPerMessage; n++ {
-		base, err := l.Base(ctx, n+1)
-		if err != nil {
-			return nil, err
-		}
+	for _, base := range bases {
 		base.Version.Flows = FlowsOn(TiesOf(area, base.Basis.GetGrid()), base.Version.Flows)
 		decisions.Versions = append(decisions.Versions, base.Version)
 	}
-	for _, id := range inquiry.Runs {
-		if slices.Contains(agenda.OpenRuns, id) {
-			continue
+	isOpen := func(id string) bool { return slices.Contains(agenda.OpenRuns, id) }
+	decisions.Endings, err = l.endings(ctx, slices.DeleteFunc(slices.Clone(inquiry.Runs), isOpen))
+	return decisions, err
+}
+
+func (l Ledger) endings(ctx context.Context, over []string) (endings []*pb.Decisions_Ending, err error) {
+	for ids := range slices.Chunk(over, runsPerRead) {
+		outcomes, queries := make([]*records.Run, len(ids)), make([]store.Query, len(ids))
+		for i, id := range ids {
+			queries[i] = store.One(runPrefix+id, &outcomes[i]) // It stays nil for a run that has been pruned.
 		}
-		var record *records.Run // Stays nil for a run that has been pruned.
-		if err := store.Read(ctx, l.Store, store.One(runPrefix+id, &record)); err != nil {
+		if err := store.Read(ctx, l.Store, queries...); err != nil {
 			return nil, err
 		}
-		decisions.Endings = append(decisions.Endings, ending(id, record))
+		for i, id := range ids {
+			endings = append(endings, ending(id, outcomes[i]))
+		}
 	}
-	return decisions, nil
+	return endings, nil
 }
 
 // News tells an area, which has the given ties, the outcome of one run.

@@ -20,6 +20,9 @@ type Query struct {
 
 // Read answers the queries from one snapshot. One that finds nothing leaves its place alone.
 func Read(ctx context.Context, s Store, queries ...Query) error {
+	if len(queries) == 0 {
+		return nil
+	}
 	spans := make([]Span, len(queries))
 	for i, query := range queries {
 		spans[i] = query.span
