@@ -8,7 +8,7 @@ import (
 )
 
 func TestPlansOutliveTheStatesAroundThem(t *testing.T) {
-	const early, total = 30, 1000
+	const early, total = plansKept + 10, 1000
 	var results []*records.Result
 	for round := range uint32(total) {
 		expired := expiredResults(results)

@@ -46,8 +46,12 @@ func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
 		result.Answer.ExportsMw, result.Answer.Multipliers = task.TargetsMw, slices.Repeat([]float64{price}, len(task.TargetsMw))
 		result.Answer.ExcessMw = float64(crc32.ChecksumIEEE([]byte(job.Run)) % 997) // Only the toy negotiation reads it.
 	}
-	if task.Kind == pb.Task_KIND_CONFIRM {
-		plan := Plan{Run: job.Run, Data: string(inputs.AreaJson) + string(inputs.PatchJson), FlowsMW: map[string][]float64{}}
+	data := string(inputs.AreaJson) + string(inputs.PatchJson)
+	switch {
+	case task.Kind == pb.Task_KIND_KEEP && (json.Unmarshal(inputs.BasePlanJson, &base) != nil || base.Data != data):
+		result.Answer.Status = pb.Answer_STATUS_NOT_CONFIRMED
+	case task.Kind == pb.Task_KIND_KEEP, task.Kind == pb.Task_KIND_CONFIRM:
+		plan := Plan{Run: job.Run, Data: data, FlowsMW: map[string][]float64{}}
 		width := int(brief.Periods - brief.FromPeriod)
 		for row, tie := range brief.Ties {
 			mw := make([]float64, brief.FromPeriod)
