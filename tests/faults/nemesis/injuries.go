@@ -37,8 +37,17 @@ var (
 		return b.cluster.RefuseWrites(b.victims...), nil
 	}}
 
+	// Victims are cut off from each other too, or two of them would still be a majority.
 	isolate = injury{"partition", func(b *blow) (func(), error) {
-		return b.between(b.others(), testbed.Rule{Cut: true}), nil
+		var rules []*testbed.Rule
+		for i := range b.victims {
+			victim := b.victims[i : i+1]
+			rest := without(b.cluster.Nodes, victim)
+			rules = append(rules,
+				&testbed.Rule{From: victim, To: rest, Cut: true},
+				&testbed.Rule{From: rest, To: victim, Cut: true})
+		}
+		return b.cluster.Network.Impose(rules...), nil
 	}}
 	// The victim loses one peer, and both still reach the third.
 	bridge = injury{"partition from one peer", func(b *blow) (func(), error) {
