@@ -19,6 +19,7 @@ from typing import Any
 from tieline.area.responder import Responder
 from tieline.study import Result, Study
 from tieline.v1.border_pb2 import Task
+from tieline.v1.coordinator_pb2 import Progress
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
 
 TICK_S = 0.25
@@ -26,6 +27,17 @@ REPOSITORY = Path(__file__).parents[1]
 
 Floor = Callable[[str, float], float]
 """The least seconds that an area's call takes, given the seconds since the run began."""
+
+
+@dataclass(frozen=True)
+class Moment:
+    """Where a run stood once it had taken in one area's answer."""
+
+    seconds: float
+    area: str
+    round: int
+    stage: str
+    mismatch_mw: float
 
 
 @dataclass(frozen=True)
@@ -40,6 +52,7 @@ class Rehearsal:
     processor_seconds: float
     rounds: int
     solves: dict[str, int]
+    history: list[Moment]
 
 
 @dataclass(frozen=True)
@@ -95,9 +108,17 @@ class _Stage:
 
     def play(self, study: Study) -> Rehearsal:
         standing = self._tell(self._opening(study))
+        history = []
         while not (standing["Agreement"] or standing["Failure"] or self._left_s() <= 0):
             self._solve(standing["Opened"] or [])
-            standing = self._tell(self._next_event() | {"SecondsLeft": self._left_s()})
+            event, before = self._next_event(), standing["Progress"]
+            standing = self._tell(event | {"SecondsLeft": self._left_s()})
+            if event:
+                stage = Progress.Stage.Name(before["stage"]).removeprefix("STAGE_").lower()
+                mismatch_mw = standing["Progress"].get("mismatch_mw", 0)
+                history.append(
+                    Moment(self._now_s, event["Area"], before["round"], stage, mismatch_mw)
+                )
         agreement = standing["Agreement"] or {}
         return Rehearsal(
             result=self._result(agreement) if agreement else None,
@@ -108,6 +129,7 @@ class _Stage:
             processor_seconds=self._processor_s,
             rounds=standing["Progress"]["round"],
             solves=standing["Progress"]["solves"],
+            history=history,
         )
 
     def _opening(self, study: Study) -> dict[str, Any]:

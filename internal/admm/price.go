@@ -61,6 +61,9 @@ func (r *Run) price() {
 		r.startCold()
 		return
 	}
+	if knob("refeed", 0) == 1 {
+		r.refeed()
+	}
 	r.clear()
 	together := r.every(idle) && r.rested()
 	if together && r.every(func(a *area) bool { return a.Asked }) && r.endSweep() {
@@ -72,6 +75,20 @@ func (r *Run) price() {
 		}
 		return a.task(pb.Task_KIND_PRICE)
 	})
+}
+
+// refeed is the usual asynchronous ADMM, for comparison: an area that has not answered is taken to
+// have given its last flows again, and its multipliers move as if it had.
+func (r *Run) refeed() {
+	for _, a := range r.Areas {
+		if r.StageRounds == 0 || a.Open == nil && a.AnsweredIn == r.Round {
+			continue
+		}
+		prices := tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
+			return a.Terms.Multipliers[i][t] + a.Penalty.slope(a.Latest.ExportsMW, a.Terms.ExportsMW, i, t)
+		})
+		a.Curve = a.Terms.toward(point{a.Latest.ExportsMW, prices}, plainStep)
+	}
 }
 
 // sparing reports whether the area is called only once a sweep. Such areas keep in step, or no

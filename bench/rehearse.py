@@ -1,0 +1,88 @@
+"""Rehearses a run on a simulated clock, and prints its figures. See README.md."""
+
+import argparse
+import sys
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from bench.rehearsal import Floor, Rehearsal, Setting, build_negotiator, rehearse
+from tieline.area.audit import audit
+from tieline.study import InputError, Study, load_study
+
+INVALID, REFUSED = 1, 3
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m bench.rehearse", description=__doc__)
+    parser.add_argument("study", type=Path)
+    parser.add_argument("--scenario")
+    parser.add_argument("--solver", default="default")
+    parser.add_argument("--deadline", type=float, default=900, metavar="SECONDS")
+    parser.add_argument(
+        "--solve-floor",
+        type=parse_floor,
+        action="append",
+        default=[],
+        metavar="[AREA=]SECONDS",
+        help="the least time that a call takes, in one area or in all the others",
+    )
+    parser.add_argument(
+        "--slow-from",
+        type=float,
+        default=0,
+        metavar="SECONDS",
+        help="when the floors of the named areas begin to apply",
+    )
+    parser.add_argument("--plot", type=Path, metavar="PNG", help="needs the extra `plots`")
+    return parser.parse_args()
+
+
+def parse_floor(text: str) -> tuple[str, float]:
+    area, _, seconds = text.rpartition("=")
+    return area, float(seconds)
+
+
+def make_floor(floors_s: dict[str, float], slow_from_s: float) -> Floor:
+    usual_s = floors_s.get("", 0)
+    return lambda area, now_s: floors_s.get(area, usual_s) if now_s >= slow_from_s else usual_s
+
+
+def report(study: Study, run: Rehearsal) -> int:
+    """Print the figures, and return the exit status."""
+    print(f"seconds    {run.seconds:.1f} ({run.processor_seconds:.1f} of processor time)")
+    print(f"rounds     {run.rounds}")
+    print("solves    ", ", ".join(f"{area} {count}" for area, count in run.solves.items()))
+    if run.result is None:
+        print(f"refused    {run.reason}")
+        return REFUSED
+    verdict = audit(study, run.result)
+    print(f"valid      {verdict.valid}")
+    if verdict.cost and run.gap_bound is not None:
+        print(f"cost       {verdict.cost:.2f}")
+        print(f"gap_bound  {run.gap_bound:.2f} ({run.gap_bound / verdict.cost:.4%})")
+    return 0 if verdict.valid else INVALID
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.plot:
+        from bench.convergence import plot  # before the run, in case matplotlib is missing
+    try:
+        study = load_study(arguments.study, arguments.scenario)
+    except InputError as error:
+        sys.exit(str(error))
+    floors_s = dict(arguments.solve_floor)
+    named = sorted(floors_s.keys() - {""})
+    if unknown := [area for area in named if area not in study.areas]:
+        sys.exit(f"--solve-floor: the study has no area {unknown[0]}")
+    floor = make_floor(floors_s, arguments.slow_from)
+    with TemporaryDirectory(prefix="tieline-rehearsal-") as scratch:
+        negotiator = build_negotiator(Path(scratch))
+        run = rehearse(study, Setting(negotiator, arguments.solver, arguments.deadline, floor))
+    if arguments.plot:
+        plot(run.history, named, arguments.plot)
+    return report(study, run)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
