@@ -49,7 +49,7 @@ class Diver:
     """Searches an area's commitments under one set of terms. Unless 0, `seed` varies its choices."""
 
     def __init__(self, solver: Relaxation, problem: AreaProblem, terms: Terms, seed: int) -> None:
-        self._solver, self._terms = solver, terms
+        self._solver, self.problem, self.terms = solver, problem, terms
         self.sizes_mw = np.array([unit.maximum_mw for unit in problem.units])
         self._random, self._spread = np.random.default_rng(seed), 0.5 * bool(seed)
         self._priorities = self.sizes_mw * self._random.lognormal(0, self._spread, len(problem.units))
@@ -57,7 +57,7 @@ class Diver:
 
     def solve(self, fixings: Fixings) -> Node:
         self.solves += 1
-        solution = self._solver.solve(self._terms, fixings)
+        solution = self._solver.solve(self.terms, fixings)
         return Node(solution.objective, fixings, solution)
 
     def fix(self, fixings: Fixings, choices: Iterable[tuple[Stretch, int]]) -> Node | None:

@@ -39,6 +39,16 @@ def polish(diver: Diver, best: Node) -> Node:
         fixings[:, start : regret.stop + POLISH_MARGIN_PERIODS] = FREE
         if root := diver.fix(fixings, [(regret, wanted)]):
             best = diver.search(root, best.objective - best.negligible, solves=0) or best
+    if best.objective - free.objective > knob("loose", 0.015) * abs(best.solution.cost):
+        on = best.solution.on > 0.5
+        fixings = on.astype(np.int8)
+        touched = (np.abs(free.solution.on - on) > NOISE).any(axis=1)
+        fixings[touched | (knob("allfree", 0) > 0)] = FREE
+        found = PlainRelaxation(diver.problem).commit(diver.terms, fixings, knob("milps", 4), gap=2e-3, start=on)
+        if found.on is not None and (found.on != on).any():
+            fixings = np.where((best.fixings != FREE) | (found.on != free.solution.on), found.on, FREE)
+            better = diver.solve(found.on.astype(np.int8))
+            best = min(best, better)
     return best
 
 
