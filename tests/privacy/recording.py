@@ -1,7 +1,7 @@
 """A real cluster is taken through every kind of run and failure, with its border recorded."""
 
 import json
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass, field
 from datetime import timedelta
@@ -112,12 +112,13 @@ class _Script:
         runs["day-ahead"] = self._run()
         results.save_run(cluster, runs["day-ahead"], result := cluster.folder / "result")
         self.recording.north_cost = audit(study, read_result(result)).area_costs["north"] or 0
-        runs["intraday"] = self._run(from_period=1)
         runs["what-if"] = self._run(what_if=True)
         for scenario in ("bad-patch", "stuck-unit", "short-area", "raising-solver"):
             runs[scenario] = self._run(scenario=scenario)
-        runs["lumpy-unit"] = self._run_until("lumpy-unit", _follows_a_recommitment())
-        runs["lying-solver"] = self._run_until("lying-solver", _is_a_rejection)
+        runs["lumpy-unit"] = self._run_until("lumpy-unit", border.Task.KIND_RECOMMIT)
+        runs["lying-solver"] = self._run_until("lying-solver", border.Task.KIND_CONFIRM)
+        # Only now, since the runs above can start warm from a day-ahead version alone.
+        runs["intraday"] = self._run(from_period=1)
         runs["killed-worker"] = self._run_past_a_death()
         self.recording.failures = {name: self._failure(run) for name, run in runs.items()}
 
@@ -127,44 +128,36 @@ class _Script:
     def _run(self, **request: Any) -> Run:
         return self.coordinator.follow(self.coordinator.submit(DEADLINE, **request))
 
-    def _run_until(self, scenario: str, awaited: Callable[[Message], bool]) -> Run:
-        """Cancels the run once such a message has crossed the north's border."""
+    def _run_until(self, scenario: str, kind: border.Task.Kind.ValueType) -> Run:
+        """Cancels the run once the north has answered such a task."""
         run = self.coordinator.submit(DEADLINE, scenario=scenario)
-        messages = self.recording.messages
-        eventually(lambda: any(area == "north" and awaited(m) for area, m in messages()))
+        eventually(lambda: self._answered(run, kind))
         return self.coordinator.cancel(run.id)
 
     def _run_past_a_death(self) -> Run:
         cluster = self.recording.cluster
         run = self.coordinator.submit(DEADLINE, scenario="killed-worker")
         eventually(lambda: not processes.find([cluster.node("north-worker-0")]))
-        eventually(lambda: self.coordinator.runs()[0].progress.round > 1)  # so it has a checkpoint
+        eventually(lambda: self.coordinator.runs()[0].progress.waiting_for)  # It has a checkpoint.
         nodes.up(cluster)
         return self.coordinator.follow(run)
+
+    def _answered(self, run: Run, kind: border.Task.Kind.ValueType) -> bool:
+        messages = [message for area, message in self.recording.messages() if area == "north"]
+        orders = (m for m in messages if isinstance(m, border.Instruction))
+        asked = {
+            (m.epoch, m.sequence)
+            for m in orders
+            if (m.order.brief.run, m.order.task.kind) == (run.id, kind)
+        }
+        return any(
+            isinstance(m, border.Report) and (m.epoch, m.sequence) in asked for m in messages
+        )
 
     def _failure(self, run: Run) -> str:
         with suppress(BadRequestError):
             return self.north.failure(run.id)
         return ""
-
-
-def _is_a_rejection(message: Message) -> bool:
-    rejected = border.Answer.STATUS_NOT_CONFIRMED
-    return isinstance(message, border.Report) and message.answer.status == rejected
-
-
-def _follows_a_recommitment() -> Callable[[Message], bool]:
-    """Given the messages in any order, and more than once, it knows the reply to such a task."""
-    asked = set()
-
-    def is_reply(message: Message) -> bool:
-        if isinstance(message, border.Instruction):
-            if message.order.task.kind == border.Task.KIND_RECOMMIT:
-                asked.add((message.epoch, message.sequence))
-            return False
-        return isinstance(message, border.Report) and (message.epoch, message.sequence) in asked
-
-    return is_reply
 
 
 def _decode(request: Half, response: Half) -> Iterator[Message]:
