@@ -5,9 +5,10 @@ import sys
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from bench.rehearsal import Floor, Rehearsal, Setting, build_negotiator, rehearse
 from tieline.area.audit import audit
 from tieline.study import InputError, Study, load_study
+
+from bench.rehearsal import Floor, Rehearsal, Setting, build_negotiator, rehearse
 
 INVALID, REFUSED = 1, 3
 
