@@ -12,8 +12,8 @@ import (
 // the others make up for whatever it could not do. Two calls are usually all that it gets.
 
 const (
-	// An anchored area's curve is this many times stiffer than if it could answer for itself.
-	anchorStiffening = 3
+	// An area that takes all its decisions at once should count on the others' help this much less.
+	loneStiffening = 3
 	// The weights of a vertical curve, in opening weights. Where the area has shown that it can go
 	// no further, it must prevail even over an anchored neighbour.
 	rigid, unyielding = 1e7, 1e11
@@ -26,20 +26,16 @@ func (r *Run) commitLaggards() bool {
 	done := func(a *area) bool { return a.Anchored || !r.lagging(a) }
 	for _, a := range r.Areas {
 		if !done(a) && idle(a) && a.Whole {
-			r.anchor(a)
+			a.anchor()
 		}
 	}
 	r.ask(func(a *area) *pb.Task {
 		if done(a) {
 			return nil
 		}
+		r.rescale(a, func(int) (float64, float64) { return loneStiffening, loneStiffening })
 		task := r.commitTask(a)
 		task.CommitShare, task.Polish = 1, true
-		for _, weights := range [][]float64{task.TieWeights, task.NetWeights} {
-			for i := range weights {
-				weights[i] *= knob("lone", 1)
-			}
-		}
 		return task
 	})
 	return r.every(done)
@@ -51,7 +47,7 @@ func (r *Run) reviewAnchors() {
 	for i, a := range r.Areas {
 		switch {
 		case !a.Anchored && r.lagging(a) && idle(a):
-			r.anchor(a)
+			a.anchor()
 		case a.Anchored && !r.lagging(a):
 			a.Anchored, a.Curve, a.Penalty = false, r.Settling.Start.Curves[i], r.Settling.Start.Penalties[i]
 		}
@@ -60,11 +56,8 @@ func (r *Run) reviewAnchors() {
 
 func anchored(a *area) bool { return a.Anchored }
 
-func (r *Run) anchor(a *area) {
+func (a *area) anchor() {
 	a.Anchored, a.Curve.ExportsMW, a.Confirmed = true, a.Latest.ExportsMW, false
-	r.rescale(a, func(int) (float64, float64) {
-		return knob("anchor", anchorStiffening), knob("anchor", anchorStiffening)
-	})
 }
 
 // followTargets presumes that an anchored area can meet its new targets. Confirming will tell.

@@ -18,6 +18,9 @@ type committing struct {
 }
 
 func (r *Run) startCommitting() {
+	if r.startScrutiny() {
+		return
+	}
 	r.Committing = committing{Passes: r.Committing.Passes + 1}
 	r.Committing.Length = min(int(knob("crounds", 16)), max(r.affordableRounds()/4, 2))
 	troubled := r.Repairing.Attempts

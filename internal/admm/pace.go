@@ -71,7 +71,7 @@ func (r *Run) tooStale() bool {
 		return !r.every(idle)
 	}
 	return slices.ContainsFunc(r.Areas, func(a *area) bool {
-		return a.Open != nil && r.Round >= a.Open.Round+uint32(knob("stale", mostStaleness))
+		return a.Open != nil && r.Round >= a.Open.Round+mostStaleness
 	})
 }
 

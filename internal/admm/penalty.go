@@ -57,7 +57,7 @@ func (p penalty) scaled(opening float64, factors func(t int) (net, split float64
 
 // noiseMW is the size of a move that says more of the breakpoints in a solver's piecewise-linear
 // penalty than of the area's costs.
-func noiseMW(capacityMW float64) float64 { return clamp(capacityMW/knob("noise", 200), 0.05, 2) }
+func noiseMW(capacityMW float64) float64 { return clamp(capacityMW/200, 0.05, 2) }
 
 // secantFactors compares the weights with the slopes that an area showed between two answers.
 // Each period is pooled with its neighbours, because a single period's cost is piecewise linear.

@@ -1,8 +1,6 @@
 package admm
 
-import (
-	pb "tieline/internal/gen/tieline/v1"
-)
+import pb "tieline/internal/gen/tieline/v1"
 
 const (
 	// An area's curve moves this share of the way from its terms to its answer. One half is ADMM
@@ -10,9 +8,9 @@ const (
 	plainStep   = 0.5
 	pricingStep = 0.75
 	// A weight moves by this power of its secant estimate at first, and by half of that after so
-	// many sweeps. The moves must fade for ADMM's convergence proof to apply (He et al. 2000).
+	// many solves. The moves must fade for ADMM's convergence proof to apply (He et al. 2000).
 	openingTrust = 0.5
-	fadingSweeps = 20
+	fadingSolves = 20
 	// A slow area's calls are precious, so the others get this many rounds to respond to each.
 	restRounds = 3
 	// After so many sweeps that brought the flows no closer, the run waits for every answer.
@@ -61,9 +59,6 @@ func (r *Run) price() {
 		r.startCold()
 		return
 	}
-	if knob("refeed", 0) == 1 {
-		r.refeed()
-	}
 	r.clear()
 	together := r.every(idle) && r.rested()
 	if together && r.every(func(a *area) bool { return a.Asked }) && r.endSweep() {
@@ -77,20 +72,6 @@ func (r *Run) price() {
 	})
 }
 
-// refeed is the usual asynchronous ADMM, for comparison: an area that has not answered is taken to
-// have given its last flows again, and its multipliers move as if it had.
-func (r *Run) refeed() {
-	for _, a := range r.Areas {
-		if r.StageRounds == 0 || a.Open == nil && a.AnsweredIn == r.Round {
-			continue
-		}
-		prices := tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
-			return a.Terms.Multipliers[i][t] + a.Penalty.slope(a.Latest.ExportsMW, a.Terms.ExportsMW, i, t)
-		})
-		a.Curve = a.Terms.toward(point{a.Latest.ExportsMW, prices}, plainStep)
-	}
-}
-
 // sparing reports whether the area is called only once a sweep. Such areas keep in step, or no
 // moment might come at which all are free for the stopping test.
 func (r *Run) sparing(a *area) bool { return r.lagging(a) || r.outpaced(a.Pace.Latest) }
@@ -98,7 +79,7 @@ func (r *Run) sparing(a *area) bool { return r.lagging(a) || r.outpaced(a.Pace.L
 // rested reports whether the others, if there are any, have responded to the slow areas' answers.
 func (r *Run) rested() bool {
 	return r.Pricing.astray() || r.every(r.sparing) || r.every(func(a *area) bool {
-		return !r.sparing(a) || r.Round >= a.AnsweredIn+uint32(knob("rest", restRounds))
+		return !r.sparing(a) || r.Round >= a.AnsweredIn+restRounds
 	})
 }
 
@@ -113,7 +94,6 @@ func (r *Run) endSweep() bool {
 	if mismatch := r.valuedMismatch(); p.Sweeps == 1 || mismatch < p.LeastMismatch {
 		p.LeastMismatch, p.Setbacks = mismatch, 0
 	}
-	trace("sweep %d price %d: mismatch %.2f MW, valued %.5f, product %.5f", p.Sweeps, r.Round, r.mismatchMW(), r.valuedMismatch()/r.valueTraded(), r.estimatedGap()/r.valueTraded())
 	switch {
 	case p.Sweeps >= p.NextCheck && r.worthChecking():
 		p.Prices = r.meanMultipliers()
@@ -132,17 +112,14 @@ func (r *Run) endSweep() bool {
 // learn moves an area's curve toward its answer, and its penalty toward the slopes between its
 // last two answers.
 func (r *Run) learn(a *area, asked, previous point) {
-	step := pricingStep
-	if r.sparing(a) {
-		step = knob("slowstep", pricingStep)
+	if r.Stage == stageScrutinise {
+		a.Curve = asked.toward(a.Latest, plainStep)
+		r.tighten(a, asked)
+		return
 	}
-	a.Curve = asked.toward(a.Latest, step)
+	a.Curve = asked.toward(a.Latest, pricingStep)
 	if len(a.Ends) > 0 {
-		age := float64(r.Pricing.Sweeps + 2)
-		if knob("oldfade", 1) == 1 {
-			age = float64(a.Solves)
-		}
-		trust := openingTrust / (1 + age/fadingSweeps)
+		trust := openingTrust / (1 + float64(a.Solves)/fadingSolves)
 		r.rescale(a, a.Penalty.secantFactors(previous, a.Latest, noiseMW(a.CapacityMW), trust))
 	}
 }

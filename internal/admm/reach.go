@@ -14,12 +14,16 @@ const (
 	runawayFactor = 20
 	// The areas' excesses must add up to more than their solvers' tolerances.
 	provenExcessMW = 0.01
+	// A scrutiny lasts at most so many rounds, and tries a proof after every few.
+	mostScrutinyRounds, roundsPerTry = 40, 3
 )
 
 // reaching is a try at proving that even the relaxation has no agreement.
 type reaching struct {
 	Direction table
 	Resume    stage
+	// ScrutinyRounds is zero unless a scrutiny has begun. A run has one at most.
+	ScrutinyRounds int
 }
 
 // suspect reports whether an area is short, or a multiplier is running away.
@@ -39,6 +43,40 @@ func largest(m table) float64 {
 	return size
 }
 
+// startScrutiny reports whether the run turns back to ask if even the relaxation can agree. Pricing
+// stops on money, so a lack of a few MW in a large system can pass unseen. That is worth finding out
+// once the first commitments have come to nothing, and not before.
+func (r *Run) startScrutiny() bool {
+	if r.Committing.Passes == 0 || r.Agreement != nil || r.Reaching.ScrutinyRounds > 0 ||
+		r.hurried() || slices.ContainsFunc(r.Areas, r.lagging) {
+		return false
+	}
+	for _, a := range r.Areas {
+		a.Anchored = false
+	}
+	r.restore(r.Pricing.Converged)
+	r.enter(stageScrutinise)
+	return true
+}
+
+// scrutinise settles the relaxation, with growing weights, until it agrees or its prices run away.
+func (r *Run) scrutinise() {
+	if !r.every(idle) {
+		return
+	}
+	r.clear()
+	rounds := r.Reaching.ScrutinyRounds
+	switch {
+	case rounds > 0 && r.mismatchMW() <= toleratedMW && !r.anywhere((*area).shortIn), rounds >= mostScrutinyRounds:
+		r.startCommitting()
+	case r.StageRounds >= roundsPerTry && r.suspect():
+		r.tryToDisprove(stageScrutinise)
+	default:
+		r.Reaching.ScrutinyRounds++
+		r.ask(func(a *area) *pb.Task { return a.task(pb.Task_KIND_PRICE) })
+	}
+}
+
 // tryToDisprove takes the runaway multipliers as a direction. When no agreement exists they grow
 // along one that separates the areas' feasible sets (Banjac et al. 2019). The ordinary prices
 // beside them would only blur it.
@@ -49,12 +87,13 @@ func (r *Run) tryToDisprove(resume stage) {
 	}
 	prices := r.meanMultipliers()
 	size := largest(prices)
-	r.Reaching = reaching{Resume: resume, Direction: tabulate(len(r.Ties), r.Periods, func(k, t int) float64 {
+	r.Reaching.Resume = resume
+	r.Reaching.Direction = tabulate(len(r.Ties), r.Periods, func(k, t int) float64 {
 		if math.Abs(prices[k][t]) <= max(0.05*size, 0.25*runawayFactor*r.TypicalPrice) {
 			return 0
 		}
 		return prices[k][t] / size
-	})}
+	})
 	r.enter(stageReach)
 }
 

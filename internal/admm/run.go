@@ -80,6 +80,7 @@ const (
 	stagePrice
 	stageBound
 	stageReach
+	stageScrutinise
 	stageCommit
 	stageSettle
 	stageRepair
@@ -156,6 +157,8 @@ func (r *Run) advance() {
 		r.bound()
 	case stageReach:
 		r.reach()
+	case stageScrutinise:
+		r.scrutinise()
 	case stageCommit:
 		r.commit()
 	case stageSettle:
@@ -253,13 +256,14 @@ func (r *Run) Progress() *pb.Progress {
 }
 
 var publicStages = map[stage]pb.Progress_Stage{
-	stageOpen:    pb.Progress_STAGE_PRICE,
-	stagePrice:   pb.Progress_STAGE_PRICE,
-	stageBound:   pb.Progress_STAGE_PRICE,
-	stageKeep:    pb.Progress_STAGE_PRICE,
-	stageCommit:  pb.Progress_STAGE_COMMIT,
-	stageRepair:  pb.Progress_STAGE_COMMIT,
-	stageSettle:  pb.Progress_STAGE_SETTLE,
-	stageConfirm: pb.Progress_STAGE_CONFIRM,
-	stageDone:    pb.Progress_STAGE_PUBLISH,
+	stageOpen:       pb.Progress_STAGE_PRICE,
+	stagePrice:      pb.Progress_STAGE_PRICE,
+	stageBound:      pb.Progress_STAGE_PRICE,
+	stageKeep:       pb.Progress_STAGE_PRICE,
+	stageScrutinise: pb.Progress_STAGE_PRICE,
+	stageCommit:     pb.Progress_STAGE_COMMIT,
+	stageRepair:     pb.Progress_STAGE_COMMIT,
+	stageSettle:     pb.Progress_STAGE_SETTLE,
+	stageConfirm:    pb.Progress_STAGE_CONFIRM,
+	stageDone:       pb.Progress_STAGE_PUBLISH,
 }

@@ -34,7 +34,6 @@ func (r *Run) pricesConverged() bool {
 	for _, a := range r.Areas {
 		sum += a.Residual
 	}
-	trace("residual %.5f", sum/r.valueTraded())
 	leniency := r.leniency()
 	if slices.ContainsFunc(r.Areas, r.lagging) {
 		leniency = max(leniency, hurriedLeniency) // to fail would cost it the calls that repairs need
@@ -51,7 +50,7 @@ func (r *Run) leniency() float64 {
 	case r.hurried():
 		leniency = hurriedLeniency
 	case r.brisk():
-		leniency = knob("blen", briskLeniency)
+		leniency = briskLeniency
 	case slices.ContainsFunc(r.Areas, r.lagging):
 		leniency = laggingLeniency
 	}
