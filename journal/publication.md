@@ -66,4 +66,4 @@ plan for each open run, which makes it ask until they end.
   flows but no plan.
 - If the coordinator and the areas at both ends of a tie are all restored, a version that only the
   other areas have cannot be made whole. It becomes void at the coordinator, while those areas still
-  show their part of it. The simulator's random schedules restore one group at a time.
+  show their part of it. The simulator's random schedules restore at most one area.

@@ -1,0 +1,72 @@
+# Reviewing the fault tests and the protocols
+
+A reader who had written none of the code checked each fault test that had been changed, and then
+looked for lost data, wrong answers, exits and hangs. Each bug below was reproduced before it was fixed.
+
+## Bugs found
+
+### 1. One damaged disk could lose an acknowledged write (fixed in 20ad837)
+
+`TestInspectionSurvivesAnyDamage` had been narrowed from "no record is lost unnoticed" to "none is
+changed", because one damaged database in 2,000 passed with records missing. The old test was right. With
+one record removed from the leader's database and the group started cold, that member kept its own
+database and answered without the write: `TestAColdGroupKeepsEveryWrite/record_lost`.
+
+| Option | Verdict |
+|---|---|
+| A running digest, updated in each transaction | Exact. But etcd cannot add, so every write would read and compare one key, and writes would conflict with each other. A deletion would need a put, which a full store refuses. |
+| Compare with the peers | After a crash their databases stand at different entries. They can be compared only once etcd has replayed the log, and by then a member that was behind has copied the bad one. |
+| Recognise a copied file by its inode | Says nothing of damage in place, and makes a folder that was honestly moved count as lost. |
+| **A census: each second, a digest of the keys and their revisions, written with the database** | Chosen. Local, so it needs no log entry and no leader. Revisions after it must follow without a gap. |
+
+The census is now what makes etcd write its database, so that nearly every state of the file ends in one.
+Compaction stays a second behind, since a census can be checked only while its revision is kept.
+
+| | Before | With the census |
+|---|---|---|
+| Copies of a database in use, each paused for 1 to 4 s halfway, that passed with the wrong records | 8 of 600 | 0 of 600 |
+| Randomly damaged databases that passed with records missing | 1 of 2,000 | 0 of 4,000 |
+
+The danger of such a check is that it condemns good disks, since that could stop a whole group. In the
+trials below and in `TestNoAcknowledgedWriteIsLostUnderFaults`, it condemned none.
+
+What remains: records after the last census, if the very last are lost; and the second in which a member
+that is catching up has compacted past its census.
+
+### 2. A second restore could void a version that an area was serving (fixed in 72ff2ad)
+
+The random schedules restored one group once. Restoring twice broke them within 213 seeds. The first
+restore had added a void number and a repeat, and only one area had installed them. The second then tried
+to rebuild the repeat from the areas' parts, as if all had voted for it, and gave it up. A repeat needs no
+parts: its content is in the ledger. `TestSchedulesWithTwoRestores` now loses the coordinator, an area or both,
+twice.
+
+A wrong guess: the first failure, at seed 18, was the simulator's own. It let a restored group write into
+its backup.
+
+### 3. Enough open runs could hang a failover (fixed in d44ac16)
+
+A new leader read each open run separately, within one errand that times out after 5 s and then starts
+again. Each read is a round trip between replicas. With 100 runs it made 104 reads before its first order:
+at 50 ms between sites that never ends, and 41 runs would add 2 s to each failover (arithmetic, not measured).
+An area's inquiry, the list of runs and a recollection had the same shape. Each now takes a few reads. The
+simulator missed it because its errands have no time-out, so the test counts reads.
+
+## The changed tests
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| Damaged databases | No. | No: see bug 1. The old assertion is back. |
+| The story of a non-finite answer became two | Yes. It expected the run to wait for its deadline, and a rejected answer now fails at once. | Yes. They fail when any of these is removed: the check for finite numbers, ordering the task again, and the checks of a report's epoch, sequence and kind. |
+| The simulator's faults were changed in the edit that fixed its first bug | It should not have been done in one edit. The earlier mix was never committed, and a guess at it did not reproduce seed 7005. | The mix still finds that bug when it is put back, though only at seed 16,589, beyond the 10,000 in the tests; a story covers it. With a restore in every schedule it takes 662 seeds. The fixed code passed 30,000 of those, and 30,000 with restores at set times only. |
+| Malformed answers on a real cluster | Yes, for the same reason as the story. | Yes. The refusal needs all three to be rejected. |
+| The search of the coordinator's files looked for a tie's limit instead of a price | Yes: a short run may write no checkpoint. | No. The limit is in the grid's record, so nothing showed that checkpoints could be read. A worker now dies once the prices are known, which makes a checkpoint certain, and the test looks for both. |
+
+## Trials from outside
+
+Through the command line alone, on two areas with groups of three and of five, seven times each: a majority
+of every group killed; everything killed; a minority restarted; a minority wiped while another member was
+paused; a minority rolled back to copies taken in use, in a blackout; a write on a bare majority, part of
+which was then rolled back, in a blackout; and `down` and `up`. In four of the seven the solvers were slowed, so that the
+faults fell in mid-run. Every run committed, the numbers ran on
+without a gap, and every replica then gave the latest version.
