@@ -7,6 +7,16 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 )
 
+const (
+	// As shares of the value traded. A wide gap earns more passes through the commit stage while
+	// nobody would notice the wait, and a very wide one even then.
+	wideGap, veryWideGap = 0.02, 0.1
+	unnoticedWait        = 3 * time.Second
+	mostPasses           = 6
+	// Between agreements, a MW of mismatch counts as this many typical prices.
+	mismatchPrice = 100
+)
+
 // An agreement is an Agreement over the periods that the run may change.
 type agreement struct {
 	FlowsMW       table
@@ -22,7 +32,7 @@ type agreement struct {
 // central optimum. A residual is f(x) + λ·x less that bound, so the residuals less Σ λ·x, which is
 // the value of the remaining mismatch, bound the schedule's excess cost.
 func (r *Run) agreementNow() *agreement {
-	found := &agreement{MismatchValue: 100 * r.TypicalPrice * r.totalMismatchMW()}
+	found := &agreement{MismatchValue: mismatchPrice * r.TypicalPrice * r.totalMismatchMW()}
 	found.FlowsMW = r.sumByTie(func(a *area, i, t int) float64 {
 		return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] / 2
 	})
@@ -35,7 +45,8 @@ func (r *Run) agreementNow() *agreement {
 	return found
 }
 
-// keepIfBetter makes the confirmed answers the run's agreement, unless it has a better one.
+// keepIfBetter makes the confirmed answers the run's agreement, unless it has a better one. The
+// base version yields only to one that is cheaper whatever the rounding of the residuals.
 func (r *Run) keepIfBetter() {
 	found, best := r.agreementNow(), r.Agreement
 	if best == nil || found.score() < best.score() && (!r.kept() || found.GapBound < best.GapBound/roundingFactor) {
@@ -52,14 +63,23 @@ func (r *Run) conclude() {
 		r.takeLongWay()
 		return
 	}
-	wide := r.Agreement.GapBound > knob("wide", 0.02)*r.Pricing.Traded
-	ample := r.Span-r.Left < min(r.Span/4, time.Duration(knob("extra", 3)*1e9)) && r.every(func(a *area) bool { return !r.lagging(a) })
-	veryWide := r.Agreement.GapBound > knob("verywide", 0.1)*r.Pricing.Traded && r.Committing.Passes < 2 && r.Left > r.Span/2 && r.every(func(a *area) bool { return !r.lagging(a) })
-	if veryWide || wide && ample && r.Committing.Passes < int(knob("passes", 6)) {
+	if r.worthAnotherPass() {
 		r.startCommitting()
 	} else {
 		r.finish()
 	}
+}
+
+// worthAnotherPass weighs the gap against the wait. Much of a wide gap may be the relaxation's own,
+// so the run cannot know that there is anything to gain.
+func (r *Run) worthAnotherPass() bool {
+	if r.Left < r.Span/2 || slices.ContainsFunc(r.Areas, r.lagging) {
+		return false
+	}
+	gap, passes := r.Agreement.GapBound/r.Pricing.Traded, r.Committing.Passes
+	unnoticed := r.Span-r.Left < min(unnoticedWait, r.Span/4)
+	return gap > wideGap && unnoticed && passes < mostPasses ||
+		gap > veryWideGap*float64(passes*passes) && passes < mostPasses/2
 }
 
 func (r *Run) publishable(found *agreement) *Agreement {

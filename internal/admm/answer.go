@@ -153,11 +153,9 @@ func (r *Run) absorb(a *area, task *pb.Task, answer *pb.Answer) {
 		r.learn(a, r.readPoint(a, task.GetTargetsMw(), task.GetMultipliers()), previous)
 	default:
 		asked := r.readPoint(a, task.GetTargetsMw(), task.GetMultipliers())
-		a.Curve = asked.toward(a.Latest, knob("theta2", plainStep))
+		a.Curve = asked.toward(a.Latest, plainStep)
 		if kind == pb.Task_KIND_SETTLE {
 			r.tighten(a, asked)
-		} else {
-			r.resist(a, asked)
 		}
 	}
 }

@@ -20,11 +20,12 @@ func (r *Run) confirm() {
 	if !r.every(idle) || r.resettle() {
 		return
 	}
-	if r.StageRounds > 0 && r.confirmed() && r.mismatchMW() <= toleratedMW {
-		r.keepIfBetter()
+	agreed := r.confirmed() && r.mismatchMW() <= toleratedMW
+	if agreed {
 		r.Settling.Agreed = true
+		r.keepIfBetter()
 	}
-	if r.StageRounds == 0 || r.confirmed() && r.mismatchMW() > exactMW && r.StageRounds < mostConfirmPasses {
+	if r.StageRounds == 0 && !agreed || r.confirmed() && r.mismatchMW() > exactMW && r.StageRounds < mostConfirmPasses {
 		r.yield()
 		r.ask(func(a *area) *pb.Task {
 			if a.Confirmed && (a.within(exactMW/2) || a.Anchored) {
@@ -32,14 +33,13 @@ func (r *Run) confirm() {
 			}
 			return a.confirmation()
 		})
-		if !r.every(idle) {
-			return
-		}
 	}
-	if r.StageRounds == 0 && r.mismatchMW() <= toleratedMW { // all had confirmed before
-		r.keepIfBetter()
-		r.Settling.Agreed = true
+	if r.every(idle) {
+		r.leaveConfirming()
 	}
+}
+
+func (r *Run) leaveConfirming() {
 	trace("confirm %d: valid %v mismatch %.4f", r.Round, r.confirmed(), r.mismatchMW())
 	switch {
 	case r.Settling.GoalMW > finelySettledMW && (!r.confirmed() || r.totalMismatchMW() > toleratedMW):

@@ -6,7 +6,8 @@
 // the ties' limits, and the result is the next round's targets and multipliers. A run moves through
 //
 //	price ⇄ bound → commit → settle → confirm
-//	                  ↑ repair ─┘
+//	                           ⇅
+//	                         repair
 //
 // with a file for each stage. docs/method.md has the mathematics.
 //

@@ -6,14 +6,24 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 )
 
+// With every commitment fixed the problem is convex again. In the third stage the weights grow
+// until every area is at its targets, or until it is plain that these commitments cannot agree.
 const (
-	settledMW         = 0.2
-	finelySettledMW   = 0.02
+	// Areas this near their targets go on to confirm. If that fails they settle finely.
+	settledMW       = 0.2
+	finelySettledMW = 0.02
+	// The dive's penalties are softened first, so that flows can still move to where they are cheaper.
+	settlingSoftening = 0.3
+	// A weight grows by the first factor where an area is off its targets, and by the second where
+	// it has not closed a fifth of the distance since its last answer.
+	steadyGrowth, stalledGrowth = 1.5, 2.5
+	// A multiplier this many times its usual size shows a gap that no price will close. In the first
+	// rounds it may only be overshooting; by the last, any gap counts.
+	strainedPrices    = 15
 	leastSettleRounds = 5
 	mostSettleRounds  = 50
 )
 
-// settling is the state of the third stage. With every commitment fixed the problem is convex again.
 type settling struct {
 	Start     *snapshot
 	GoalMW    float64
@@ -22,8 +32,8 @@ type settling struct {
 }
 
 func (r *Run) startSettling() {
-	r.stiffen(knob("relax", 0.3))
-	r.Settling = settling{Start: r.snapshot(), GoalMW: knob("goal", settledMW)}
+	r.stiffen(settlingSoftening)
+	r.Settling = settling{Start: r.snapshot(), GoalMW: settledMW}
 	r.enter(stageSettle)
 }
 
@@ -34,11 +44,11 @@ func (r *Run) settle() {
 	r.reviewAnchors()
 	r.clear()
 	trace("settle %d: mismatch %.2f MW, valued %.5f, dual %.5f", r.Round, r.mismatchMW(), r.valuedMismatch()/r.valueTraded(), r.estimatedGap()/r.valueTraded())
+	answered := r.StageRounds > 0 || r.every(anchored)
 	switch {
-	case (r.StageRounds > 0 || r.every(anchored)) && !r.anywhere(r.unsettled),
-		r.StageRounds >= mostSettleRounds/2 && r.mismatchMW() <= settledMW && !r.anywhere((*area).shortIn):
+	case answered && r.settled():
 		r.enter(stageConfirm)
-	case (r.StageRounds > 0 || r.every(anchored)) && r.anywhere(r.stuck):
+	case answered && r.anywhere(r.stuck):
 		r.startRepairing()
 	default:
 		r.ask(func(a *area) *pb.Task {
@@ -62,12 +72,18 @@ func (r *Run) tighten(a *area, asked point) {
 		case offMW[t] <= r.Settling.GoalMW/2:
 			return 1, 1
 		case a.WasOffMW != nil && offMW[t] > 0.8*a.WasOffMW[t]:
-			return knob("grow2", 2.5), knob("grow2", 2.5)
+			return stalledGrowth, stalledGrowth
 		default:
-			return knob("grow", 1.5), knob("grow", 1.5)
+			return steadyGrowth, steadyGrowth
 		}
 	})
 	a.WasOffMW = offMW
+}
+
+// settled reports whether to try confirming: at the goal, or near it after many rounds.
+func (r *Run) settled() bool {
+	lingering := r.StageRounds >= mostSettleRounds/2 && r.mismatchMW() <= settledMW
+	return !r.anywhere(r.unsettled) || lingering && !r.anywhere((*area).shortIn)
 }
 
 func (r *Run) unsettled(a *area, t int) bool {
@@ -76,13 +92,14 @@ func (r *Run) unsettled(a *area, t int) bool {
 
 // stuck reports whether the commitments, the area's own or others', keep it from its targets.
 func (r *Run) stuck(a *area, t int) bool {
-	return a.shortIn(t) || r.unsettled(a, t) && (r.strain(a, t) > 1 && r.StageRounds >= leastSettleRounds || r.StageRounds >= mostSettleRounds || r.Settling.Exhausted)
+	exhausted := r.Settling.Exhausted || r.StageRounds >= mostSettleRounds
+	return a.shortIn(t) || r.unsettled(a, t) && (r.strain(a, t) > 1 || exhausted)
 }
 
 // strain says how far the area's multipliers have run from the relaxation's. With no agreement
 // in reach they grow without limit, in every area that could help and in no other.
 func (r *Run) strain(a *area, t int) float64 {
-	if a.Anchored {
+	if a.Anchored || r.StageRounds < leastSettleRounds {
 		return 0
 	}
 	strain := 0.0
@@ -90,7 +107,7 @@ func (r *Run) strain(a *area, t int) float64 {
 		strain = max(strain, math.Abs(a.Terms.Multipliers[i][t])/r.usualPrice(a, i, t))
 	}
 	// After a repair that did not help, allow that the price may truly be that high.
-	return strain / (knob("strain", 15) * float64(1+min(r.Repairing.Attempts[t], 10)))
+	return strain / (strainedPrices * float64(1+min(r.Repairing.Attempts[t], 10)))
 }
 
 func (a *area) shortIn(t int) bool { return len(a.Short) > 0 && a.Short[t] }

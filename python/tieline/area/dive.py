@@ -1,7 +1,6 @@
 """From fractional commitments to whole ones, by fixing a few and solving again."""
 
 import heapq
-import os
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
 
@@ -19,13 +18,8 @@ from tieline.solvers.relaxation import (
     Terms,
 )
 
-
-def knob(name: str, value: float) -> float:
-    return float(os.environ.get("K_" + name, value))
-
-
 # A rounding that costs less than this share of the area's cost is not worth trying the other way.
-NEGLIGIBLE_SHARE = knob("negl", 1e-5)
+NEGLIGIBLE_SHARE = 1e-5
 
 
 @dataclass(frozen=True, order=True)
@@ -46,18 +40,20 @@ class Node:
 
 
 class Diver:
-    """Searches an area's commitments under one set of terms. Unless 0, `seed` varies its choices."""
+    """Searches an area's commitments under one set of terms. A seed but 0 varies its choices."""
 
     def __init__(self, solver: Relaxation, problem: AreaProblem, terms: Terms, seed: int) -> None:
-        self._solver, self.problem, self.terms = solver, problem, terms
+        self._solver, self._terms = solver, terms
         self.sizes_mw = np.array([unit.maximum_mw for unit in problem.units])
         self._random, self._spread = np.random.default_rng(seed), 0.5 * bool(seed)
-        self._priorities = self.sizes_mw * self._random.lognormal(0, self._spread, len(problem.units))
+        self._priorities = self.sizes_mw * self._random.lognormal(
+            0, self._spread, len(problem.units)
+        )
         self.solves = 0
 
     def solve(self, fixings: Fixings) -> Node:
         self.solves += 1
-        solution = self._solver.solve(self.terms, fixings)
+        solution = self._solver.solve(self._terms, fixings)
         return Node(solution.objective, fixings, solution)
 
     def fix(self, fixings: Fixings, choices: Iterable[tuple[Stretch, int]]) -> Node | None:
@@ -71,10 +67,10 @@ class Diver:
             return None
 
     def advance(self, node: Node, share: float) -> Node:
-        """Decide the given share of what is fractional, and more while that costs next to nothing."""
+        """Decide the given share of what is fractional, and more while that is nearly free."""
         goal_mw = (1 - share) * self._undecided_mw(node)
         for node, sibling in self._descend(node):  # noqa: B020
-            if (sibling or not knob("free", 1)) and self._undecided_mw(node) <= goal_mw:
+            if sibling and self._undecided_mw(node) <= goal_mw:
                 break
         return node
 
@@ -117,11 +113,13 @@ class Diver:
                 node, sibling = self._branch(node, chosen[0], rounded)
             yield node, sibling
 
-    def _branch(self, node: Node, stretch: Stretch, rounded: Node | None) -> tuple[Node, Node | None]:
+    def _branch(
+        self, node: Node, stretch: Stretch, rounded: Node | None
+    ) -> tuple[Node, Node | None]:
         """Try a stretch the other way too. Return the cheaper branch, then the dearer."""
         other = self.fix(node.fixings, [(stretch, ON + OFF - _nearest(stretch))])
         if rounded and other:
-            odds = self._random.lognormal(0, knob("odds", 2) * self._spread)
+            odds = self._random.lognormal(0, 2 * self._spread)
             if rounded.objective - node.objective <= odds * (other.objective - node.objective):
                 return rounded, other
             return other, rounded
@@ -139,8 +137,7 @@ class Diver:
     def _most_pressing(self, node: Node) -> list[Stretch]:
         """The most doubtful stretch of each fractional unit, largest unit first."""
         on = node.solution.on
-        key = (lambda s: s.fraction) if knob("order", 3) == 0 else (lambda s: s.doubt)
-        by_doubt = sorted(stretches(on, fractional(on)), key=key)
+        by_doubt = sorted(stretches(on, fractional(on)), key=lambda stretch: stretch.doubt)
         by_unit = {stretch.unit: stretch for stretch in by_doubt}
         return sorted(by_unit.values(), key=lambda stretch: -self._priorities[stretch.unit])
 

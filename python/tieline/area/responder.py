@@ -10,13 +10,13 @@ import numpy as np
 from tieline.area.assemble import assemble_plan
 from tieline.area.build import build_problem
 from tieline.area.dive import Diver
-from tieline.area.revision import polish, recommit, recommit_exactly
-from tieline.area.stretch import fractional
 from tieline.area.inputs import AreaInputs
 from tieline.area.problem import AreaProblem, InfeasibleAreaError
+from tieline.area.revision import polish, recommit, recommit_exactly
 from tieline.area.rounding import round_off
 from tieline.area.standing import standing_plan
 from tieline.area.state import State
+from tieline.area.stretch import fractional
 from tieline.area.terms import TermsReader
 from tieline.area.validator import validate
 from tieline.solvers.choice import choose_solver
@@ -36,7 +36,7 @@ class Responder:
         self._make_solver = choose_solver(solver)
 
     def answer(self, job: Job) -> FinishJobRequest:
-        """Do the job. An error becomes a bare status, and its text goes no further than the gateway."""
+        """Do the job. An error becomes a bare status; its text goes only to the gateway."""
         try:
             reply = self._dispatch(job)
         except InputError as error:
@@ -131,7 +131,7 @@ class Responder:
         plan = assemble_plan(self._inputs, self._problem, solution)
         verdict = validate(self._inputs, plan)
         reply = self._offer(task, state, solution)
-        if verdict.violations:
+        if verdict.violations or verdict.cost is None:
             reply.answer.status = Answer.STATUS_NOT_CONFIRMED
             reply.failure = "\n".join(map(str, verdict.violations))
         else:

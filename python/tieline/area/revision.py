@@ -1,55 +1,54 @@
-"""Second thoughts about a whole commitment. Neither kind ever returns a worse one."""
+"""Second thoughts about a whole commitment. None of them returns a worse one."""
 
 import numpy as np
 
-from tieline.area.dive import Diver, Node, knob
+from tieline.area.dive import Diver, Node
 from tieline.area.problem import AreaProblem
-from tieline.area.stretch import NOISE, stretches, windows
+from tieline.area.stretch import NOISE, Stretch, stretches, windows
 from tieline.arrays import Bools
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.relaxation import FREE, OFF, ON, Terms
 
-POLISH_SOLVES = int(knob("psolves", 60))
-POLISH_MARGIN_PERIODS = int(knob("pmargin", 2))
-# An area this close to its own relaxation, as a share of its cost, has nothing to regret.
-CONTENT_SHARE = knob("content", 3e-4)
+# An area polishes for as many solves as its distance from its own relaxation is worth, that
+# distance being a share of its cost. Nearer than the last share, it has nothing to regret.
+POLISH_SOLVES = ((0.015, 250), (3e-4, 60))
+POLISH_MARGIN_PERIODS = 2
+WINDOW_SOLVES = 40
 EXACT_SEARCH_S = 5
-WINDOW_SOLVES = int(knob("wsolves", 40))
 
 
 def polish(diver: Diver, best: Node) -> Node:
-    """Reverse decisions that today's prices regret, the largest first, and decide afresh around them."""
-    limit = diver.solves + POLISH_SOLVES
+    """Reverse the decisions that the prices now regret, and decide afresh around each."""
+    started = diver.solves
     free = diver.solve(np.full_like(best.fixings, FREE))
-    difference = free.solution.on - best.solution.on
-    regrets = sorted(
-        stretches(difference / 2 + 0.5, (np.abs(difference) > NOISE) & (best.fixings != FREE)),
-        key=lambda s: -diver.sizes_mw[s.unit] * abs(s.fraction - 0.5) * (s.stop - s.start) ** knob("plen", 0.5),
-    )
-    for regret in regrets:
-        content = best.objective - free.objective <= CONTENT_SHARE * abs(best.solution.cost)
-        if content or diver.solves >= limit:
+    for regret in _regrets(diver, best, free):
+        if diver.solves - started >= _worthwhile_solves(best, free):
             break
-        wanted = ON if regret.fraction > 0.5 else OFF
+        wanted = ON if regret.fraction > 0 else OFF
         if (best.solution.on[regret.unit, regret.periods].round() == wanted).all():
-            continue
+            continue  # an earlier reversal has seen to it
         fixings = best.fixings.copy()
         fixings[regret.unit] = FREE
         start = max(regret.start - POLISH_MARGIN_PERIODS, 0)
         fixings[:, start : regret.stop + POLISH_MARGIN_PERIODS] = FREE
         if root := diver.fix(fixings, [(regret, wanted)]):
             best = diver.search(root, best.objective - best.negligible, solves=0) or best
-    if best.objective - free.objective > knob("loose", 0.015) * abs(best.solution.cost):
-        on = best.solution.on > 0.5
-        fixings = on.astype(np.int8)
-        touched = (np.abs(free.solution.on - on) > NOISE).any(axis=1)
-        fixings[touched | (knob("allfree", 0) > 0)] = FREE
-        found = PlainRelaxation(diver.problem).commit(diver.terms, fixings, knob("milps", 4), gap=2e-3, start=on)
-        if found.on is not None and (found.on != on).any():
-            fixings = np.where((best.fixings != FREE) | (found.on != free.solution.on), found.on, FREE)
-            better = diver.solve(found.on.astype(np.int8))
-            best = min(best, better)
     return best
+
+
+def _regrets(diver: Diver, best: Node, free: Node) -> list[Stretch]:
+    """The fixings that the relaxation would change, and by what fraction, largest first."""
+    change = free.solution.on - best.solution.on
+    regretted = (np.abs(change) > NOISE) & (best.fixings != FREE)
+    return sorted(
+        stretches(change, regretted),
+        key=lambda s: -diver.sizes_mw[s.unit] * abs(s.fraction) * (s.stop - s.start) ** 0.5,
+    )
+
+
+def _worthwhile_solves(best: Node, free: Node) -> int:
+    distance, cost = best.objective - free.objective, abs(best.solution.cost)
+    return next((solves for share, solves in POLISH_SOLVES if distance > share * cost), 0)
 
 
 def recommit(diver: Diver, on: Bools, released: Bools) -> Node:

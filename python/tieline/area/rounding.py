@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from tieline.area.dive import Diver, Node, knob
+from tieline.area.dive import Diver, Node
 from tieline.area.stretch import fractional, stretches
 from tieline.solvers.relaxation import OFF, ON
 
 # A step that costs more than this share of the area's cost is taken again in smaller ones.
-TOLERATED_SHARE = knob("tolr", 1e-4)
+TOLERATED_SHARE = 1e-4
 
 
 def round_off(diver: Diver, node: Node, share: float) -> Node:
@@ -31,7 +31,7 @@ def _round_some(diver: Diver, node: Node, units: list[int]) -> Node:
     cutoff = node.objective + TOLERATED_SHARE * abs(node.solution.cost)
     while units:
         chosen = fractional(on) & np.isin(np.arange(len(on)), units)[:, None]
-        choices = [(s, ON if s.fraction >= knob("thr", 0.5) else OFF) for s in stretches(on, chosen)]
+        choices = [(s, ON if s.fraction >= 0.5 else OFF) for s in stretches(on, chosen)]
         rounded = diver.fix(node.fixings, choices)
         if rounded and rounded.objective <= cutoff:
             return rounded

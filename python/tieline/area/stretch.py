@@ -37,7 +37,7 @@ def fractional(on: Floats) -> Bools:
 def stretches(on: Floats, chosen: Bools) -> Iterator[Stretch]:
     """Cut the chosen entries of a [unit, period] table into stretches."""
     for unit in np.flatnonzero(chosen.any(axis=1)):
-        row = np.where(chosen[unit], on[unit], -1)
+        row = np.where(chosen[unit], on[unit], -2)  # unlike any fraction, or change in one
         edges = np.flatnonzero(np.abs(np.diff(row)) > NOISE) + 1
         for start, stop in pairwise([0, *edges, len(row)]):
             if chosen[unit, start]:

@@ -1,0 +1,175 @@
+package admm
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// Every area called searches for a commitment with which it closes the whole gap alone, and bids
+// the rise in its optimality residual. The best bids win, and the others keep the commitments that
+// they had. Were all to respond at once, a dozen units would start where one will do.
+
+// reserveShare of the value traded is the most that a first auction pays for a repair.
+const reserveShare = 0.02
+
+// An effort is how widely bidders search. Successive attempts go round these.
+type effort struct {
+	// Minimum times tie a period to its neighbours, so these many on each side are released too.
+	marginPeriods int
+	// How much the other periods' targets matter. The way out may be to open a gap elsewhere,
+	// where the other areas can close it.
+	elsewhere float64
+	exact     bool
+}
+
+var efforts = []effort{
+	{2, 1, false}, {4, 1, false}, {8, 0.03, false}, {16, 0.003, true},
+	{2, 0.03, true}, {32, 1, false}, {4, 0.003, false}, {64, 0.03, true},
+}
+
+func effortOf(attempt int) effort { return efforts[max(attempt-1, 0)%len(efforts)] }
+
+// A bidder is an area's part in one auction.
+type bidder struct {
+	Area      int
+	TargetsMW table
+	Released  []bool
+	PinShares []float64
+	// What it had before, which it keeps if it loses.
+	State  uint64
+	Latest point
+	Short  []bool
+}
+
+// invite stretches an area's own share of each gap to the whole. It returns nil if none calls it.
+func (r *Run) invite(index int, calls []call) *bidder {
+	a, attempts := r.Areas[index], r.Repairing.Attempts
+	b := &bidder{
+		Area: index, State: a.State, Latest: a.Latest, Short: a.Short,
+		Released:  make([]bool, r.Periods),
+		PinShares: slices.Repeat([]float64{effortOf(slices.Max(attempts)).elsewhere}, r.Periods),
+	}
+	stretch := make([]float64, r.Periods)
+	for t, c := range calls {
+		if !slices.Contains(c.Areas, a) {
+			continue
+		}
+		if ownMW := distanceMW(a.Latest.ExportsMW, a.Terms.ExportsMW, t); ownMW > 0 {
+			stretch[t] = c.MW / ownMW
+		}
+		b.PinShares[t] = 1
+		margin := effortOf(attempts[t]).marginPeriods
+		for s := max(t-margin, 0); s < min(t+margin+1, r.Periods); s++ {
+			b.Released[s] = true
+		}
+	}
+	if !slices.Contains(b.Released, true) {
+		return nil
+	}
+	b.TargetsMW = tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
+		return a.Latest.ExportsMW[i][t] - stretch[t]*a.offTargetMW(i, t)
+	})
+	return b
+}
+
+// repair collects the bids, awards the gaps, and settles again from the start.
+func (r *Run) repair() {
+	if !r.poll(r.biddingTask) {
+		return
+	}
+	won := r.award()
+	if r.Repairing.Fruitless++; won {
+		r.Repairing.Fruitless = 0
+	}
+	if r.inviteAnchored(won) {
+		r.enter(stageRepair)
+		return
+	}
+	r.Settling.Exhausted = false
+	r.restore(r.Settling.Start)
+	r.enter(stageSettle)
+}
+
+func (r *Run) biddingTask(a *area) *pb.Task {
+	attempt := slices.Max(r.Repairing.Attempts)
+	for _, b := range r.Repairing.Bidders {
+		if r.Areas[b.Area] == a {
+			return &pb.Task{
+				Kind:      pb.Task_KIND_RECOMMIT,
+				TargetsMw: b.TargetsMW.flatten(),
+				PinShares: b.PinShares,
+				Release:   b.Released,
+				Variation: uint32(attempt - 1),
+				Polish:    effortOf(attempt).exact,
+			}
+		}
+	}
+	return nil
+}
+
+// award takes bids, cheapest first, for as long as they close what is still open. It reports
+// whether it took any.
+func (r *Run) award() (awarded bool) {
+	bidders := slices.Clone(r.Repairing.Bidders)
+	slices.SortStableFunc(bidders, func(one, other *bidder) int { return cmp.Compare(r.bid(one), r.bid(other)) })
+	openMW := slices.Clone(r.Repairing.GapMW)
+	for _, b := range bidders {
+		a := r.Areas[b.Area]
+		if !r.wins(b, openMW) {
+			a.State, a.Latest, a.Short = b.State, b.Latest, b.Short
+			continue
+		}
+		trace("  %s wins at %.4g a MW, residual %.4g", a.Name, r.bid(b), a.Residual)
+		awarded = true
+		for t := range openMW {
+			openMW[t] = max(openMW[t]-r.closedMW(b, t), 0)
+		}
+		if a.Anchored {
+			a.Curve.ExportsMW = a.Latest.ExportsMW
+		}
+	}
+	return awarded
+}
+
+func (r *Run) wins(b *bidder, openMW []float64) bool {
+	a := r.Areas[b.Area]
+	if !a.Recommitted && !a.Anchored {
+		return false
+	}
+	if slices.Contains(b.Short, true) {
+		return true // nobody else can cover its own shortfall
+	}
+	offeredMW, neededMW := 0.0, 0.0
+	for t := range openMW {
+		offeredMW += r.closedMW(b, t)
+		neededMW += min(r.closedMW(b, t), openMW[t])
+	}
+	return neededMW > offeredMW/4 && (a.Anchored || a.Residual <= r.reservePrice())
+}
+
+// reservePrice keeps a desperate bid from winning before a wider search has been tried.
+func (r *Run) reservePrice() float64 {
+	setbacks := r.Repairing.Fruitless + r.Committing.Passes - 2
+	return reserveShare * r.Pricing.Traded * math.Pow(4, float64(setbacks))
+}
+
+// bid is the price of a MW of the gaps closed. Among bids that are free, the larger help wins.
+func (r *Run) bid(b *bidder) float64 {
+	closedMW := exactMW
+	for t := range r.Periods {
+		closedMW += r.closedMW(b, t)
+	}
+	return (r.Areas[b.Area].Residual + r.TypicalPrice) / closedMW
+}
+
+func (r *Run) closedMW(b *bidder, t int) float64 {
+	before := distanceMW(b.Latest.ExportsMW, b.TargetsMW, t)
+	after := distanceMW(r.Areas[b.Area].Latest.ExportsMW, b.TargetsMW, t)
+	if before-after < exactMW {
+		return 0
+	}
+	return min(before-after, r.Repairing.GapMW[t])
+}
