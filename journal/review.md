@@ -70,3 +70,7 @@ paused; a minority rolled back to copies taken in use, in a blackout; a write on
 which was then rolled back, in a blackout; and `down` and `up`. In four of the seven the solvers were slowed, so that the
 faults fell in mid-run. Every run committed, the numbers ran on
 without a gap, and every replica then gave the latest version.
+
+Once each, on groups of three: the coordinator, a gateway, and both together restored from old backups;
+every process, and then every gateway, paused for 25 s past a run's deadline; and every replica killed under
+twelve what-ifs. The numbers ran on, neither late run published, and the what-ifs all ended as evaluated.
