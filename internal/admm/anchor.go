@@ -14,11 +14,13 @@ import (
 const (
 	// An area that takes all its decisions at once should count on the others' help this much less.
 	loneStiffening = 3
-	// The weights of a vertical curve, in opening weights. Where the area has shown that it can go
-	// no further, it must prevail even over an anchored neighbour.
+	// The weights of a vertical curve, in opening weights. Where the area has declined to go
+	// further, it must prevail even over an anchored neighbour.
 	rigid, unyielding = 1e7, 1e11
 	// Anchored areas get a turn after this many auctions among the others for the same period.
 	auctionsBeforeAnchored = 3
+	// Their bids may be this many times dearer than others, since there is no time to ask again.
+	anchoredReserve = 16
 )
 
 // commitLaggards reports whether every lagging area has committed, and asks those that have not.
@@ -57,7 +59,8 @@ func (r *Run) reviewAnchors() {
 func anchored(a *area) bool { return a.Anchored }
 
 func (a *area) anchor() {
-	a.Anchored, a.Curve.ExportsMW, a.Confirmed = true, a.Latest.ExportsMW, false
+	a.Anchored, a.Pinned, a.Confirmed = true, false, false
+	a.Curve.ExportsMW = a.Latest.ExportsMW
 }
 
 // followTargets presumes that an anchored area can meet its new targets. Confirming will tell.
@@ -70,19 +73,19 @@ func (a *area) followTargets() {
 // pin makes an anchored area's curve vertical at the plan that it has just confirmed.
 func (r *Run) pin(a *area) {
 	opening := openingWeight(r.TypicalPrice, a.CapacityMW)
-	a.Curve = a.Latest
+	a.Pinned, a.Curve = true, a.Latest
 	a.Penalty = penalty{make([]float64, r.Periods), make([]float64, r.Periods)}
+	a.Missed = make([]bool, r.Periods)
 	for t := range r.Periods {
+		a.Missed[t] = a.Confirmed && furthestMW(a.Latest, a.Terms, t) > toleratedMW/2
 		a.Penalty.Split[t] = rigid * opening
-		if a.missed(t) {
+		if a.Missed[t] {
 			a.Penalty.Split[t] = unyielding * opening
 		}
 	}
 }
 
-func (a *area) missed(t int) bool {
-	return a.Anchored && a.Confirmed && furthestMW(a.Latest, a.Terms, t) > toleratedMW/2
-}
+func (a *area) missed(t int) bool { return a.Missed != nil && a.Missed[t] }
 
 // resettle reports whether an anchored area has missed its targets, and if so takes the run back.
 // The others get one chance to make up for it. A second miss in the same period shows two
@@ -92,7 +95,7 @@ func (r *Run) resettle() bool {
 		return false
 	}
 	p := &r.Repairing
-	again := r.anywhere(func(a *area, t int) bool { return a.missed(t) && p.Attempts[t] > 0 })
+	again := r.anywhere(func(a *area, t int) bool { return a.missed(t) && slices.Contains(p.MissedPeriods, t) })
 	p.GapMW, p.Bidders = make([]float64, r.Periods), nil
 	calls := make([]call, r.Periods)
 	for t := range calls {
@@ -102,7 +105,13 @@ func (r *Run) resettle() bool {
 				calls[t] = call{append(calls[t].Areas, a), p.GapMW[t] + headroomMW}
 			}
 		}
-		p.Attempts[t] += min(len(calls[t].Areas), 1)
+		if len(calls[t].Areas) > 0 {
+			p.Attempts[t]++
+			p.MissedPeriods = append(p.MissedPeriods, t)
+		}
+	}
+	for _, a := range r.Areas {
+		a.Missed = nil
 	}
 	if !again {
 		r.restore(r.Settling.Start)

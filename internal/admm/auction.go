@@ -39,16 +39,18 @@ type bidder struct {
 	Released  []bool
 	PinShares []float64
 	// What it had before, which it keeps if it loses.
-	State  uint64
-	Latest point
-	Short  []bool
+	State     uint64
+	Latest    point
+	Short     []bool
+	Residual  float64
+	Confirmed bool
 }
 
 // invite stretches an area's own share of each gap to the whole. It returns nil if none calls it.
 func (r *Run) invite(index int, calls []call) *bidder {
 	a, attempts := r.Areas[index], r.Repairing.Attempts
 	b := &bidder{
-		Area: index, State: a.State, Latest: a.Latest, Short: a.Short,
+		Area: index, State: a.State, Latest: a.Latest, Short: a.Short, Residual: a.Residual, Confirmed: a.Confirmed,
 		Released:  make([]bool, r.Periods),
 		PinShares: slices.Repeat([]float64{effortOf(slices.Max(attempts)).elsewhere}, r.Periods),
 	}
@@ -120,6 +122,7 @@ func (r *Run) award() (awarded bool) {
 		a := r.Areas[b.Area]
 		if !r.wins(b, openMW) {
 			a.State, a.Latest, a.Short = b.State, b.Latest, b.Short
+			a.Residual, a.Confirmed = b.Residual, b.Confirmed
 			continue
 		}
 		trace("  %s wins at %.4g a MW, residual %.4g", a.Name, r.bid(b), a.Residual)
@@ -147,7 +150,11 @@ func (r *Run) wins(b *bidder, openMW []float64) bool {
 		offeredMW += r.closedMW(b, t)
 		neededMW += min(r.closedMW(b, t), openMW[t])
 	}
-	return neededMW > offeredMW/4 && (a.Anchored || a.Residual <= r.reservePrice())
+	reserve := r.reservePrice()
+	if a.Anchored {
+		reserve *= anchoredReserve
+	}
+	return neededMW > offeredMW/4 && a.Residual <= reserve
 }
 
 // reservePrice keeps a desperate bid from winning before a wider search has been tried.

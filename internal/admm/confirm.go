@@ -64,7 +64,12 @@ func (r *Run) totalMismatchMW() float64 {
 func (r *Run) confirmed() bool { return r.every(func(a *area) bool { return a.Confirmed }) }
 
 func (a *area) confirmation() *pb.Task {
-	return &pb.Task{Kind: pb.Task_KIND_CONFIRM, TargetsMw: a.Terms.ExportsMW.flatten()}
+	task := &pb.Task{Kind: pb.Task_KIND_CONFIRM, TargetsMw: a.Terms.ExportsMW.flatten()}
+	if a.Anchored && !a.Pinned {
+		// It has had no say in these targets, so it may decline those that would cost it dearly.
+		task.Multipliers = a.Terms.Multipliers.flatten()
+	}
+	return task
 }
 
 func (a *area) within(mw float64) bool {

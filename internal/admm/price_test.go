@@ -45,7 +45,7 @@ func TestPricingRecoversFromPenaltiesThatAreFarTooSoft(t *testing.T) {
 }
 
 func TestNoAgreementIsProved(t *testing.T) {
-	for name, lackingMW := range map[string]float64{"a wide gap": 100, "a gap that the stopping test overlooks": 1} {
+	for name, lackingMW := range map[string]float64{"a wide gap": 100, "a gap that the stopping test overlooks": 0.6} {
 		t.Run(name, func(t *testing.T) {
 			m := newMarket(t, 1)
 			// The hub must import more than east can export.

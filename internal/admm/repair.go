@@ -31,6 +31,8 @@ type repairing struct {
 	Attempts  []int // for each period
 	GapMW     []float64
 	Bidders   []*bidder
+	// MissedPeriods are those in which an anchored area has missed its targets.
+	MissedPeriods []int
 }
 
 // A call asks some areas to move so far in one period.

@@ -63,6 +63,8 @@ type area struct {
 	Recommitted bool
 	Afresh      bool // its next commit task is to release every fixing
 	Anchored    bool
+	Pinned      bool      // anchored, and held to a plan that it has confirmed
+	Missed      []bool    // the periods in which that plan missed its targets, until the run has responded
 	WasOffMW    []float64 // in its last answer while settling, for each period
 	AnsweredIn  uint32
 

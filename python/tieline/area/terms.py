@@ -1,6 +1,7 @@
 """From the coordinator's tasks to a solver's terms."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 
@@ -14,6 +15,8 @@ from tieline.v1.border_pb2 import Task
 PIN_IN_TYPICAL_PRICES = 300
 PIN_IN_DEAREST_PRICES = 10
 SHORTFALL_IN_PIN_PRICES = 10
+# If the targets come with multipliers, it pays no more than this over them to meet a target.
+PREMIUM_IN_TYPICAL_PRICES = 1
 
 
 class TermsReader:
@@ -47,7 +50,7 @@ class TermsReader:
 
     def pinned(self, task: Task) -> Terms:
         """Terms under which the area meets its targets exactly, or comes as near as it can."""
-        return Terms(
+        terms = Terms(
             targets_mw=self.table(task.targets_mw),
             multipliers=np.zeros(self._shape),
             tie_weights=np.zeros(self._shape),
@@ -55,6 +58,10 @@ class TermsReader:
             pin_price=self._pin_price(task) * np.array(task.pin_shares or 1.0),
             shortfall_price=self.shortfall_price(task),
         )
+        if not task.multipliers:
+            return terms
+        premium = PREMIUM_IN_TYPICAL_PRICES * task.typical_price
+        return replace(terms, multipliers=self.table(task.multipliers), pin_price=premium)
 
     def multipliers_for(self, task: Task, solution: Solution) -> Floats:
         """The multipliers at which the solution's exports are the area's best answer."""

@@ -146,6 +146,7 @@ const (
 	// Keep every commitment decision, and solve as for KIND_PRICE.
 	Task_KIND_SETTLE Task_Kind = 5
 	// Keep every commitment decision, meet the targets, and have the validator check the plan.
+	// With multipliers, miss a target rather than pay a typical price more than they offer.
 	Task_KIND_CONFIRM Task_Kind = 6
 	// Search for other commitments in the released periods, with which to meet the targets.
 	Task_KIND_RECOMMIT Task_Kind = 7
