@@ -20,9 +20,11 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 	ticker := time.NewTicker(r.settings.upkeepInterval / flushesPerUpkeep)
 	defer ticker.Stop()
 	var flushed int64
-	for tick := 1; ctx.Err() == nil; tick++ {
+	for tick := 1; ; tick++ {
 		select {
-		case <-ctx.Done(): // after one last flush
+		case <-ctx.Done():
+			_, _ = disk.Flush(ctx, e.server) // if this fails, the last census stands
+			return
 		case <-e.server.StopNotify():
 			return
 		case <-ticker.C:
@@ -32,7 +34,7 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 		if e.server.KV().Rev() != flushed {
 			flushed, err = disk.Flush(ctx, e.server)
 		}
-		if tick%flushesPerUpkeep == 0 && ctx.Err() == nil {
+		if tick%flushesPerUpkeep == 0 {
 			err = errors.Join(err, compact(ctx, e, earlier), r.defragment(e), r.liftAlarms(ctx, e))
 		}
 		if err != nil && ctx.Err() == nil {
