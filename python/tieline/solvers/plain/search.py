@@ -45,12 +45,7 @@ def search(
         objective = program.solve().objective
         return Commitment(np.zeros(on.shape, bool), objective, objective)
 
-    highs = load_highs(program.highs.getLp(), effort.threads)
-    highs.setOptionValue("time_limit", max(float(effort.time_limit_s), 0.0))
-    highs.setOptionValue("mip_rel_gap", float(effort.gap))
-    integers = as_highs_indices(np.array([on, switching.starts, switching.stops]))
-    kinds = np.full(len(integers), highspy.HighsVarType.kInteger.value, np.uint8)
-    highs.changeColsIntegrality(len(integers), integers, kinds)
+    highs = load_milp(program, switching, effort)
     if start is not None:
         _suggest(highs, program, on, start)
 
@@ -59,6 +54,17 @@ def search(
     highs.run()
     highspy.Highs.resetGlobalScheduler(True)
     return _read(highs, on, program.money_unit)
+
+
+def load_milp(program: Program, switching: Switching, effort: Effort) -> highspy.Highs:
+    """Return a HiGHS that holds a copy of `program` in which the switching is whole."""
+    highs = load_highs(program.highs.getLp(), effort.threads)
+    highs.setOptionValue("time_limit", max(float(effort.time_limit_s), 0.0))
+    highs.setOptionValue("mip_rel_gap", float(effort.gap))
+    integers = as_highs_indices(np.array([switching.on, switching.starts, switching.stops]))
+    kinds = np.full(len(integers), highspy.HighsVarType.kInteger.value, np.uint8)
+    highs.changeColsIntegrality(len(integers), integers, kinds)
+    return highs
 
 
 def _suggest(highs: highspy.Highs, program: Program, on: Ints, start: Bools) -> None:
