@@ -42,7 +42,6 @@ class Optimum:
 
     objective: float
     values: Floats
-    reduced_costs: Floats
     duals: Floats  # what raising a row's bounds by one would add to the objective
 
 
@@ -101,7 +100,6 @@ class Program:
         return Optimum(
             objective=self.highs.getObjectiveValue() * self.money_unit,
             values=np.array(solution.col_value),
-            reduced_costs=np.array(solution.col_dual) * self.money_unit,
             duals=np.array(solution.row_dual) * self.money_unit,
         )
 

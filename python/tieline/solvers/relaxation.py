@@ -1,4 +1,4 @@
-"""The convex relaxation of an area's problem, which both built-in solvers are made from."""
+"""The one interface behind which a solver sits, built in or an operator's own."""
 
 from dataclasses import dataclass
 from typing import Protocol
@@ -46,18 +46,13 @@ class Solution:
     cost: float  # production and start-ups alone
     exports_mw: Floats  # [tie, period], within the ties' limits and ramps
     # [tie, period]: what one more MW of export would cost: the price at the tie's bus plus the
-    # duals of the tie's ramp rows.
+    # duals of the tie's ramp rows, but not of its limits.
     marginal_cost: Floats
-    # [tie, period]: the dual of the tie's own limit, positive at the maximum, so that
-    # marginal_cost + limit_rent + the slope of the terms is zero.
-    limit_rent: Floats
     on: Floats  # [unit, period]
     output_mw: Floats  # [unit, period], minimum included
     reserve_mw: Floats  # [unit, period]
     renewable_mw: Floats  # [renewable, period]
     shortfall_mw: Floats  # [period]: all imbalance and missing reserve
-    bus_prices: Floats  # [bus, period]
-    reserve_prices: Floats  # [period]
 
 
 class Relaxation(Protocol):

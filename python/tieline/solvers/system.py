@@ -47,10 +47,6 @@ class System:
             cost[index, :-1] += duals[1:]
         return cost
 
-    def limit_rent(self, optimum: Optimum) -> Floats:
-        """Return the dual of each tie's own limit, [tie, period], positive at the maximum."""
-        return -optimum.reduced_costs[self.exports]
-
     def _add_injections(
         self, builder: Builder, items: Sequence[Renewable | TieEnd], sign: int
     ) -> Ints:

@@ -128,10 +128,6 @@ class Coupling:
         net_duals = self.vertex.duals[2 * self._periods : 3 * self._periods]
         return net_duals - self._sources.by_tie(self.variable_prices(self.vertex.duals))
 
-    def limit_rent(self) -> Floats:
-        prices = self.variable_prices(self.vertex.duals)
-        return self._sources.by_tie(self._curves.limit_rent(prices))
-
     def renewable_mw(self) -> Floats:
         return self._sources.renewable_mw(self.vertex.values)
 

@@ -84,10 +84,6 @@ class Curves:
         stop = self.first_unprofitable(prices)
         return np.where(stop > self.first, self.end[stop - 1], self.start[self.first])
 
-    def limit_rent(self, prices: Floats) -> Floats:
-        """Return the part of each price that no slope accounts for."""
-        return prices - np.clip(prices, self.slope[self.first], self.slope[self.last])
-
     def widened(self, variables: Ints, width: Floats, slope: Floats, below: Floats) -> "Curves":
         """Merge in segments, [variable, segment], of which a total width `below` lies under zero.
 

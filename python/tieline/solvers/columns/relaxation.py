@@ -79,21 +79,17 @@ class ColumnRelaxation:
         """Minimise cost plus terms."""
         self._optimise(terms, fixings)
         coupling, mixture = self._coupling, self._master.mixture
-        prices = coupling.prices(coupling.vertex.duals)
         cost = float(mixture.cost.sum()) - self._overcharge(mixture.on)
         return Solution(
             objective=cost + coupling.cost(),
             cost=cost,
             exports_mw=coupling.exports_mw(),
             marginal_cost=coupling.marginal_cost(),
-            limit_rent=coupling.limit_rent(),
             on=mixture.on.copy(),
             output_mw=mixture.output_mw.copy(),
             reserve_mw=mixture.reserve_mw.copy(),
             renewable_mw=coupling.renewable_mw(),
             shortfall_mw=coupling.shortfall_mw(),
-            bus_prices=prices.energy,
-            reserve_prices=prices.reserve,
         )
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:

@@ -75,12 +75,9 @@ class PlainRelaxation:
             cost=float(np.sum(self._own_costs * values)),
             exports_mw=values[system.exports],
             marginal_cost=system.marginal_cost(optimum),
-            limit_rent=system.limit_rent(optimum),
             on=self._fleet.on_fractions(values),
             output_mw=self._fleet.output_mw(values),
             reserve_mw=self._fleet.reserve_mw(values),
             renewable_mw=system.renewable_mw(values),
             shortfall_mw=self._penalty.shortfall_mw(values),
-            bus_prices=optimum.duals[system.balances],
-            reserve_prices=optimum.duals[system.reserves],
         )
