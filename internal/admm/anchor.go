@@ -102,7 +102,7 @@ func (r *Run) resettle() bool {
 		for _, a := range r.Areas {
 			if a.missed(t) {
 				p.GapMW[t] = max(p.GapMW[t], distanceMW(a.Latest.ExportsMW, a.Terms.ExportsMW, t))
-				calls[t] = call{append(calls[t].Areas, a), p.GapMW[t] + headroomMW}
+				calls[t] = call{Areas: append(calls[t].Areas, a), MW: p.GapMW[t] + headroomMW}
 			}
 		}
 		if len(calls[t].Areas) > 0 {
@@ -149,7 +149,7 @@ func (r *Run) inviteAnchored(won bool) bool {
 		calls := make([]call, r.Periods)
 		for t, gapMW := range p.GapMW {
 			if gapMW > 0 && furthestMW(a.Latest, a.Terms, t) > exactMW {
-				calls[t] = call{[]*area{a}, gapMW + headroomMW}
+				calls[t] = call{Areas: []*area{a}, MW: gapMW + headroomMW}
 			}
 		}
 		if b := r.invite(index, calls); b != nil {

@@ -49,10 +49,16 @@ type bidder struct {
 // invite stretches an area's own share of each gap to the whole. It returns nil if none calls it.
 func (r *Run) invite(index int, calls []call) *bidder {
 	a, attempts := r.Areas[index], r.Repairing.Attempts
+	// To open gaps elsewhere undoes earlier repairs, so it is for when nobody else can help, and
+	// otherwise for every second pass.
+	elsewhere := effortOf(slices.Max(attempts)).elsewhere
+	if r.Committing.Passes%2 == 1 && slices.ContainsFunc(calls, func(c call) bool { return c.Shared }) {
+		elsewhere = 1
+	}
 	b := &bidder{
 		Area: index, State: a.State, Latest: a.Latest, Short: a.Short, Residual: a.Residual, Confirmed: a.Confirmed,
 		Released:  make([]bool, r.Periods),
-		PinShares: slices.Repeat([]float64{effortOf(slices.Max(attempts)).elsewhere}, r.Periods),
+		PinShares: slices.Repeat([]float64{elsewhere}, r.Periods),
 	}
 	stretch := make([]float64, r.Periods)
 	for t, c := range calls {

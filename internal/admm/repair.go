@@ -19,8 +19,8 @@ const (
 	attemptsBeforeProof = 6
 	// A pass is given up for a new one after so many repairs, times the number of passes, or after
 	// so many in a row that nobody won. It gets fewer if it would only better an agreement.
-	mostRepairs         = 20
-	mostFruitless       = 4
+	mostRepairs         = 40
+	mostFruitless       = 8
 	mostOptionalRepairs = 5
 )
 
@@ -37,8 +37,9 @@ type repairing struct {
 
 // A call asks some areas to move so far in one period.
 type call struct {
-	Areas []*area
-	MW    float64
+	Areas  []*area
+	MW     float64
+	Shared bool // other areas could close the gap too
 }
 
 func (r *Run) startRepairing() {
@@ -47,7 +48,7 @@ func (r *Run) startRepairing() {
 	switch {
 	case r.Agreement != nil && p.Total > mostOptionalRepairs:
 		r.conclude()
-	case p.Total > mostRepairs*passes || p.Fruitless >= mostFruitless+passes%4:
+	case p.Total > mostRepairs*passes || p.Fruitless >= mostFruitless:
 		r.startCommitting()
 	default:
 		r.openAuction()
@@ -96,7 +97,7 @@ func (r *Run) shortage(t int) (involved []*area, gapMW float64) {
 // overshoot and another to come back. So they take turns, and half of the time are asked for a
 // random multiple of the gap, which also keeps a repair from retracing an earlier one.
 func newCall(involved []*area, gapMW float64, attempts int, random *rand.Rand) call {
-	c := call{involved, gapMW + headroomMW}
+	c := call{involved, gapMW + headroomMW, len(involved) > 1}
 	if attempts >= attemptsBeforeTurns && len(involved) > 1 {
 		c.Areas = []*area{involved[attempts%len(involved)]}
 		if random.IntN(2) == 0 {

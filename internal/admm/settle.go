@@ -93,7 +93,7 @@ func (r *Run) unsettled(a *area, t int) bool {
 // stuck reports whether the commitments, the area's own or others', keep it from its targets.
 func (r *Run) stuck(a *area, t int) bool {
 	exhausted := r.Settling.Exhausted || r.StageRounds >= mostSettleRounds
-	return a.shortIn(t) || r.unsettled(a, t) && (r.strain(a, t) > 1 || exhausted)
+	return a.shortIn(t) && (r.StageRounds >= leastSettleRounds || exhausted || a.Anchored) || r.unsettled(a, t) && (r.strain(a, t) > 1 || exhausted)
 }
 
 // strain says how far the area's multipliers have run from the relaxation's. With no agreement
