@@ -13,7 +13,7 @@ import (
 
 const (
 	// The widest gap that is taken from the short way, as a share of the value traded.
-	briskGap      = 2e-3
+	briskGap      = 3e-3
 	briskLeniency = 2
 	briskRounds   = 3
 	// The penalties grow by this factor over those rounds.
@@ -33,6 +33,7 @@ func (r *Run) commitBriskly() {
 	}
 	rounds := int(knob("brounds", briskRounds))
 	if r.StageRounds >= rounds {
+		r.stiffen(knob("brelax", 1))
 		r.startSettling()
 		return
 	}

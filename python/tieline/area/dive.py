@@ -74,6 +74,10 @@ class Diver:
                 break
         return node
 
+    def step(self, node: Node) -> Node:
+        """Decide one stretch of the largest fractional unit."""
+        return next(self._descend(node))[0]
+
     def search(self, root: Node, cutoff: float, solves: int) -> Node | None:
         """Find a whole commitment below `cutoff`, by branch and bound.
 
