@@ -45,6 +45,10 @@ def parse_arguments() -> argparse.Namespace:
         "--more-runs", type=int, default=0, metavar="N", help="run again, before memory is read"
     )
     parser.add_argument(
+        "--intraday", action="append", default=[], metavar="SCENARIO", help="then time this update"
+    )
+    parser.add_argument("--from-period", default="12", metavar="K", help="for --intraday")
+    parser.add_argument(
         "--keep", type=Path, help="keep study/, cluster/ and result/ in a new folder"
     )
     parser.add_argument("--json", action="store_true", help="print one JSON object")
@@ -102,6 +106,20 @@ def peak_memory_mb(cluster: Path) -> dict[str, float]:
     return peaks
 
 
+def measure_intraday(
+    arguments: argparse.Namespace, study: Path, folder: Path, scenario: str
+) -> dict[str, Any]:
+    """Times one update. A run on the study's own data comes first, to undo any update before it."""
+    base, result = (folder / "intraday" / scenario / name for name in ("base", "result"))
+    both = "--from-period", arguments.from_period, "--json"
+    options = "--dir", folder / "cluster", "--deadline", arguments.deadline, *both
+    tieline("run", *options, "--out", base)
+    run = json.loads(tieline("run", *options, "--scenario", scenario, "--out", result))
+    check = "check", study, result, "--scenario", scenario, "--base", base, *both
+    cost = json.loads(tieline(*check))["cost"]
+    return {name: run[name] for name in ("seconds", "rounds", "gap_bound")} | {"cost": cost}
+
+
 def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
     study, cluster, result = arguments.study, folder / "cluster", folder / "result"
     if study is None:
@@ -114,6 +132,11 @@ def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
         started = time.monotonic()
         run = json.loads(tieline("run", *options, "--out", result, may_end_with=REFUSED))
         command_seconds = time.monotonic() - started
+        intraday = {
+            scenario: measure_intraday(arguments, study, folder, scenario)
+            for scenario in arguments.intraday
+            if run["outcome"] == "committed"
+        }
         for _ in range(arguments.more_runs):
             tieline("run", *options)
         memory = peak_memory_mb(cluster)
@@ -137,7 +160,9 @@ def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
         "service_percent": solving_s and 100 * (1 - solving_s / run["seconds"]),
         "command_seconds": command_seconds,
         **memory,
+        **{f"{scenario}_seconds": update["seconds"] for scenario, update in intraday.items()},
         "solves_by_area": run["solves"],
+        "intraday": intraday,
     }
 
 
