@@ -59,8 +59,7 @@ func (g *agreement) score() float64 { return g.GapBound + g.MismatchValue }
 
 // conclude ends the run, or commits again in another way if the gap is wide and time is ample.
 func (r *Run) conclude() {
-	if r.tooBrisk() {
-		r.takeLongWay()
+	if r.Agreement.GapBound > briskGap*r.Pricing.Traded && r.leaveShortWay() {
 		return
 	}
 	if r.worthAnotherPass() {

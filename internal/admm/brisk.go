@@ -15,6 +15,7 @@ const (
 	// The widest gap that is taken from the short way, as a share of the value traded.
 	briskGap      = 3e-3
 	briskLeniency = 2
+	briskRepairs  = 1
 	briskRounds   = 3
 	// The penalties grow by this factor over those rounds.
 	briskStiffening = 20
@@ -33,7 +34,6 @@ func (r *Run) commitBriskly() {
 	}
 	rounds := int(knob("brounds", briskRounds))
 	if r.StageRounds >= rounds {
-		r.stiffen(knob("brelax", 1))
 		r.startSettling()
 		return
 	}
@@ -47,18 +47,12 @@ func (r *Run) commitBriskly() {
 	})
 }
 
-// tooBrisk reports whether the short way led to a wide gap, and there is time for the long one.
-func (r *Run) tooBrisk() bool {
-	return r.Base.Brisk && r.Agreement.GapBound > briskGap*r.Pricing.Traded &&
-		r.Left > r.Span/2 && r.every(func(a *area) bool { return !r.lagging(a) })
-}
-
-// takeLongWay returns to pricing. The agreement stays until there is one with a narrower gap.
-func (r *Run) takeLongWay() {
-	r.Base.Brisk, r.Committing = false, committing{}
-	for _, a := range r.Areas {
-		a.Confirmed, a.Anchored = false, false
+// leaveShortWay starts cold if the run is on the short way and has time for the long one, and reports
+// whether it did. An agreement stays until there is one with a narrower gap.
+func (r *Run) leaveShortWay() bool {
+	if !r.Base.Brisk || r.Left < r.Span/2 {
+		return false
 	}
-	r.restore(r.Pricing.Converged)
-	r.enter(stagePrice)
+	r.startCold()
+	return true
 }

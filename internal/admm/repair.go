@@ -46,6 +46,7 @@ func (r *Run) startRepairing() {
 	p, passes := &r.Repairing, r.Committing.Passes
 	p.Total++
 	switch {
+	case p.Total > briskRepairs && r.leaveShortWay():
 	case r.Agreement != nil && p.Total > mostOptionalRepairs:
 		r.conclude()
 	case p.Total > mostRepairs*passes || p.Fruitless >= mostFruitless:

@@ -209,7 +209,12 @@ func (r *Run) Reopen() {
 
 // startOver recomputes all that the areas keep for this run. The prices are still good.
 func (r *Run) startOver() {
-	r.Agreement, r.Committing = nil, committing{}
+	r.Agreement = nil
+	r.recompute()
+}
+
+func (r *Run) recompute() {
+	r.Committing = committing{}
 	for _, a := range r.Areas {
 		a.State, a.Open, a.Confirmed, a.Anchored = 0, nil, false, false
 	}

@@ -46,8 +46,6 @@ func (r *Run) settle() {
 	trace("settle %d: mismatch %.2f MW, valued %.5f, dual %.5f", r.Round, r.mismatchMW(), r.valuedMismatch()/r.valueTraded(), r.estimatedGap()/r.valueTraded())
 	answered := r.StageRounds > 0 || r.every(anchored)
 	switch {
-	case r.brisk() && r.Settling.GoalMW > finelySettledMW && r.Repairing.Total == 0 && r.StageRounds >= int(knob("bsettle", 99)) && !r.anywhere((*area).shortIn):
-		r.enter(stageConfirm)
 	case answered && r.settled():
 		r.enter(stageConfirm)
 	case answered && r.anywhere(r.stuck):

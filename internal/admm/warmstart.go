@@ -66,6 +66,9 @@ func (r *Run) start(problem Problem) {
 }
 
 func (r *Run) warmStart() []byte {
+	if r.Pricing.Converged == nil {
+		return nil // time ran out after startCold
+	}
 	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Periods, TypicalPrice: r.TypicalPrice, AttainedGap: r.attainedGap()}
 	for k, tie := range r.Ties {
 		warm.Prices = append(warm.Prices, warmTie{tie.Name, r.Pricing.Prices[k]})
@@ -194,9 +197,9 @@ func (r *Run) misled() bool {
 	return r.Pricing.Sweeps > mostWarmSweeps || math.Abs(math.Log(r.quotedPrice()/r.TypicalPrice)) > math.Log(misleadingPriceFactor)
 }
 
-// startCold forgets the warm start. The base's plans may still stand.
+// startCold forgets the warm start. The base's plans may still stand, and so does any agreement.
 func (r *Run) startCold() {
 	r.Base = inheritance{FlowsMW: r.Base.FlowsMW}
 	r.TypicalPrice, r.FlowsMW, r.Pricing = 0, r.leastFlows(), pricing{}
-	r.startOver()
+	r.recompute()
 }

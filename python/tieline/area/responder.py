@@ -14,12 +14,11 @@ from tieline.area.inputs import AreaInputs
 from tieline.area.problem import AreaProblem, InfeasibleAreaError
 from tieline.area.revision import polish, recommit, recommit_exactly
 from tieline.area.rounding import Rounder
-from tieline.area.standing import base_commitment, standing_plan
+from tieline.area.standing import standing_plan
 from tieline.area.state import State
 from tieline.area.stretch import fractional
 from tieline.area.terms import TermsReader
 from tieline.area.validator import validate
-from tieline.arrays import Floats
 from tieline.solvers.choice import choose_solver
 from tieline.solvers.relaxation import FREE, Relaxation, Solution
 from tieline.study import InputError
@@ -65,10 +64,6 @@ class Responder:
     @cached_property
     def _solver(self) -> Relaxation:
         return self._make_solver(self._problem)
-
-    @cached_property
-    def _base_on(self) -> Floats:
-        return base_commitment(self._inputs, self._problem)
 
     def _dispatch(self, job: Job) -> FinishJobRequest:
         state = State.from_bytes(job.state) if job.state else State.fresh(self._problem)
@@ -163,7 +158,7 @@ class Responder:
 
     def _round(self, task: Task, state: State) -> FinishJobRequest:
         diver = Diver(self._solver, self._problem, self._terms.read(task), seed=0)
-        node = Rounder(diver, self._base_on).advance(diver.solve(state.fixings), task.commit_share)
+        node = Rounder(diver).advance(diver.solve(state.fixings), task.commit_share)
         return self._offer(task, replace(state, fixings=node.fixings), node.solution)
 
     def _offer(self, task: Task, state: State, solution: Solution) -> FinishJobRequest:

@@ -1,9 +1,8 @@
-"""What a run can use of the base version's plan."""
+"""Whether the base version's plan still holds on today's data."""
 
 import numpy as np
 
 from tieline.area.inputs import AreaInputs
-from tieline.area.problem import AreaProblem
 from tieline.area.validator import validate
 from tieline.arrays import Floats
 
@@ -28,12 +27,3 @@ def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats
     if (np.abs(exports_mw - targets_mw) > TOLERATED_MW).any():
         return None
     return verdict.cost, exports_mw
-
-
-def base_commitment(inputs: AreaInputs, problem: AreaProblem) -> Floats:
-    """[unit, open period]: 1 where the base plan has a unit on, 0 where off, and ½ if it is new."""
-    on = np.full((len(problem.units), problem.periods), 0.5)
-    for row, unit in zip(on, problem.units, strict=True):
-        if planned := inputs.past.thermal.get(unit.name):
-            row[:] = planned.on[inputs.brief.from_period :]
-    return on
