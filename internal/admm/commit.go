@@ -61,11 +61,7 @@ func (r *Run) startCommitting() {
 }
 
 func (r *Run) commit() {
-	if r.brisk() {
-		r.commitBriskly()
-		return
-	}
-	if r.tooStale() || !r.commitLaggards() {
+	if r.commitBriskly() || r.tooStale() || !r.commitLaggards() {
 		return
 	}
 	c := &r.Committing
