@@ -91,7 +91,6 @@ func (r *Run) baseAgreement() *agreement {
 		standing.States = append(standing.States, a.State)
 		standing.GapBound += a.Residual
 	}
-	trace("standing: gap %.5g, attained %.5g, traded %.5g", standing.GapBound, r.Base.AttainedGap, r.valueTraded())
 	return standing
 }
 

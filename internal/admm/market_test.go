@@ -12,6 +12,7 @@ import (
 // to each of the others.
 type market struct {
 	t       *testing.T
+	grid    *pb.Grid
 	run     *Run
 	traders map[string]*trader
 	now     time.Duration
@@ -33,6 +34,10 @@ type trader struct {
 	relaxedMW, committedMW float64
 	// takes says how long its next call lasts.
 	takes func(task *pb.Task) time.Duration
+	// stands says whether its plan of the base version is still valid.
+	stands bool
+	// What its present commitment wastes, and what one from KIND_ROUND would.
+	planLoss, roundingLoss float64
 
 	tasks     []*pb.Task
 	exportsMW []float64
@@ -57,7 +62,7 @@ func newMarket(t *testing.T, moneyScale float64) *market {
 	for _, name := range grid.Areas[1:] {
 		grid.Ties = append(grid.Ties, &pb.Tie{Name: name + "-hub", FromArea: name, ToArea: "hub", LimitMw: limits, ReverseLimitMw: limits})
 	}
-	m.run = New(Problem{Grid: grid})
+	m.grid, m.run = grid, New(Problem{Grid: grid})
 	return m
 }
 
@@ -124,12 +129,22 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 		a.prices = task.GetMultipliers()
 		answer.Residual = a.residual()
 		return answer
+	case pb.Task_KIND_KEEP:
+		a.prices, a.exportsMW = task.GetMultipliers(), task.GetTargetsMw()
+		answer.ExportsMw, answer.Multipliers, answer.Residual = a.exportsMW, a.prices, a.residual()
+		if !a.stands {
+			answer.Status = pb.Answer_STATUS_NOT_CONFIRMED
+		}
+	case pb.Task_KIND_ROUND:
+		a.planLoss = a.roundingLoss
+		a.trade(task, a.committedMW, answer)
 	case pb.Task_KIND_REACH:
 		for n, direction := range task.GetMultipliers() {
 			answer.ExcessMw += min(-direction*marketLimitMW, direction*a.relaxedMW) - direction*task.GetTargetsMw()[n]
 		}
 		return answer
 	case pb.Task_KIND_PRICE:
+		a.planLoss = 0
 		a.trade(task, a.relaxedMW, answer)
 	case pb.Task_KIND_RECOMMIT:
 		answer.Recommitted, a.committedMW = a.committedMW < a.relaxedMW, a.relaxedMW
@@ -174,7 +189,7 @@ func (a *trader) meet(task *pb.Task, answer *pb.Answer) {
 }
 
 func (a *trader) residual() float64 {
-	sum := 0.0
+	sum := a.planLoss
 	for n, multiplier := range a.prices {
 		value := func(mw float64) float64 { return (a.price + multiplier + a.slope*mw/2) * mw }
 		sum += value(a.exportsMW[n]) - value(clamp(-(a.price+multiplier)/a.slope, -marketLimitMW, a.relaxedMW))

@@ -21,7 +21,7 @@ const (
 // worthChecking is the part of the stopping test that costs no solver call.
 func (r *Run) worthChecking() bool {
 	return r.flowsMeet() && (r.Pricing.Sweeps >= mostEstimatedSweeps ||
-		r.estimatedGap() <= estimateTolerance*r.leniency()*r.leniency()*r.valueTraded())
+		r.estimatedGap() <= estimateTolerance*r.leniency()*r.leniency()*r.valueTraded() && r.caughtUp())
 }
 
 func (r *Run) flowsMeet() bool {
@@ -49,8 +49,6 @@ func (r *Run) leniency() float64 {
 	switch {
 	case r.hurried():
 		leniency = hurriedLeniency
-	case r.brisk():
-		leniency = briskLeniency
 	case slices.ContainsFunc(r.Areas, r.lagging):
 		leniency = laggingLeniency
 	}
@@ -89,10 +87,10 @@ func (r *Run) valuedMismatch() float64 {
 
 // estimatedGap multiplies the primal residual by the dual one. A MW off target costs only as much as
 // the area's own price differs from its multiplier, so this follows the true gap as neither does alone.
-func (r *Run) estimatedGap() float64 {
-	return r.sumOverEnds(func(a *area, i, t int) float64 {
-		return math.Abs(a.offTargetMW(i, t) * (a.Latest.Multipliers[i][t] - a.Terms.Multipliers[i][t]))
-	})
+func (r *Run) estimatedGap() float64 { return r.sumOverEnds((*area).estimatedGap) }
+
+func (a *area) estimatedGap(i, t int) float64 {
+	return math.Abs(a.offTargetMW(i, t) * (a.Latest.Multipliers[i][t] - a.Terms.Multipliers[i][t]))
 }
 
 func (r *Run) sumOverEnds(term func(a *area, i, t int) float64) float64 {

@@ -15,6 +15,8 @@ const (
 	// typical price, or if pricing takes longer than a cold start would.
 	misleadingPriceFactor = 4
 	mostWarmSweeps        = 30
+	// No period may hold more than this many times its even share of the estimated gap's tolerance.
+	unevenness = 2.5
 )
 
 // A warmStart is the market at the end of a run's pricing, from which the next run begins.
@@ -124,7 +126,6 @@ func (r *Run) inherit(encoded []byte) bool {
 	}
 	r.Base.Warm, r.Base.AttainedGap = true, warm.AttainedGap
 	r.Base.Brisk = warm.AttainedGap <= briskGap*r.valueTraded()*float64(warm.Periods)/float64(r.Periods)
-	trace("warm: attained %.5f brisk %v", warm.AttainedGap/r.valueTraded(), r.Base.Brisk)
 	return true
 }
 
@@ -167,11 +168,11 @@ func (r *Run) inheritedMarket(warm warmStart, skipped int) *snapshot {
 // inherited drops the periods that have passed, and brings the rest back near the opening weight.
 func (p penalty) inherited(skipped int, opening float64) penalty {
 	var q penalty
-	span := knob("range", inheritedWeightRange)
+	low, high := opening/inheritedWeightRange, opening*inheritedWeightRange
 	for t := skipped; t < len(p.Net); t++ {
-		net := clamp(p.Net[t], opening/span, opening*span)
+		net := clamp(p.Net[t], low, high)
 		q.Net = append(q.Net, net)
-		q.Split = append(q.Split, clamp(p.Split[t], leastSplitShare*net, opening*span))
+		q.Split = append(q.Split, clamp(p.Split[t], leastSplitShare*net, high))
 	}
 	return q
 }
@@ -195,6 +196,22 @@ func (r *Run) misled() bool {
 		return false
 	}
 	return r.Pricing.Sweeps > mostWarmSweeps || math.Abs(math.Log(r.quotedPrice()/r.TypicalPrice)) > math.Log(misleadingPriceFactor)
+}
+
+// caughtUp is the stopping test's extra condition on a warm start. An update often upsets only a few
+// periods, and a sum over the horizon would pass while those still have yesterday's prices.
+func (r *Run) caughtUp() bool {
+	if !r.Base.Warm {
+		return true
+	}
+	each := unevenness * estimateTolerance * r.leniency() * r.leniency() * r.valueTraded() / float64(r.Periods)
+	gaps := r.sumByTie((*area).estimatedGap)
+	for t := range r.Periods {
+		if gaps.net(t) > each {
+			return false
+		}
+	}
+	return true
 }
 
 // startCold forgets the warm start. The base's plans may still stand, and so does any agreement.
