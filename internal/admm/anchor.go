@@ -14,6 +14,8 @@ import (
 const (
 	// An area that takes all its decisions at once should count on the others' help this much less.
 	loneStiffening = 3
+	// And the others should count this much less on an area that cannot tell them when to stop.
+	anchorStiffening = 30
 	// The weights of a vertical curve, in opening weights. Where the area has declined to go
 	// further, it must prevail even over an anchored neighbour.
 	rigid, unyielding = 1e7, 1e11
@@ -28,7 +30,7 @@ func (r *Run) commitLaggards() bool {
 	done := func(a *area) bool { return a.Anchored || !r.lagging(a) }
 	for _, a := range r.Areas {
 		if !done(a) && idle(a) && a.Whole {
-			a.anchor()
+			r.anchor(a)
 		}
 	}
 	r.ask(func(a *area) *pb.Task {
@@ -49,7 +51,7 @@ func (r *Run) reviewAnchors() {
 	for i, a := range r.Areas {
 		switch {
 		case !a.Anchored && r.lagging(a) && idle(a):
-			a.anchor()
+			r.anchor(a)
 		case a.Anchored && !r.lagging(a):
 			a.Anchored, a.Curve, a.Penalty = false, r.Settling.Start.Curves[i], r.Settling.Start.Penalties[i]
 		}
@@ -58,9 +60,10 @@ func (r *Run) reviewAnchors() {
 
 func anchored(a *area) bool { return a.Anchored }
 
-func (a *area) anchor() {
+func (r *Run) anchor(a *area) {
 	a.Anchored, a.Pinned, a.Confirmed = true, false, false
 	a.Curve.ExportsMW = a.Latest.ExportsMW
+	r.rescale(a, func(int) (float64, float64) { return anchorStiffening, anchorStiffening })
 }
 
 // followTargets presumes that an anchored area can meet its new targets. Confirming will tell.
