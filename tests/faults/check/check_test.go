@@ -90,6 +90,13 @@ func (s *story) again(n int, when record.Span) *record.Call {
 	return s.add(call)
 }
 
+// report adds a look at a run's progress.
+func (s *story) report(key string, second float64, stage string, round uint32) {
+	call := s.Calls[slices.IndexFunc(s.Calls, func(c record.Call) bool { return c.Request.Key == key })]
+	call.Op, call.Span, call.Run.Stage, call.Run.Round = record.Follow, span(second, second+0.1), stage, round
+	s.add(call)
+}
+
 // hurry gives run "2" a shorter deadline.
 func (s *story) hurry(deadline time.Duration) {
 	for i := range s.Calls {
@@ -121,6 +128,7 @@ var doctorings = []struct {
 	{"a slow read returns the old version", func(s *story) { s.read(record.ReadSchedule, "n", span(22, 26), 0, 1) }, nil},
 	{"a read sees a version before its submitter", func(s *story) { s.read(record.ReadSchedule, "n", span(21, 22), 0, 2) }, nil},
 	{"a hurried run is refused", func(s *story) { s.run(hurried, 30, refused("deadline", 2)) }, nil},
+	{"a warm run gives up its short way", func(s *story) { s.report("2", 21.2, "price", 25) }, nil},
 	{"a fault delays a decision", func(s *story) { s.hurry(time.Second / 2); s.fault(span(20.4, 22), "c") }, nil},
 
 	{"a stale read", func(s *story) { s.read(record.ReadSchedule, "n", span(30, 31), 0, 1) }, []string{"linearizable", "monotonic"}},
@@ -165,6 +173,12 @@ var doctorings = []struct {
 	{"a run is cancelled unasked", func(s *story) { s.run(patient, 30, refused("cancelled", 2)) }, []string{"survives"}},
 	{"a run counts its rounds afresh", func(s *story) { s.again(1, span(21.5, 21.6)).Run.Round = 1 }, []string{"resumes"}},
 	{"a run prices again", func(s *story) { s.again(1, span(21.5, 21.6)).Run.Stage = "price" }, []string{"resumes"}},
+	{"a cold run prices again, counting on", func(s *story) { s.report("1", 11.2, "price", 25) }, []string{"resumes"}},
+	{"a warm run prices a third time", func(s *story) {
+		s.report("2", 21.2, "price", 25)
+		s.report("2", 21.4, "commit", 30)
+		s.report("2", 21.6, "price", 35)
+	}, []string{"resumes"}},
 	{"nothing commits after healing", func(s *story) { s.Windows[0].Span = span(21, 140) }, []string{"available"}},
 	{"a replica never rejoins", func(s *story) {
 		s.Windows = append(s.Windows, record.Window{Span: span(30, 150), Duty: record.MustServeLatest, Node: "n"})

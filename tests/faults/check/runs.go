@@ -116,25 +116,34 @@ func resumes(h *history, complain complain) {
 			continue
 		}
 		var furthest record.Call
+		triedShortWay := false
 		for _, call := range r.calls {
 			if call.Run.ID == "" || call.Op == record.Command {
 				continue
 			}
-			if call.Start.After(furthest.End) && fellBack(furthest.Run, call.Run) {
+			before, after := furthest.Run, call.Run
+			onwards := after.Round > before.Round
+			fellBack := after.Round < before.Round || before.PastPricing() && !after.PastPricing()
+			// A run that starts from a version may give up its short way, once (docs/method.md).
+			if fellBack && onwards && !triedShortWay && h.warm(call.End) {
+				fellBack, triedShortWay = false, true
+			}
+			if fellBack && call.Start.After(furthest.End) {
 				complain("%s shows round %d (%s), after %s showed round %d (%s)", describe(call),
-					call.Run.Round, call.Run.Stage, describe(furthest), furthest.Run.Round, furthest.Run.Stage)
+					after.Round, after.Stage, describe(furthest), before.Round, before.Stage)
 				break
 			}
-			if call.Run.Round > furthest.Run.Round {
+			if onwards {
 				furthest = call
 			}
 		}
 	}
 }
 
-func fellBack(before, after record.Run) bool {
-	pricing := func(r record.Run) bool { return r.Stage == "queued" || r.Stage == "price" }
-	return after.Round < before.Round || before.Round > 0 && !pricing(before) && pricing(after)
+// warm reports whether there was a version to start from at that time.
+func (h *history) warm(at time.Time) bool {
+	first := h.byVersion[1]
+	return first != nil && first.Decided.Before(at)
 }
 
 // overtaken reports whether another run may have committed while this one was open.

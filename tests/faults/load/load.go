@@ -37,6 +37,7 @@ type Load struct {
 	finishing atomic.Bool
 	keys      atomic.Uint64
 	latest    atomic.Uint64
+	priced    atomic.Bool
 
 	mu       sync.Mutex
 	owed     map[*record.Window]chan struct{}
@@ -115,6 +116,9 @@ func (l *Load) notice(call record.Call) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.latest.Store(max(l.latest.Load(), call.Run.Version))
+	if call.Run.PastPricing() {
+		l.priced.Store(true)
+	}
 	if call.Run.ID != "" {
 		l.accepted[call.Request] = call.Run
 	}
@@ -124,6 +128,16 @@ func (l *Load) notice(call record.Call) {
 			delete(l.owed, window)
 		}
 	}
+}
+
+// AwaitPricing waits until some run has been seen beyond the price stage.
+func (l *Load) AwaitPricing() error {
+	ctx, cancel := context.WithTimeout(l.ctx, patience)
+	defer cancel()
+	for !l.priced.Load() && ctx.Err() == nil {
+		Sleep(ctx, 10*time.Millisecond)
+	}
+	return ctx.Err()
 }
 
 // AwaitCommit waits until a run submitted from now on has committed.

@@ -47,6 +47,9 @@ func Run(ctx context.Context, c *testbed.Cluster, l *load.Load, log *record.Writ
 	if err != nil {
 		return err
 	}
+	if err := n.coldFailover(load.Random(plan.Seed, "opening")); err != nil {
+		return err
+	}
 	if err := n.recovered(); err != nil {
 		return err
 	}

@@ -45,6 +45,22 @@ func choose(names []string) (chosen []story, err error) {
 	return chosen, nil
 }
 
+// coldFailover opens every fault run, by killing all leaders once the first runs have their prices.
+// Only before the first version does a return to pricing prove that a run has started over.
+func (n *Nemesis) coldFailover(random *rand.Rand) error {
+	if err := n.load.AwaitServing(record.MustServeLatest, n.cluster.Replicas()...); err != nil {
+		return err
+	}
+	leaders := strike{injury: kill, leader: true}
+	for _, group := range n.cluster.Groups() {
+		leaders.victims = append(leaders.victims, n.byRank(group)[0])
+	}
+	if err := n.load.AwaitPricing(); err != nil {
+		return err
+	}
+	return n.during(random, leaders, func() error { return n.wait(2 * time.Second) })
+}
+
 // everyLeader takes away the leader of every group, and keeps them away until a new run commits.
 func (n *Nemesis) everyLeader(random *rand.Rand, telling int) error {
 	var strikes []strike

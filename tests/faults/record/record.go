@@ -124,6 +124,9 @@ type Run struct {
 	Decision
 }
 
+// PastPricing reports whether the run has left its first stage.
+func (r Run) PastPricing() bool { return r.Round > 0 && r.Stage != "queued" && r.Stage != "price" }
+
 // Decision is how a run ended. It is zero until then.
 type Decision struct {
 	Outcome string `json:",omitempty"`
