@@ -1,0 +1,115 @@
+"""Runs that start from a version, with the real solvers."""
+
+import json
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from tieline.area.audit import audit
+from tieline.central import solve_central
+from tieline.generate import Networks, Settings
+from tieline.study import Study, load_study
+from tieline.study.documents import write_json
+
+from bench.rehearsal import Rehearsal, Setting, rehearse
+from tests.catalogue import FEASIBLE
+
+pytestmark = pytest.mark.xdist_group("warm runs")
+
+SETTINGS = Settings(areas=2, generators=(20, 24), periods=8, seed=5, networks=Networks.NONE)
+EVENT = SETTINGS.event_period
+
+
+class Control:
+    """A study whose ties have tight ramps, and its day-ahead version."""
+
+    def __init__(self, folder: Path, negotiator: Path) -> None:
+        FEASIBLE["hvdc-ramps"](SETTINGS).write(folder)
+        self.folder, self._negotiator = folder, negotiator
+        self.day_ahead = self.run(None)
+
+    def study(self, scenario: str | None) -> Study:
+        return load_study(self.folder, scenario)
+
+    def run(self, base: Rehearsal | None, scenario: str | None = None, start: int = 0) -> Rehearsal:
+        """Run, and check every rule: the past, and the ramps out of it, included."""
+        study = self.study(scenario)
+        run = rehearse(study, Setting(self._negotiator, base=base, from_period=start))
+        assert run.result, run.reason
+        assert audit(study, run.result, start, base and base.result).violations == ()
+        return run
+
+    def reprice(self, scenario: str, factor_for: Callable[[int], float]) -> None:
+        """Write a scenario that multiplies the costs of each area's units by its own factor."""
+        for index, file in enumerate(sorted((self.folder / "areas").iterdir())):
+            units = json.loads(file.read_bytes())["thermal_generators"]
+            for unit in units.values():
+                for point in (*unit["piecewise_production"], *unit["startup"]):
+                    point["cost"] *= factor_for(index)
+            patch = self.folder / "scenarios" / scenario / "areas" / file.name
+            write_json(patch, {"thermal_generators": units})
+
+    def patch_tie(self, scenario: str, name: str, patch: Any) -> None:
+        write_json(self.folder / "scenarios" / scenario / "grid.json", {"ties": {name: patch}})
+
+
+@pytest.fixture(scope="module")
+def control(tmp_path_factory: pytest.TempPathFactory, negotiator: Path) -> Control:
+    return Control(tmp_path_factory.mktemp("study"), negotiator)
+
+
+def assert_near_optimal(study: Study, run: Rehearsal) -> None:
+    assert run.result
+    cost = audit(study, run.result).cost
+    central = solve_central(study, time_limit_s=10, gap=2e-3).cost
+    assert cost is not None
+    assert central is not None
+    assert run.gap_bound is not None
+    assert cost - central <= min(run.gap_bound, 0.01 * central)
+
+
+@pytest.mark.parametrize("start", [0, EVENT, SETTINGS.periods - 1])
+def test_unchanged_data_leave_flows_and_plans_as_they_were(control: Control, start: int) -> None:
+    again = control.run(control.day_ahead, start=start)
+    assert again.result == control.day_ahead.result
+    assert again.rounds == 1
+
+
+def test_an_intraday_version_is_kept_by_a_run_from_an_earlier_period(control: Control) -> None:
+    intraday = control.run(control.day_ahead, start=EVENT)
+    assert control.run(intraday).result == control.day_ahead.result
+
+
+def test_each_run_of_a_chain_keeps_the_past_of_the_one_before(control: Control) -> None:
+    version = control.day_ahead
+    for step, scenario in enumerate(("wind-forecast", "cold-snap", "unit-loss")):
+        before, version = version, control.run(version, scenario, EVENT + step)
+        assert version.result != before.result
+
+
+@pytest.mark.parametrize("money_scale", [1, 1e-3])
+def test_valid_plans_give_way_when_costs_change(control: Control, money_scale: float) -> None:
+    control.reprice("fuel", lambda area: money_scale * (3 if area == 0 else 1))
+    run = control.run(control.day_ahead, "fuel")
+    assert run.result != control.day_ahead.result
+    assert_near_optimal(control.study("fuel"), run)
+
+
+def test_a_new_tie_is_used_and_can_be_lost_while_it_carries_power(control: Control) -> None:
+    areas = sorted(control.study(None).areas)
+    tie = {"from": areas[1], "to": areas[0], "kind": "hvdc", "limit_mw": 50, "ramp_mw": 10}
+    control.patch_tie("built", "new", tie)
+    control.patch_tie("tripped", "new", tie | {"limit_mw": 0})
+    built = control.run(control.day_ahead, "built")
+    assert_near_optimal(control.study("built"), built)
+
+    assert built.result
+    flows_mw = np.abs(built.result.flows_mw["new"])
+    start = int(flows_mw[:-1].argmax()) + 1
+    assert flows_mw[start - 1] > tie["ramp_mw"]
+    tripped = control.run(built, "tripped", start)
+    assert tripped.result
+    assert not any(tripped.result.flows_mw["new"][start:])
+    control.run(built)  # and the study without it is solved from that version too
