@@ -26,6 +26,10 @@ After those fixes, a million schedules at c1313f8 broke nothing. They took 97 mi
 time, and had 1.5 million runs committed, 0.3 million evaluated and 1.2 million refused, most of them
 at deadlines that were deliberately tight.
 
+[The review](review.md) then found a fourth bug by restoring twice. After its fixes, at dd5f45c, a million
+schedules again broke nothing (1.6 million runs committed, 0.3 million evaluated, 1.1 million refused), and
+nor did 100,000 with two restores each.
+
 ## Planted
 
 `TestTheSchedulesCatchPlantedBugs` compiles each of these in through an overlay. The seed is the first
