@@ -1,0 +1,92 @@
+# The service's share of a run, what a death costs, and memory
+
+## Measuring the share
+
+The aim: all but the solves on the critical path takes under 10% of a run.
+
+| Option | |
+|---|---|
+| Areas report their solving time to the coordinator | A new figure would cross the border. No. |
+| A worker's whole time on a job counts as solving | It hides parsing, packing states and validating, which are about half of the share. No. |
+| **Each worker logs a job's time and the solver's part of it** | `bench/main_job.py` walks back through the logs from the last job. |
+
+The walk goes each time to the last job that was solved before this one was taken. Time spent waiting
+for a solve that the coordinator then goes on without counts against the service. Building the
+solver's model and choosing where to dive count as solving.
+
+## Where the time goes
+
+Twelve areas of 300 to 800 units, three replicas a group, TLS, on a quiet 32-core machine. Commits
+`20ad837` and `0e99cad` alternately, three times each; medians, with ranges.
+
+| `--fleet`, `--networks`, `--seed` | | Run, s | Service, % | First solve, s | Command beyond the run, s |
+|---|---|---|---|---|---|
+| ferc, none, 300 | before | 11.1 (10.3-11.3) | 7.5 (6.6-7.6) | 1.61 | 1.02 |
+| | after | 10.0 (9.7-10.3) | 7.1 (7.0-8.6) | 1.08 | 0.62 |
+| pglib, none, 303 | before | 27 (25-31) | 7.4 (7.2-7.8) | 1.34 | 1.06 |
+| | after | 44 (28-47) | 7.8 (4.5-8.1) | 0.91 | 0.69 |
+| ferc, all with 120 buses, 305 | before | 57 (48-57) | 2.9 (2.4-3.5) | 3.18 | 1.20 |
+| | after | 58 (56-67) | 2.4 (1.9-4.6) | 2.85 | 0.69 |
+
+The second study's runs differ by their course (81 to 117 rounds), which depends on who lags. The
+changes alter no number that an area returns, but three runs cannot rule them out as the cause.
+
+The first study's 0.7 s: 0.1 s to fetch and parse the inputs, 0.1 s to validate and encode plans,
+0.04 s to submit and publish, and about 10 ms a round. Of those, 4 ms are in the worker, and 6 ms
+hold the gateway's replicated write and the one round trip to the coordinator, whose next order is
+the only reply to an answer. We kept that write before the answer: it is why a new leader loses no solve.
+
+## What we changed
+
+We expected the replicated writes to be the bottleneck. The share was under 10% from the start, and
+the largest cost was hiding among the *solves*, so removing it shortened the run and not the share.
+
+- **Numba's code was loaded in the first solve** (0.34 s). A worker now loads it before it is ready.
+- **A full garbage collection took 0.14 s**, mostly over imported modules. They are now frozen.
+- **A state was a zip archive**: 1.7 ms a round to pack and unpack, now 0.6 ms.
+- **`--out`** imported NumPy after the run and encoded every plan again. It now imports during the run,
+  and only checks the plans and adds the version.
+
+Our first reading showed a stall of 0.6 s that was none: a late renewal had made the worker log a
+finished job as dropped.
+
+## What a death costs
+
+`make bench-failover ARGS="-study STUDY"` on the first study at `0e99cad`: three cold runs each, behind the
+fault harness's proxies, three clusters at once on the same machine. A pause includes a solve.
+
+| Who dies, and when | Pause, s | Run, s |
+|---|---|---|
+| Nobody | 1.2-1.8 | 11.4-13.4 |
+| The coordinator's leader, killed | 1.3-2.0 | 11.2-13.4 |
+| ... frozen | 1.6-1.8 | 11.6-12.1 |
+| ... killed in publication | 1.3-1.6 | 12.6-14.2 |
+| The busiest area's gateway leader, killed | 1.8-2.0 | 12.2-13.0 |
+| ... frozen | 1.5-2.5 | 11.5-13.0 |
+| ... killed in publication | 0.9-1.2 | 10.6-11.8 |
+| The busiest worker as commitment begins, restarted by `up` | 3.0-3.3 | 13.3-14.4 |
+| ... with a spare | 2.8-3.1 | 12.2-13.2 |
+
+A leader costs one election. A spare saves little, since it waits out the 2 s lease and then starts
+cold; its worth is that nobody has to run `up`. We left the lease alone: a shorter one would take
+starved workers for dead.
+
+With `-slow-area dunmere`, a leader dies half a second before the end of a 40 s solve. The solve was
+counted after 40.1 s with no death, 42.2 and 40.7 s with the coordinator's leader killed and frozen,
+and 41.2 and 41.1 s with the gateway's (once each, on a busy machine). None was lost.
+
+## Memory
+
+Peaks of resident memory in the 18 cold runs above. The limits are 1,000 MB and 300 MB.
+
+| | Worker and solver, MB | Gateway, MB | Coordinator, MB |
+|---|---|---|---|
+| ferc | 303 | 56 | 89 |
+| pglib | 347, but 666 in the two longest runs | 60 | 136 |
+| 120 buses | 356 | 60 | 133 |
+| ferc, after 20 runs in a row | 347 | 76 | 138 |
+| 120 buses, after 17 | 487 | 79 | 177 |
+
+The last two rows are one trial each of `--more-runs 19` at `c1acee2`, the second cut short. Their
+later runs were on unchanged data, and so short. Nothing needed fixing. We did not trace the 666 MB;
+the exact repair, which builds the plain model, is the suspect.
