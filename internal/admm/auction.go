@@ -60,6 +60,9 @@ func (r *Run) invite(index int, calls []call) *bidder {
 		Released:  make([]bool, r.Periods),
 		PinShares: slices.Repeat([]float64{elsewhere}, r.Periods),
 	}
+	if a.Anchored { // it would be held to whatever gaps it opened elsewhere
+		b.PinShares = slices.Repeat([]float64{1}, r.Periods)
+	}
 	stretch := make([]float64, r.Periods)
 	for t, c := range calls {
 		if !slices.Contains(c.Areas, a) {
@@ -137,7 +140,7 @@ func (r *Run) award() (awarded bool) {
 			openMW[t] = max(openMW[t]-r.closedMW(b, t), 0)
 		}
 		if a.Anchored {
-			a.Curve.ExportsMW = a.Latest.ExportsMW
+			a.Pinned, a.Curve.ExportsMW = true, a.Latest.ExportsMW
 		}
 	}
 	return awarded

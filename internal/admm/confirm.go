@@ -66,8 +66,9 @@ func (r *Run) confirmed() bool { return r.every(func(a *area) bool { return a.Co
 func (a *area) confirmation() *pb.Task {
 	task := &pb.Task{Kind: pb.Task_KIND_CONFIRM, TargetsMw: a.Terms.ExportsMW.flatten()}
 	if a.Anchored && !a.Pinned {
-		// It has had no say in these targets, so it may decline those that would cost it dearly.
-		task.Multipliers = a.Terms.Multipliers.flatten()
+		// It has had no say in these targets, so it may decline those that would cost it far more
+		// than it quoted. At the market's prices instead, it could swing by thousands of MW.
+		task.Multipliers = a.Latest.Multipliers.flatten()
 	}
 	return task
 }

@@ -34,6 +34,8 @@ type trader struct {
 	relaxedMW, committedMW float64
 	// takes says how long its next call lasts.
 	takes func(task *pb.Task) time.Duration
+	// forgetsAt is the call, counted from 1, at which it finds its state lost.
+	forgetsAt int
 	// stands says whether its plan of the base version is still valid.
 	stands bool
 	// What its present commitment wastes, and what one from KIND_ROUND would.
@@ -90,6 +92,9 @@ func (m *market) serve(request Request) {
 	if m.watch != nil {
 		m.watch()
 	}
+	if open := m.area(request.Area).Open; open == nil || open.Round != request.Round {
+		return // another area's answer has just withdrawn it
+	}
 	area := m.traders[request.Area]
 	if _, begun := m.due[request.Area]; !begun {
 		m.due[request.Area] = m.now + area.takes(request.Task)
@@ -123,6 +128,9 @@ func (a *trader) calls(kind pb.Task_Kind) int {
 
 func (a *trader) answer(task *pb.Task) *pb.Answer {
 	a.tasks = append(a.tasks, task)
+	if len(a.tasks) == a.forgetsAt {
+		return &pb.Answer{Status: pb.Answer_STATUS_STATE_LOST}
+	}
 	answer := &pb.Answer{Status: pb.Answer_STATUS_SOLVED, State: uint64(len(a.tasks)), Whole: task.GetKind() != pb.Task_KIND_PRICE}
 	switch task.GetKind() {
 	case pb.Task_KIND_BOUND:

@@ -45,18 +45,29 @@ func TestPricingRecoversFromPenaltiesThatAreFarTooSoft(t *testing.T) {
 }
 
 func TestNoAgreementIsProved(t *testing.T) {
-	for name, lackingMW := range map[string]float64{"a wide gap": 100, "a gap that the stopping test overlooks": 0.6} {
+	for name, overlooked := range map[string]bool{"while pricing": false, "after the stopping test has overlooked it": true} {
 		t.Run(name, func(t *testing.T) {
 			m := newMarket(t, 1)
+			if overlooked {
+				m.run.Pricing.Sweeps = 100 * strictSweeps // which makes the test very lenient
+				m.watch = func() {
+					if m.run.Stage == stageSettle {
+						m.run.startCommitting() // as when repairs have come to nothing
+					}
+				}
+			}
 			// The hub must import more than east can export.
 			m.traders["hub"].relaxedMW, m.traders["hub"].committedMW = -200, -200
-			m.traders["east"].relaxedMW, m.traders["east"].committedMW = 200-lackingMW, 200-lackingMW
+			m.traders["east"].relaxedMW, m.traders["east"].committedMW = 195, 195
 			for _, area := range m.traders {
 				area.takes = always(0)
 			}
 			_, failure := m.play()
 			if failure == nil || failure.Refusal != pb.Run_REFUSAL_NO_AGREEMENT {
 				t.Fatalf("the failure is %v", failure)
+			}
+			if scrutinised := m.run.Reaching.ScrutinyRounds > 0; scrutinised != overlooked {
+				t.Errorf("scrutinised: %v", scrutinised)
 			}
 			if !strings.HasSuffix(failure.Reason, ": tie east-hub in periods 0-1") {
 				t.Errorf("the reason is %q", failure.Reason)

@@ -63,7 +63,7 @@ type area struct {
 	Recommitted bool
 	Afresh      bool // its next commit task is to release every fixing
 	Anchored    bool
-	Pinned      bool      // anchored, and held to a plan that it has confirmed
+	Pinned      bool      // anchored, and held to a plan that it has confirmed or bid
 	Missed      []bool    // the periods in which that plan missed its targets, until the run has responded
 	WasOffMW    []float64 // in its last answer while settling, for each period
 	AnsweredIn  uint32
