@@ -9,7 +9,9 @@
 //	                           ⇅
 //	                         repair
 //
-// with a file for each stage. docs/method.md has the mathematics.
+// with a file for each stage. A run that follows a version first tries to keep it (keep.go), then
+// starts from its prices (warmstart.go) and tries a short way through commit (brisk.go).
+// docs/method.md has the mathematics.
 //
 // Fields of unexported types are exported only so that Checkpoint can encode them.
 package admm

@@ -48,25 +48,23 @@ func (r *Run) keep() {
 	}) {
 		return
 	}
-	standing, priced := r.baseAgreement(), r.Pricing.Converged != nil
+	standing := r.baseAgreement()
 	if standing == nil {
 		r.Base.FlowsMW = nil
 	}
-	enough := standing != nil && standing.GapBound <= max(narrowGap*r.valueTraded(), roundingFactor*r.Base.AttainedGap)
-	if !priced && !enough {
-		r.Base.Brisk = r.Base.Brisk && standing == nil
-		r.enter(stagePrice)
-		return
-	}
-	if !priced {
-		r.Pricing.Converged = r.snapshot()
-	}
-	if standing != nil {
+	switch {
+	case standing != nil && standing.GapBound <= max(narrowGap*r.valueTraded(), roundingFactor*r.Base.AttainedGap):
+		if r.Pricing.Converged == nil {
+			r.Pricing.Converged = r.snapshot() // the inherited prices are still good
+		}
 		r.Agreement, r.Base.States = standing, standing.States
-	}
-	if enough {
 		r.finish()
-	} else {
+	case r.Pricing.Converged == nil:
+		r.enter(stagePrice)
+	default:
+		if standing != nil && (r.Agreement == nil || r.kept() || standing.GapBound <= r.Agreement.GapBound) {
+			r.Agreement, r.Base.States = standing, standing.States
+		}
 		r.startCommitting()
 	}
 }

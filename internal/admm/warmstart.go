@@ -216,7 +216,7 @@ func (r *Run) caughtUp() bool {
 
 // startCold forgets the warm start. The base's plans may still stand, and so does any agreement.
 func (r *Run) startCold() {
-	r.Base = inheritance{FlowsMW: r.Base.FlowsMW}
+	r.Base = inheritance{FlowsMW: r.Base.FlowsMW, States: r.Base.States}
 	r.TypicalPrice, r.FlowsMW, r.Pricing = 0, r.leastFlows(), pricing{}
 	r.recompute()
 }

@@ -67,6 +67,9 @@ func TestPlansThatStandGiveWayToCheaperOnes(t *testing.T) {
 	m := newMarket(t, 1).withStandingPlans().follow(newMarket(t, 1).version())
 	m.traders["east"].price = 30
 	m.agree(150, 100, 10)
+	if m.traders["hub"].calls(pb.Task_KIND_COMMIT) > 0 {
+		t.Error("the run took the long way")
+	}
 }
 
 func TestOneFallenPlanIsEnoughToNegotiate(t *testing.T) {
