@@ -41,7 +41,8 @@ gain is due to that weight and how much to the secant.
 
 ## Why the secant
 
-It is first or equal first to *enough* everywhere, by two or three times at full size. Acceleration
+It is first or equal first to *enough* everywhere, and at full size it needs a half or a third of
+the rounds of the best plain rule. Acceleration
 adds nothing to it. The likely reason is that both methods assume a fixed map, and the secant changes
 the map in each of the ten rounds that there are. They would also need every area to answer in every round.
 

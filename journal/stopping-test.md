@@ -29,7 +29,7 @@ All figures are in ten-thousandths of the value traded.
 | | 10 | 43 | 1,176 | 157 | 12 | 40 |
 | | 15 | 12 | 355 | 59 | 2.7 | 15 |
 
-The mismatch overstates the gap some thirty to a hundred and fifty times, since a MW off target costs only as
+The mismatch overstates the gap 27 to 160 times, since a MW off target costs only as
 much as the two prices differ. The product, taken tie by tie and period by period, is of the right
 size, though it runs ahead of the gap late on.
 
@@ -38,12 +38,12 @@ size, though it runs ahead of the gap late on.
 1. The mismatch is worth under 2% of the value traded, and the product under 0.01%.
 2. Then the residuals sum to under 0.1%.
 
-On the eleven studies the first part is met in rounds 8 to 12, except for the 120-bus one (under 20).
+On the eleven studies the first part is met in rounds 7 to 13, except for the 120-bus one (under 20).
 The bound is by then within about 0.01% of the cost from the best one.
 
 When an area lags, the tolerances of the first part widen two and four times, and the second four times. At
-two times, two small studies failed the second part narrowly. That cost each four slow calls, and one
-of them its deadline. Whatever is accepted, the gap bound that is published is proven.
+two times, two small studies failed the second part narrowly. That cost each four slow calls.
+Whatever is accepted, the gap bound that is published is proven.
 
 The same study with its money scaled by 0.0001, 1 and 10,000 took 14, 13 and 13 rounds.
 
