@@ -38,7 +38,7 @@ class Control:
         study = self.study(scenario)
         run = rehearse(study, Setting(self._negotiator, base=base, from_period=start))
         assert run.result, run.reason
-        assert audit(study, run.result, start, base and base.result).violations == ()
+        assert audit(study, run.result, start, base.result if base else None).violations == ()
         return run
 
     def reprice(self, scenario: str, factor_for: Callable[[int], float]) -> None:

@@ -1,0 +1,83 @@
+# Runs that start from a version
+
+**Problem.** An intraday run should take a third of the cold time, and a re-run on unchanged data should leave
+the flows alone. Inheriting the supply curves and weights did neither: on twelve large areas it took 5.1-7.7 s
+against 10.7 s cold, and a re-run moved the flows by 6,500 MW in all for a saving of 0.00003%. Most of the
+time went into diving for commitments again.
+
+Unless it says otherwise, a figure is from `bench/rehearsal.py` on the tuning studies, from period 12 of 48.
+
+## Keeping the base version (`keep.go`)
+
+We first meant to solve again with the base's commitment at the base's flows. Validating the stored plan is
+simpler, takes 20-30 ms, and keeps the plan bit for bit. The same call proves a bound at the inherited prices,
+so the gap holds on today's data. That solve is not wasted when the plan falls, because it warms the solver.
+
+A re-run on unchanged data takes one round, 0.2-1.8 s, in small studies as in large. A run from an earlier
+period than its base has no prices for those periods. It prices cold and keeps the plans afterwards (12 rounds).
+
+## Committing briskly (`brisk.go`, `rounding.py`)
+
+Cold runs end within 0.02% of their bound and 0.05% is allowed, so a warm run can round instead of diving, and
+let the proven gap say whether that was good enough.
+
+| Tried | Result | Kept |
+|---|---|---|
+| Round all fractional units, again and again | Small units pass fractions on: over 100 solves in one area, 4-7 s | no |
+| The same, but fix every unit as soon as that is cheap | 0.7-2.7 s in all, 5 s on the hardest study, against 4.5-20 s for the dive | yes |
+| Lean each rounding toward the base plan | No clear gain; a gap of 0.0115% against 0.0062% after a new forecast | no |
+| Fix whatever the relaxation and the base plan agree on | Rounding took half as long, but gaps of 0.019-0.033% and more repairs | no |
+| Confirm after two rounds of settling | 12-15 rounds instead of 18-28 with one fleet; failed with another, at 48-102 | no |
+| Two rounds of rounding instead of three | 4.5 s on average either way | no |
+| A solver tolerance of 2e-5 instead of 1e-7 | No gain | no |
+
+The base plan's two uses and the early confirmation are in 630216d, and were removed in 8ddc6a9. We had expected
+the base commitment to be the best guide. It is not: the relaxation already agrees with it wherever nothing has
+changed, and elsewhere it is out of date.
+
+The coordinator knows no cost, so the gap is held to 0.3% of the value traded. That was 0.035-0.055% of the cost
+in these studies. Where trade is a larger share of the cost, the guard is looser in proportion.
+
+## Pricing must not end early
+
+A looser stopping test for warm runs (removed in 81f44a3) was our worst guess. An update upsets a few periods, and
+a sum over the horizon passes while those are 950 MW apart. Units were then committed at wrong prices: one tie
+outage took 292 rounds, and one forecast ended 0.88% from its bound. Now the estimated gap must also be small in
+every period. That outage takes 30 rounds and ends at 0.006%, for about 0.6 s more of pricing.
+
+When the short way fails the run starts cold, and not from where it was, so that a bad inheritance costs only time.
+It does the same if the areas quote prices four times the inherited scale or a quarter of it, or after 30 sweeps.
+Inherited weights are clamped to within ten times the opening weight, so a chain of runs cannot carry them off.
+On nine small studies a warm run on a cold snap cost between 0.18% less and 0.08% more than a cold one.
+
+## The first solve stays cold
+
+Parsing the files and the base plan and building the problem take 0.06-0.19 s; the first solve takes 0.3-0.8 s.
+Seeding the solver's prices does not help the slowest area, which is the one that counts. Seconds, in two studies:
+
+| Starting prices, passes of the predictor | Mean | Slowest area |
+|---|---|---|
+| None, 30 | 0.48, 0.62 | 0.71, 0.77 |
+| The border's, 30 | 0.45, 0.51 | 0.59, 0.64 |
+| The border's, 15 | 0.37, 0.54 | 0.75, 1.09 |
+| The optimal ones, 10 | 0.43, 0.74 | 1.47, 2.08 |
+
+What the solver lacks is its columns, not its prices. Carrying those over to changed units and a shorter horizon
+was not tried.
+
+## Where it stands
+
+On the replicated cluster, one run each, on a machine with more work than cores:
+`bench/main_job.py --study S --intraday wind-forecast --intraday unit-loss --intraday tie-outage`.
+
+| Fleet, networks | Cold | New forecast | Unit lost | Tie lost |
+|---|---|---|---|---|
+| ferc, some | 15.5 s | 6.0 s (0.39) | 0.6 s (0.04) | 5.5 s (0.36) |
+| ferc, none | 15.3 s | 5.9 s (0.38) | 5.2 s (0.34) | 8.2 s (0.53) |
+| ferc, all | 13.1 s | 6.7 s (0.51) | 2.5 s (0.19) | 4.6 s (0.35) |
+| pglib, all | 29.3 s | 29.1 s (0.99) | 9.2 s (0.31) | 11.5 s (0.39) |
+| pglib, none | 35.2 s | 25.2 s (0.72) | 0.7 s (0.02) | 10.2 s (0.29) |
+
+**The third is missed**: the median is 0.36, and only five of the fifteen are within it. Every gap was under 0.023%
+of the open periods' cost. In the run at 0.99 the short way was given up. The two runs under a second lost a unit
+that the plan did not use. Small, lumpy studies have wide gaps, so they dive as a cold run does and gain little.
