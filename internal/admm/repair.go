@@ -17,7 +17,7 @@ const (
 	// the run suspects that no agreement exists at all.
 	attemptsBeforeTurns = 3
 	attemptsBeforeProof = 6
-	// A pass is given up for a new one after so many repairs, times the number of passes, or after
+	// A pass is given up for a new one after so many repairs that left no fewer periods stuck, or
 	// so many in a row that nobody won. It gets fewer if it would only better an agreement.
 	mostRepairs         = 40
 	mostFruitless       = 8
@@ -29,8 +29,10 @@ type repairing struct {
 	Fruitless int   // the latest auctions in a row that nobody won
 	NextProof int   // the total at which to try again to prove that no agreement exists
 	Attempts  []int // for each period
-	GapMW     []float64
-	Bidders   []*bidder
+	// The fewest periods that an auction was about, and the total then.
+	Fewest, NarrowedAt int
+	GapMW              []float64
+	Bidders            []*bidder
 	// MissedPeriods are those in which an anchored area has missed its targets.
 	MissedPeriods []int
 }
@@ -43,13 +45,13 @@ type call struct {
 }
 
 func (r *Run) startRepairing() {
-	p, passes := &r.Repairing, r.Committing.Passes
+	p := &r.Repairing
 	p.Total++
 	switch {
 	case p.Total > briskRepairs && r.leaveShortWay():
 	case r.Agreement != nil && p.Total > mostOptionalRepairs:
 		r.conclude()
-	case p.Total > mostRepairs*passes || p.Fruitless >= mostFruitless:
+	case p.Total-p.NarrowedAt > mostRepairs || p.Fruitless >= mostFruitless:
 		r.startCommitting()
 	default:
 		r.openAuction()
@@ -67,6 +69,10 @@ func (r *Run) openAuction() {
 			calls[t] = newCall(involved, p.GapMW[t], p.Attempts[t], random)
 			p.Attempts[t]++
 		}
+	}
+	open := len(slices.DeleteFunc(slices.Clone(calls), func(c call) bool { return len(c.Areas) == 0 }))
+	if p.Fewest == 0 || open < p.Fewest && r.StageRounds >= leastSettleRounds {
+		p.Fewest, p.NarrowedAt = open, p.Total
 	}
 	for index := range r.Areas {
 		if b := r.invite(index, calls); b != nil {
@@ -95,15 +101,19 @@ func (r *Run) shortage(t int) (involved []*area, gapMW float64) {
 }
 
 // newCall asks all for the gap. When that does not help, the way out may be for one area to
-// overshoot and another to come back. So they take turns, and half of the time are asked for a
-// random multiple of the gap, which also keeps a repair from retracing an earlier one.
+// overshoot and the others to come back. So in turn one is asked for a random multiple of the gap,
+// which also keeps a repair from retracing an earlier one, and then the others for what is left.
 func newCall(involved []*area, gapMW float64, attempts int, random *rand.Rand) call {
 	c := call{involved, gapMW + headroomMW, len(involved) > 1}
-	if attempts >= attemptsBeforeTurns && len(involved) > 1 {
-		c.Areas = []*area{involved[attempts%len(involved)]}
-		if random.IntN(2) == 0 {
-			c.MW *= math.Exp2(4 * random.Float64())
-		}
+	turn := attempts - attemptsBeforeTurns
+	if turn < 0 || !c.Shared {
+		return c
+	}
+	leader := turn / 2 % len(involved)
+	if turn%2 == 0 {
+		c.Areas, c.MW = involved[leader:leader+1], c.MW*math.Exp2(4*random.Float64())
+	} else {
+		c.Areas = slices.Delete(involved, leader, leader+1)
 	}
 	return c
 }

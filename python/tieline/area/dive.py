@@ -8,6 +8,7 @@ import numpy as np
 
 from tieline.area.problem import AreaProblem
 from tieline.area.stretch import Stretch, fractional, stretches
+from tieline.arrays import Bools
 from tieline.solvers.relaxation import (
     OFF,
     ON,
@@ -20,6 +21,7 @@ from tieline.solvers.relaxation import (
 
 # A rounding that costs less than this share of the area's cost is not worth trying the other way.
 NEGLIGIBLE_SHARE = 1e-5
+SHORT_MW = 1e-4  # less than this is a solver's noise
 
 
 @dataclass(frozen=True, order=True)
@@ -65,6 +67,11 @@ class Diver:
             return self.solve(fixings)
         except ImpossibleFixingsError:
             return None
+
+    def misses(self, node: Node) -> Bools:
+        """The periods in which the area is short, or off its targets."""
+        off_mw = np.abs(node.solution.exports_mw - self._terms.targets_mw).sum(axis=0)
+        return np.asarray(off_mw + node.solution.shortfall_mw > SHORT_MW)
 
     def advance(self, node: Node, share: float) -> Node:
         """Decide the given share of what is fractional, and more while that is nearly free."""

@@ -9,7 +9,7 @@ import numpy as np
 
 from tieline.area.assemble import assemble_plan
 from tieline.area.build import build_problem
-from tieline.area.dive import Diver
+from tieline.area.dive import SHORT_MW, Diver
 from tieline.area.inputs import AreaInputs
 from tieline.area.problem import AreaProblem, InfeasibleAreaError
 from tieline.area.revision import polish, recommit, recommit_exactly
@@ -25,7 +25,6 @@ from tieline.study import InputError
 from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
 
-SHORT_MW = 1e-4  # less than this is a solver's noise
 
 
 class Responder:

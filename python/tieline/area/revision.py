@@ -52,14 +52,20 @@ def _worthwhile_solves(best: Node, free: Node) -> int:
 
 
 def recommit(diver: Diver, on: Bools, released: Bools) -> Node:
-    """Search each window of released periods in turn, with the rest of the commitment kept."""
+    """Search each window of released periods in turn, and then alone each that is still off."""
     best = diver.solve(on.astype(np.int8))
     for window in windows(released):
-        fixings = best.solution.on.round().astype(np.int8)
-        fixings[:, window] = FREE
-        cutoff = best.objective - best.negligible
-        best = diver.search(diver.solve(fixings), cutoff, WINDOW_SOLVES) or best
+        best = _search_window(diver, best, window)
+    for period in np.flatnonzero(released & diver.misses(best)):
+        best = _search_window(diver, best, slice(period, period + 1))
     return best
+
+
+def _search_window(diver: Diver, best: Node, window: slice) -> Node:
+    fixings = best.solution.on.round().astype(np.int8)
+    fixings[:, window] = FREE
+    cutoff = best.objective - best.negligible
+    return diver.search(diver.solve(fixings), cutoff, WINDOW_SOLVES) or best
 
 
 def recommit_exactly(problem: AreaProblem, terms: Terms, on: Bools, released: Bools) -> Bools:
