@@ -138,27 +138,17 @@ func (r *Run) inviteAnchored(won bool) bool {
 	if won && !overdue || slices.ContainsFunc(p.Bidders, func(b *bidder) bool { return r.Areas[b.Area].Anchored }) {
 		return false
 	}
-	// An anchored area is on its targets by construction. Its part is what its neighbours lack.
-	lacking := r.mismatchesMW()
 	p.Bidders = nil
 	for index, a := range r.Areas {
-		if !a.Anchored {
-			continue
-		}
-		targets := a.Terms.ExportsMW
-		a.Terms.ExportsMW = tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
-			return a.Latest.ExportsMW[i][t] - lacking[a.Ends[i].Tie][t]
-		})
 		calls := make([]call, r.Periods)
 		for t, gapMW := range p.GapMW {
-			if gapMW > 0 && furthestMW(a.Latest, a.Terms, t) > exactMW {
+			if a.Anchored && gapMW > 0 && a.shareMW(p.MismatchesMW, t) > exactMW {
 				calls[t] = call{Areas: []*area{a}, MW: gapMW + headroomMW}
 			}
 		}
 		if b := r.invite(index, calls); b != nil {
 			p.Bidders = append(p.Bidders, b)
 		}
-		a.Terms.ExportsMW = targets
 	}
 	return len(p.Bidders) > 0
 }

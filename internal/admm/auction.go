@@ -68,7 +68,7 @@ func (r *Run) invite(index int, calls []call) *bidder {
 		if !slices.Contains(c.Areas, a) {
 			continue
 		}
-		if ownMW := distanceMW(a.Latest.ExportsMW, a.Terms.ExportsMW, t); ownMW > 0 {
+		if ownMW := a.shareMW(r.Repairing.MismatchesMW, t); ownMW > 0 {
 			stretch[t] = c.MW / ownMW
 		}
 		b.PinShares[t] = 1
@@ -81,7 +81,7 @@ func (r *Run) invite(index int, calls []call) *bidder {
 		return nil
 	}
 	b.TargetsMW = tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
-		return a.Latest.ExportsMW[i][t] - stretch[t]*a.offTargetMW(i, t)
+		return a.Latest.ExportsMW[i][t] - stretch[t]*r.Repairing.MismatchesMW[a.Ends[i].Tie][t]
 	})
 	return b
 }
@@ -168,7 +168,7 @@ func (r *Run) wins(b *bidder, openMW []float64) bool {
 
 // reservePrice keeps a desperate bid from winning before a wider search has been tried.
 func (r *Run) reservePrice() float64 {
-	setbacks := r.Repairing.Fruitless + r.Committing.Passes - 2
+	setbacks := slices.Max(r.Repairing.Attempts) + r.Committing.Passes - 3
 	return reserveShare * r.Pricing.Traded * math.Pow(4, float64(setbacks))
 }
 

@@ -31,6 +31,7 @@ type repairing struct {
 	Attempts  []int // for each period
 	// The fewest periods that an auction was about, and the total then.
 	Fewest, NarrowedAt int
+	MismatchesMW       table // when the auction opened
 	GapMW              []float64
 	Bidders            []*bidder
 	// MissedPeriods are those in which an anchored area has missed its targets.
@@ -62,6 +63,7 @@ func (r *Run) openAuction() {
 	p := &r.Repairing
 	random := rand.New(rand.NewPCG(uint64(r.Round), 0))
 	calls := make([]call, r.Periods)
+	p.MismatchesMW = r.mismatchesMW()
 	p.GapMW, p.Bidders = make([]float64, r.Periods), nil
 	for t := range calls {
 		var involved []*area
@@ -91,13 +93,28 @@ func (r *Run) openAuction() {
 // shortage finds the areas that could close a period's gap, and its size. The multipliers point
 // them out: they run away on both sides of a stuck tie and beyond, as far as ties have room.
 func (r *Run) shortage(t int) (involved []*area, gapMW float64) {
+	mismatchesMW, counted := r.Repairing.MismatchesMW, make([]bool, len(r.Ties))
 	for _, a := range r.Areas {
-		offMW := distanceMW(a.Latest.ExportsMW, a.Terms.ExportsMW, t)
-		if r.stuck(a, t) || offMW > exactMW && r.strain(a, t) > involvedStrain {
-			involved, gapMW = append(involved, a), gapMW+offMW
+		if !r.stuck(a, t) && (a.shareMW(mismatchesMW, t) <= exactMW || r.strain(a, t) <= involvedStrain) {
+			continue
+		}
+		involved = append(involved, a)
+		for _, e := range a.Ends {
+			if !counted[e.Tie] {
+				counted[e.Tie], gapMW = true, gapMW+math.Abs(mismatchesMW[e.Tie][t])
+			}
 		}
 	}
 	return involved, gapMW
+}
+
+// shareMW adds up one period's mismatches on the area's own ties.
+func (a *area) shareMW(mismatchesMW table, t int) float64 {
+	sum := 0.0
+	for _, e := range a.Ends {
+		sum += math.Abs(mismatchesMW[e.Tie][t])
+	}
+	return sum
 }
 
 // newCall asks all for the gap. When that does not help, the way out may be for one area to

@@ -252,6 +252,7 @@ func (r *Run) Progress() *pb.Progress {
 		Round:      r.Round,
 		MismatchMw: r.mismatchMW(),
 		Solves:     map[string]uint32{},
+		Warm:       r.Base.Warm,
 	}
 	for _, a := range r.Areas {
 		progress.Solves[a.Name] = a.Solves

@@ -2,6 +2,7 @@
 
 import shutil
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import pytest
 
@@ -17,17 +18,12 @@ VICTIMS: dict[str, Callable[[Rig], str]] = {
 }
 
 
-@pytest.fixture(scope="module")
-def started(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
-    # The floor makes a run last long enough to be interrupted.
-    with Rig(tmp_path_factory.mktemp("faults"), 2, "--solve-floor", 0.1).running() as rig:
-        yield rig
-
-
 @pytest.fixture
-def rig(started: Rig) -> Rig:
-    started.up()
-    return started
+def rig(tmp_path: Path) -> Iterator[Rig]:
+    # The floor makes a run last long enough to be interrupted. So does a new cluster: a later run
+    # on the same data keeps the last version's flows, in one round.
+    with Rig(tmp_path, 2, "--solve-floor", 0.1).running() as rig:
+        yield rig
 
 
 @pytest.mark.parametrize("victim", VICTIMS)

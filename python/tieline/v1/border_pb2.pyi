@@ -212,7 +212,9 @@ class Task(_message.Message):
         KIND_SETTLE: Task._Kind.ValueType  # 5
         """Keep every commitment decision, and solve as for KIND_PRICE."""
         KIND_CONFIRM: Task._Kind.ValueType  # 6
-        """Keep every commitment decision, meet the targets, and have the validator check the plan."""
+        """Keep every commitment decision, meet the targets, and have the validator check the plan.
+        With multipliers, miss a target rather than pay a typical price more than they offer.
+        """
         KIND_RECOMMIT: Task._Kind.ValueType  # 7
         """Search for other commitments in the released periods, with which to meet the targets."""
         KIND_KEEP: Task._Kind.ValueType  # 8
@@ -235,7 +237,9 @@ class Task(_message.Message):
     KIND_SETTLE: Task.Kind.ValueType  # 5
     """Keep every commitment decision, and solve as for KIND_PRICE."""
     KIND_CONFIRM: Task.Kind.ValueType  # 6
-    """Keep every commitment decision, meet the targets, and have the validator check the plan."""
+    """Keep every commitment decision, meet the targets, and have the validator check the plan.
+    With multipliers, miss a target rather than pay a typical price more than they offer.
+    """
     KIND_RECOMMIT: Task.Kind.ValueType  # 7
     """Search for other commitments in the released periods, with which to meet the targets."""
     KIND_KEEP: Task.Kind.ValueType  # 8

@@ -135,10 +135,15 @@ class Progress(_message.Message):
     MISMATCH_MW_FIELD_NUMBER: _builtins.int
     WAITING_FOR_FIELD_NUMBER: _builtins.int
     SOLVES_FIELD_NUMBER: _builtins.int
+    WARM_FIELD_NUMBER: _builtins.int
     stage: Global___Progress.Stage.ValueType
     round: _builtins.int
     mismatch_mw: _builtins.float
     """The widest disagreement between the two ends of a tie."""
+    warm: _builtins.bool
+    """Whether the run is building on an earlier version's prices. It may give them up once, and then
+    returns to STAGE_PRICE.
+    """
     @_builtins.property
     def waiting_for(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -153,10 +158,11 @@ class Progress(_message.Message):
         mismatch_mw: _builtins.float = ...,
         waiting_for: _abc.Iterable[_builtins.str] | None = ...,
         solves: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
+        warm: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["mismatch_mw", b"mismatch_mw", "round", b"round", "solves", b"solves", "stage", b"stage", "waiting_for", b"waiting_for"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["mismatch_mw", b"mismatch_mw", "round", b"round", "solves", b"solves", "stage", b"stage", "waiting_for", b"waiting_for", "warm", b"warm"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

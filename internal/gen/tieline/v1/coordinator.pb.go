@@ -334,7 +334,10 @@ type Progress struct {
 	MismatchMw float64  `protobuf:"fixed64,3,opt,name=mismatch_mw,json=mismatchMw,proto3" json:"mismatch_mw,omitempty"`
 	WaitingFor []string `protobuf:"bytes,4,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// Solver calls so far, by area.
-	Solves        map[string]uint32 `protobuf:"bytes,5,rep,name=solves,proto3" json:"solves,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Solves map[string]uint32 `protobuf:"bytes,5,rep,name=solves,proto3" json:"solves,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Whether the run is building on an earlier version's prices. It may give them up once, and then
+	// returns to STAGE_PRICE.
+	Warm          bool `protobuf:"varint,6,opt,name=warm,proto3" json:"warm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +405,13 @@ func (x *Progress) GetSolves() map[string]uint32 {
 		return x.Solves
 	}
 	return nil
+}
+
+func (x *Progress) GetWarm() bool {
+	if x != nil {
+		return x.Warm
+	}
+	return false
 }
 
 // Run is one attempt to reach a schedule by a deadline.
@@ -1258,7 +1268,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x04ties\x18\x04 \x03(\v2\x0f.tieline.v1.TieR\x04ties\"L\n" +
 	"\bSchedule\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
-	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\"\x97\x03\n" +
+	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\"\xab\x03\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +
@@ -1266,7 +1276,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"mismatchMw\x12\x1f\n" +
 	"\vwaiting_for\x18\x04 \x03(\tR\n" +
 	"waitingFor\x128\n" +
-	"\x06solves\x18\x05 \x03(\v2 .tieline.v1.Progress.SolvesEntryR\x06solves\x1a9\n" +
+	"\x06solves\x18\x05 \x03(\v2 .tieline.v1.Progress.SolvesEntryR\x06solves\x12\x12\n" +
+	"\x04warm\x18\x06 \x01(\bR\x04warm\x1a9\n" +
 	"\vSolvesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8b\x01\n" +
