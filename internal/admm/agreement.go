@@ -41,7 +41,6 @@ func (r *Run) agreementNow() *agreement {
 		found.GapBound += a.Residual - r.rowsOf(a, r.Pricing.Prices).dot(a.Latest.ExportsMW)
 	}
 	found.GapBound = max(found.GapBound, 0)
-	trace("agreed: gap %.5g = %.5f of traded", found.GapBound, found.GapBound/r.Pricing.Traded)
 	return found
 }
 

@@ -134,7 +134,6 @@ func (r *Run) award() (awarded bool) {
 			a.Residual, a.Confirmed = b.Residual, b.Confirmed
 			continue
 		}
-		trace("  %s wins at %.4g a MW, residual %.4g", a.Name, r.bid(b), a.Residual)
 		awarded = true
 		for t := range openMW {
 			openMW[t] = max(openMW[t]-r.closedMW(b, t), 0)

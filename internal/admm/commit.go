@@ -74,7 +74,6 @@ func (r *Run) commit() {
 	c.step(whole)
 	r.stiffen(math.Pow(diveStiffening, c.depth()-before))
 	r.clear()
-	trace("commit %d: mismatch %.2f MW", r.Round, r.mismatchMW())
 	r.ask(func(a *area) *pb.Task {
 		if a.Anchored {
 			return nil

@@ -40,7 +40,6 @@ func (r *Run) confirm() {
 }
 
 func (r *Run) leaveConfirming() {
-	trace("confirm %d: valid %v mismatch %.4f", r.Round, r.confirmed(), r.mismatchMW())
 	switch {
 	case r.Settling.GoalMW > finelySettledMW && (!r.confirmed() || r.totalMismatchMW() > toleratedMW):
 		r.Settling.GoalMW = finelySettledMW

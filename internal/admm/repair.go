@@ -81,7 +81,6 @@ func (r *Run) openAuction() {
 			p.Bidders = append(p.Bidders, b)
 		}
 	}
-	trace("repair %d: %s; gaps %.2f; %d bidders", p.Total, r.describePeriods(func(t int) bool { return len(calls[t].Areas) > 0 }), slices.DeleteFunc(slices.Clone(p.GapMW), func(v float64) bool { return v == 0 }), len(p.Bidders))
 	if slices.Max(p.Attempts) >= attemptsBeforeProof && p.Total >= p.NextProof {
 		p.NextProof = 4 * p.Total
 		r.tryToDisprove(stageRepair)

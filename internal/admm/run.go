@@ -176,7 +176,6 @@ func (r *Run) advance() {
 }
 
 func (r *Run) enter(next stage) {
-	trace("round %d left %v: stage %d", r.Round, r.Left.Round(time.Millisecond), next)
 	r.Stage, r.StageRounds = next, 0
 	for _, a := range r.Areas {
 		a.Asked = false

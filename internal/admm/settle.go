@@ -43,7 +43,6 @@ func (r *Run) settle() {
 	}
 	r.reviewAnchors()
 	r.clear()
-	trace("settle %d: mismatch %.2f MW, valued %.5f, dual %.5f", r.Round, r.mismatchMW(), r.valuedMismatch()/r.valueTraded(), r.estimatedGap()/r.valueTraded())
 	answered := r.StageRounds > 0 || r.every(anchored)
 	switch {
 	case answered && r.settled():

@@ -26,7 +26,6 @@ from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
 
 
-
 class Responder:
     """Answers the tasks of one run. It keeps only warm starts: the State travels with each job."""
 

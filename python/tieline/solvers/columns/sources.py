@@ -102,7 +102,11 @@ def _ramps(ties: Sequence[TieEnd], periods: int) -> tuple[list[Block], Floats]:
 
 
 def _penalty(
-    targets_mw: Floats, limits_mw: Floats, weights: Floats, pin_price: float | Floats, multipliers: Floats
+    targets_mw: Floats,
+    limits_mw: Floats,
+    weights: Floats,
+    pin_price: float | Floats,
+    multipliers: Floats,
 ) -> Curves:
     """Return the terms on a table of flows, on the same breakpoints as the plain model has."""
     reach_mw = np.abs(limits_mw - targets_mw).max(initial=FIRST_BREAKPOINT_MW)
