@@ -75,7 +75,7 @@ could help, however many ties away they are.
 
 Releasing took 30 rounds or more an attempt and often failed the same way, because a dive rounds a
 3 MW share of a unit down every time. It never solved the two studies whose commitment is unique,
-and the auction solves both. An auction is also never worse for the losers, who keep their state.
+and the auction solves both, though not every study of their kind within a minute. An auction is also never worse for the losers, who keep their state.
 
 What failed on the way:
 
@@ -87,12 +87,19 @@ What failed on the way:
 - **The cheapest bidder always won**, and in a puzzle that needs one area to overshoot and the other
   to come back, it undid its own last move. From the fourth attempt areas take turns.
 - **A desperate bid won** because nobody else bid. There is now a reserve price, which rises fourfold
-  with each auction that nobody wins.
+  with each attempt. At first it rose only after auctions that nobody won, and so turned away the very
+  bid that would have matched another area's overshoot: of nine puzzles of the two-area kind, 2 were
+  solved in 40 s before that was found, and 5 after.
 - **The pin was cheaper than the last MW.** In a toy where most units cost next to nothing, 300 typical
   prices was less than the dearest unit's, so the area preferred to miss its target, for ever. Pins
   and shortfall are now priced above an area's dearest unit too.
 - **Settling to 0.025 MW never ended**, because the solvers' penalty had its first breakpoint at
   0.05 MW. It is at 0.004 MW now.
+
+Two more guesses were wrong, and were never committed. That stiff weights made areas go short to hide a
+gap: raising the price of shortfall with the weights left 12 of 14 hard toys as they were. And that a
+random walk would get out of dead ends: forcing a random move after four fruitless auctions left 9 of
+16 unsolved in 45 s, against 5 without.
 
 ## Exact agreement
 

@@ -49,16 +49,19 @@ def ask(
 
 def test_the_relaxation_may_run_below_the_minimum_but_a_commitment_may_not() -> None:
     relaxed = ask(Task.KIND_PRICE, 15).answer
-    assert (list(relaxed.exports_mw), relaxed.whole) == (pytest.approx([15, 15]), False)
+    assert list(relaxed.exports_mw) == pytest.approx([15, 15])
+    assert not relaxed.whole
     committed = ask(Task.KIND_COMMIT, 15, commit_share=1).answer
-    assert (list(committed.exports_mw), committed.whole) == (pytest.approx([20, 20]), True)
+    assert list(committed.exports_mw) == pytest.approx([20, 20])
+    assert committed.whole
 
 
 def test_settling_keeps_the_commitment_and_recommitting_changes_only_what_is_released() -> None:
     off = ask(Task.KIND_COMMIT, 5, commit_share=1)
     assert list(ask(Task.KIND_SETTLE, 50, after=off).answer.exports_mw) == pytest.approx([0, 0])
     bid = ask(Task.KIND_RECOMMIT, 50, after=off, release=[False, True]).answer
-    assert (list(bid.exports_mw), bid.recommitted) == (pytest.approx([0, 50]), True)
+    assert list(bid.exports_mw) == pytest.approx([0, 50])
+    assert bid.recommitted
 
 
 def test_the_residual_is_the_distance_from_the_best_answer_to_the_prices() -> None:

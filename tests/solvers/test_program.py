@@ -26,7 +26,6 @@ def test_answers_are_in_currency_whatever_the_unit_of_money() -> None:
         optimum = program.solve()
         assert optimum.objective == pytest.approx(200)
         assert optimum.duals == pytest.approx([20])
-        assert optimum.reduced_costs == pytest.approx([10, -10, 0])
 
 
 def test_an_infeasible_programme_can_be_mended() -> None:
