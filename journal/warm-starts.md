@@ -75,9 +75,11 @@ On the replicated cluster, one run each, on a machine with more work than cores:
 | ferc, some | 15.5 s | 6.0 s (0.39) | 0.6 s (0.04) | 5.5 s (0.36) |
 | ferc, none | 15.3 s | 5.9 s (0.38) | 5.2 s (0.34) | 8.2 s (0.53) |
 | ferc, all | 13.1 s | 6.7 s (0.51) | 2.5 s (0.19) | 4.6 s (0.35) |
+| ferc, all of 120 buses | 71.0 s | 31.7 s (0.45) | 29.0 s (0.41) | 31.0 s (0.44) |
 | pglib, all | 29.3 s | 29.1 s (0.99) | 9.2 s (0.31) | 11.5 s (0.39) |
 | pglib, none | 35.2 s | 25.2 s (0.72) | 0.7 s (0.02) | 10.2 s (0.29) |
 
-**The third is missed**: the median is 0.36, and only five of the fifteen are within it. Every gap was under 0.023%
-of the open periods' cost. In the run at 0.99 the short way was given up. The two runs under a second lost a unit
+**The third is missed**: the median is 0.38, and only five of the eighteen are within it. Gaps were under 0.023%
+of the open periods' cost, except with 120 buses: 0.08%, where the cold run's was 0.10%.
+In the run at 0.99 the short way was given up. The two runs under a second lost a unit
 that the plan did not use. Small, lumpy studies have wide gaps, so they dive as a cold run does and gain little.
