@@ -97,9 +97,9 @@ What failed on the way:
   0.05 MW. It is at 0.004 MW now.
 
 Two more guesses were wrong, and were never committed. That stiff weights made areas go short to hide a
-gap: raising the price of shortfall with the weights left 12 of 14 hard toys as they were. And that a
+gap: raising the price of shortfall with the weights solved none of the five hardest toys. And that a
 random walk would get out of dead ends: forcing a random move after four fruitless auctions left 9 of
-16 unsolved in 45 s, against 5 without.
+16 unsolved in 45 s, against 5 or 6 without.
 
 ## Exact agreement
 

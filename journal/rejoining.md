@@ -123,3 +123,11 @@ writes the mark that tells the service to reconcile. The ordinary rule then spre
 it from one member. We considered restoring on each member, as `etcdutl` does; but the
 same backup restored twice would then be one generation, and a leftover disk from the
 first time, its mark long cleared, could win the second.
+
+## A lock that outlived its file
+
+One run of the tests, on a machine with three times as much work as cores, died with etcd's "file already
+locked" as a replica opened the log that it had just written and closed. Another replica in the same
+process was starting its database check, and a forked child shares every open file's lock until it has
+exec'd. A test that writes logs while children are being started failed 3 times in 3; it passes now
+that no fork can begin while a log is being written.

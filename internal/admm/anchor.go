@@ -99,12 +99,12 @@ func (r *Run) resettle() bool {
 	}
 	p := &r.Repairing
 	again := r.anywhere(func(a *area, t int) bool { return a.missed(t) && slices.Contains(p.MissedPeriods, t) })
-	p.GapMW, p.Bidders = make([]float64, r.Periods), nil
+	p.MismatchesMW, p.GapMW, p.Bidders = r.mismatchesMW(), make([]float64, r.Periods), nil
 	calls := make([]call, r.Periods)
 	for t := range calls {
 		for _, a := range r.Areas {
 			if a.missed(t) {
-				p.GapMW[t] = max(p.GapMW[t], distanceMW(a.Latest.ExportsMW, a.Terms.ExportsMW, t))
+				p.GapMW[t] = max(p.GapMW[t], a.shareMW(p.MismatchesMW, t))
 				calls[t] = call{Areas: append(calls[t].Areas, a), MW: p.GapMW[t] + headroomMW}
 			}
 		}

@@ -2,18 +2,22 @@ package disk
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
@@ -204,4 +208,29 @@ func records(t *testing.T, path string) (all []string) {
 		return nil
 	}))
 	return all
+}
+
+// etcd locks its log as it starts, and ends the process if it cannot.
+func TestALogIsUnlockedOnceWrittenThoughChildrenAreBeingStarted(t *testing.T) {
+	var children sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	defer children.Wait()
+	defer stop()
+	for range 8 {
+		children.Go(func() {
+			for ctx.Err() == nil {
+				_ = exec.Command("true").Run()
+			}
+		})
+	}
+	_, image := founded(t)
+	for range 100 {
+		dir := filepath.Join(t.TempDir(), logDir)
+		must(t, writeLog(dir, image.Log, group))
+		files, err := filepath.Glob(filepath.Join(dir, "*.wal"))
+		must(t, err)
+		file, err := fileutil.TryLockFile(files[0], os.O_RDWR, fileutil.PrivateFileMode)
+		must(t, err)
+		must(t, errors.Join(file.Close(), os.RemoveAll(dir)))
+	}
 }

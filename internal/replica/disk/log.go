@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -106,6 +107,10 @@ func writeLog(dir string, log Log, group Group) error {
 	if err != nil {
 		return err
 	}
+	// A child that is forked while the file is open shares its lock until it has exec'd, which on a
+	// busy machine can be after etcd has tried to take it.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	file, err := wal.Create(zap.NewNop(), dir, header)
 	if err != nil {
 		return err
