@@ -25,7 +25,7 @@ type story struct {
 }
 
 // faithful keeps every promise. Run "1" commits version 1 between seconds 10 and 13, run "2"
-// commits version 2 between 20 and 23, and every replica is read after each.
+// starts warm and commits version 2 between 20 and 23, and every replica is read after each.
 func faithful() *story {
 	s := &story{Record: record.Record{
 		Setup: record.Setup{
@@ -66,7 +66,7 @@ func (s *story) run(request record.Request, start float64, decision record.Decis
 		s.Calls = append(s.Calls, record.Call{Span: when, Op: op, Node: "c", Request: request, Run: run})
 	}
 	add(record.Submit, span(start, start+0.1))
-	run.Stage, run.Round = "commit", 20
+	run.Progress = record.Progress{Stage: "commit", Round: 20, Solves: 40, Warm: request.Key == "2"}
 	add(record.Follow, span(start+1, start+1.1))
 	run.Round, run.Decision, run.Decided, run.Reason = 40, decision, at(start+2.9), decision.Refusal
 	run.Flows = fmt.Sprint("flows ", decision.Version)
@@ -91,10 +91,30 @@ func (s *story) again(n int, when record.Span) *record.Call {
 }
 
 // report adds a look at a run's progress.
-func (s *story) report(key string, second float64, stage string, round uint32) {
+func (s *story) report(key string, second float64, stage string, round uint32, warm bool) {
 	call := s.Calls[slices.IndexFunc(s.Calls, func(c record.Call) bool { return c.Request.Key == key })]
-	call.Op, call.Span, call.Run.Stage, call.Run.Round = record.Follow, span(second, second+0.1), stage, round
+	call.Op, call.Span = record.Follow, span(second, second+0.1)
+	call.Run.Progress = record.Progress{Stage: stage, Round: round, Solves: 40, Warm: warm}
 	s.add(call)
+}
+
+// endCold has run "2" end without its warm start.
+func (s *story) endCold() {
+	for i := range s.Calls {
+		if run := &s.Calls[i].Run; run.Outcome != "" {
+			run.Warm = false
+		}
+	}
+}
+
+// overlap makes run "2" an intraday one that was submitted before run "1" ended.
+func (s *story) overlap() {
+	s.again(0, span(12, 12.1))
+	for i := range s.Calls {
+		if call := &s.Calls[i]; call.Request.Key == "2" {
+			call.Request.FromPeriod = 1
+		}
+	}
 }
 
 // hurry gives run "2" a shorter deadline.
@@ -128,7 +148,9 @@ var doctorings = []struct {
 	{"a slow read returns the old version", func(s *story) { s.read(record.ReadSchedule, "n", span(22, 26), 0, 1) }, nil},
 	{"a read sees a version before its submitter", func(s *story) { s.read(record.ReadSchedule, "n", span(21, 22), 0, 2) }, nil},
 	{"a hurried run is refused", func(s *story) { s.run(hurried, 30, refused("deadline", 2)) }, nil},
-	{"a warm run gives up its short way", func(s *story) { s.report("2", 21.2, "price", 25) }, nil},
+	{"a warm run gives up its short way", func(s *story) { s.report("2", 21.2, "price", 25, false); s.endCold() }, nil},
+	{"nobody sees it price again", func(s *story) { s.endCold() }, nil},
+	{"an overtaken run prices again", func(s *story) { s.overlap(); s.report("2", 21.2, "price", 25, true) }, nil},
 	{"a fault delays a decision", func(s *story) { s.hurry(time.Second / 2); s.fault(span(20.4, 22), "c") }, nil},
 
 	{"a stale read", func(s *story) { s.read(record.ReadSchedule, "n", span(30, 31), 0, 1) }, []string{"linearizable", "monotonic"}},
@@ -173,11 +195,15 @@ var doctorings = []struct {
 	{"a run is cancelled unasked", func(s *story) { s.run(patient, 30, refused("cancelled", 2)) }, []string{"survives"}},
 	{"a run counts its rounds afresh", func(s *story) { s.again(1, span(21.5, 21.6)).Run.Round = 1 }, []string{"resumes"}},
 	{"a run prices again", func(s *story) { s.again(1, span(21.5, 21.6)).Run.Stage = "price" }, []string{"resumes"}},
-	{"a cold run prices again, counting on", func(s *story) { s.report("1", 11.2, "price", 25) }, []string{"resumes"}},
-	{"a warm run prices a third time", func(s *story) {
-		s.report("2", 21.2, "price", 25)
-		s.report("2", 21.4, "commit", 30)
-		s.report("2", 21.6, "price", 35)
+	{"a cold run prices again, counting on", func(s *story) { s.report("1", 11.2, "price", 25, false) }, []string{"resumes"}},
+	{"a warm run prices again, counting on", func(s *story) { s.report("2", 21.2, "price", 25, true) }, []string{"resumes"}},
+	{"a run gets its warm start back", func(s *story) { s.report("2", 21.2, "price", 25, false) }, []string{"resumes"}},
+	{"a run forgets a solve", func(s *story) { s.again(1, span(21.5, 21.6)).Run.Solves-- }, []string{"resumes"}},
+	{"an overtaken run counts afresh", func(s *story) { s.overlap(); s.report("2", 21.2, "price", 1, true) }, []string{"resumes"}},
+	{"a run that gave up its warm start unseen prices again", func(s *story) {
+		s.report("2", 21.4, "commit", 30, false)
+		s.report("2", 21.6, "price", 35, false)
+		s.endCold()
 	}, []string{"resumes"}},
 	{"nothing commits after healing", func(s *story) { s.Windows[0].Span = span(21, 140) }, []string{"available"}},
 	{"a replica never rejoins", func(s *story) {

@@ -108,42 +108,35 @@ func survives(h *history, complain complain) {
 }
 
 // resumes: a run never falls back from progress that it has reported.
-//
-// An intraday run is exempt if its base has moved, since it then has another problem to solve.
 func resumes(h *history, complain complain) {
 	for _, r := range h.runs {
-		if r.request.FromPeriod > 0 && h.overtaken(r) {
-			continue
-		}
+		// An intraday run whose base has moved has another problem to solve, but it counts on.
+		mayStartOver := r.request.FromPeriod > 0 && h.overtaken(r)
 		var furthest record.Call
-		triedShortWay := false
 		for _, call := range r.calls {
 			if call.Run.ID == "" || call.Op == record.Command {
 				continue
 			}
-			before, after := furthest.Run, call.Run
-			onwards := after.Round > before.Round
-			fellBack := after.Round < before.Round || before.PastPricing() && !after.PastPricing()
-			// A run that starts from a version may give up its short way, once (docs/method.md).
-			if fellBack && onwards && !triedShortWay && h.warm(call.End) {
-				fellBack, triedShortWay = false, true
-			}
-			if fellBack && call.Start.After(furthest.End) {
-				complain("%s shows round %d (%s), after %s showed round %d (%s)", describe(call),
-					after.Round, after.Stage, describe(furthest), before.Round, before.Stage)
+			before, after := furthest.Run.Progress, call.Run.Progress
+			countsBack := after.Round < before.Round || after.Solves < before.Solves
+			if call.Start.After(furthest.End) && (countsBack || !mayStartOver && startedOver(before, after)) {
+				complain("%s shows %+v, after %s showed %+v", describe(call), after, describe(furthest), before)
 				break
 			}
-			if onwards {
+			if after.Round > before.Round {
 				furthest = call
 			}
 		}
 	}
 }
 
-// warm reports whether there was a version to start from at that time.
-func (h *history) warm(at time.Time) bool {
-	first := h.byVersion[1]
-	return first != nil && first.Decided.Before(at)
+// startedOver reports whether a run has lost work between two looks at it. It may return to pricing
+// only by giving up its warm start, which it never gets back. The looks may be any time apart.
+func startedOver(before, after record.Progress) bool {
+	if before.Warm != after.Warm {
+		return after.Warm && before.Round > 0
+	}
+	return before.PastPricing() && !after.PastPricing()
 }
 
 // overtaken reports whether another run may have committed while this one was open.

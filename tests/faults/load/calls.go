@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os/exec"
 	"strings"
 	"time"
@@ -141,17 +142,27 @@ func (l *Load) command(r record.Request) {
 func (l *Load) describe(run *pb.Run) record.Run {
 	described := record.Run{
 		ID: run.GetId(), Submitted: run.GetSubmitted().AsTime(), Deadline: run.GetDeadline().AsTime(),
-		Stage: word(run.GetProgress().GetStage().String(), "STAGE_"),
-		Round: run.GetProgress().GetRound(),
+		Progress: progress(run.GetProgress()),
 	}
 	if run.GetOutcome() != pb.Run_OUTCOME_UNSPECIFIED {
 		described.Decided, described.Reason = run.Decided.AsTime(), run.Reason
-		described.Flows = l.keepFlows(run.Flows)
+		described.Flows, described.GapBound = l.keepFlows(run.Flows), run.GapBound
+		if math.IsNaN(run.GapBound) || math.IsInf(run.GapBound, 0) {
+			described.GapBound = -1 // JSON has no such numbers.
+		}
 		described.Decision = record.Decision{
 			Outcome: word(run.Outcome.String(), "OUTCOME_"),
 			Refusal: word(run.Refusal.String(), "REFUSAL_"),
 			Version: run.Version, Latest: run.LatestVersion,
 		}
+	}
+	return described
+}
+
+func progress(p *pb.Progress) record.Progress {
+	described := record.Progress{Stage: word(p.GetStage().String(), "STAGE_"), Round: p.GetRound(), Warm: p.GetWarm()}
+	for _, solves := range p.GetSolves() {
+		described.Solves += solves
 	}
 	return described
 }

@@ -46,7 +46,7 @@ func choose(names []string) (chosen []story, err error) {
 }
 
 // coldFailover opens every fault run, by killing all leaders once the first runs have their prices.
-// Only before the first version does a return to pricing prove that a run has started over.
+// They are the only runs that are sure to be cold.
 func (n *Nemesis) coldFailover(random *rand.Rand) error {
 	if err := n.load.AwaitServing(record.MustServeLatest, n.cluster.Replicas()...); err != nil {
 		return err

@@ -116,16 +116,26 @@ type Run struct {
 	Submitted time.Time `json:",omitzero"`
 	Deadline  time.Time `json:",omitzero"`
 	Decided   time.Time `json:",omitzero"`
-	Stage     string    `json:",omitempty"`
-	Round     uint32    `json:",omitempty"`
 	Reason    string    `json:",omitempty"`
 	// Flows is a digest.
 	Flows string `json:",omitempty"`
+	// GapBound is negative if the service gave no finite number.
+	GapBound float64 `json:",omitempty"`
+	Progress
 	Decision
 }
 
+// Progress is how far a run has come.
+type Progress struct {
+	Stage string `json:",omitempty"`
+	Round uint32 `json:",omitempty"`
+	// Solves is the sum over the areas.
+	Solves uint32 `json:",omitempty"`
+	Warm   bool   `json:",omitempty"`
+}
+
 // PastPricing reports whether the run has left its first stage.
-func (r Run) PastPricing() bool { return r.Round > 0 && r.Stage != "queued" && r.Stage != "price" }
+func (p Progress) PastPricing() bool { return p.Round > 0 && p.Stage != "queued" && p.Stage != "price" }
 
 // Decision is how a run ended. It is zero until then.
 type Decision struct {
