@@ -5,33 +5,70 @@ Each result is also written to a folder of its own, beside a file that names its
 
 import json
 import sys
+from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
 from typing import Any
 
 from tieline.area.audit import audit
-from tieline.study import Result, load_study, write_result
+from tieline.central import solve_central
+from tieline.study import Result, Study, load_study, write_result
+
+Read = dict[str, Any]
+
+NOISE = 1e-6  # as a share of a cost
 
 
-def as_result(read: dict[str, Any]) -> Result:
+def as_result(read: Read) -> Result:
     plans = {area: json.dumps(plan).encode() for area, plan in read["plans"].items()}
     return Result(read["version"] or None, read["flows"], plans)
 
 
-def main(study_folder: Path, out: Path) -> None:
-    study = cache(lambda scenario: load_study(study_folder, scenario or None))
+@cache
+def study_of(folder: Path, scenario: str) -> Study:
+    return load_study(folder, scenario or None)
+
+
+@cache
+def central_cost(folder: Path, scenario: str) -> float:
+    """It is no less than the optimum, so a true bound holds against it too."""
+    cost = solve_central(study_of(folder, scenario)).cost
+    assert cost is not None
+    return cost
+
+
+def violations(folder: Path, read: Read, before: Read | None) -> Iterator[tuple[str, object]]:
+    """Each promise that a result breaks, with the evidence. `before` is the previous version."""
+    scenario, from_period, bound = read["scenario"], read["from_period"], read["gap_bound"]
+    study, base = study_of(folder, scenario), as_result(before) if before else None
+    if from_period and base is None:
+        yield "feasible", "the version before it was never read"
+        return
+    verdict = audit(study, as_result(read), from_period, base if from_period else None)
+    yield from (("feasible", violation) for violation in verdict.violations)
+    if (cost := verdict.cost) is None:
+        return
+
+    if bound < 0:
+        yield "bounded", "its gap_bound is negative or not finite"
+    elif not from_period and (gap := cost - central_cost(folder, scenario)) > bound + NOISE * cost:
+        yield "bounded", f"it is {gap:.2f} dearer than the central solve, with a bound of {bound}"
+
+    if before and base and read["follows"] and before["scenario"] == scenario:
+        kept = audit(study, base, from_period, base)
+        if kept.valid and read["flows"] != before["flows"] and cost >= (kept.cost or 0):
+            yield "steady", f"its flows moved on unchanged data, from {kept.cost} to {cost}"
+
+
+def main(folder: Path, out: Path) -> None:
     reads = json.load(sys.stdin)
-    versions = {read["version"]: as_result(read) for read in reads}
+    versions = {read["version"]: read for read in reads if read["version"]}
     for read in reads:
-        name, result, from_period = read["name"], as_result(read), read["from_period"]
-        write_result(out / name, result)
+        name = read["name"]
+        write_result(out / name, as_result(read))
         (out / f"{name}.scenario").write_text(read["scenario"])
-        base = versions.get(read["version"] - 1) if from_period else None
-        if from_period and base is None:
-            print(f"{name}: the version before it was never read")
-            continue
-        for violation in audit(study(read["scenario"]), result, from_period, base).violations:
-            print(f"{name}: {violation}")
+        for promise, evidence in violations(folder, read, versions.get(read["version"] - 1)):
+            print(f"{promise}: {name}: {evidence}")
 
 
 if __name__ == "__main__":

@@ -174,7 +174,7 @@ var doctorings = []struct {
 		s.Bodies["other"] = []byte(`{"flows": {"ns": [19.6, 5]}}`)
 		s.Calls[len(s.Calls)-1].Body = "other"
 	}, []string{"consistent"}},
-	{"the validator objects", func(s *story) { s.violations = []string{"short of demand"} }, []string{"feasible"}},
+	{"the validator objects", func(s *story) { s.violations = []string{"feasible: short of demand"} }, []string{"feasible"}},
 	{"a number is used twice", func(s *story) { s.run(patient, 30, committed(2)) }, []string{"linearizable", "numbered"}},
 	{"a number is skipped", func(s *story) { s.run(patient, 30, committed(4)) }, []string{"atomic", "linearizable", "numbered"}},
 	{"a what-if publishes", func(s *story) {
@@ -184,6 +184,7 @@ var doctorings = []struct {
 	}, []string{"numbered"}},
 	{"a key starts a second run", func(s *story) { s.again(0, span(20.2, 20.3)).Run.ID = "other" }, []string{"one outcome"}},
 	{"an outcome changes", func(s *story) { s.again(2, span(30, 31)).Run.Decision = refused("deadline", 1) }, []string{"one outcome"}},
+	{"a bound changes", func(s *story) { s.again(2, span(30, 31)).Run.GapBound++ }, []string{"one outcome"}},
 	{"an outcome is withdrawn", func(s *story) { s.again(2, span(30, 31)).Run.Decision = record.Decision{} }, []string{"one outcome"}},
 	{"a run never ends", func(s *story) { s.run(patient, 30, record.Decision{}) }, []string{"one outcome"}},
 	{"a hopeless run commits", func(s *story) { s.hurry(time.Millisecond) }, []string{"deadline"}},

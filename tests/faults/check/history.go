@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"tieline/tests/faults/record"
@@ -12,7 +13,8 @@ import (
 // history is a record, with its calls in the order of their replies, and indexed.
 type history struct {
 	record.Record
-	validate Validate
+	// audit returns the validator's verdict, which it asks for only once.
+	audit func() ([]string, error)
 	// runs are in the order of their first replies.
 	runs  []*run
 	byKey map[string]*run
@@ -38,9 +40,10 @@ type run struct {
 
 func index(r *record.Record, validate Validate) *history {
 	h := &history{
-		Record: *r, validate: validate,
-		byKey: map[string]*run{}, byVersion: map[uint64]*run{}, plans: map[*run]map[string]string{},
+		Record: *r,
+		byKey:  map[string]*run{}, byVersion: map[uint64]*run{}, plans: map[*run]map[string]string{},
 	}
+	h.audit = sync.OnceValues(func() ([]string, error) { return validate(h.results()) })
 	h.Calls = slices.SortedStableFunc(slices.Values(r.Calls), func(a, b record.Call) int {
 		return a.End.Compare(b.End)
 	})

@@ -32,7 +32,7 @@ func oneOutcome(h *history, complain complain) {
 				if r.Outcome != "" && call.Start.After(r.known.End) {
 					complain("%s shows no outcome, though one was known at %s", describe(call), clock(r.known.End))
 				}
-			case heard.Decision != r.Decision, full && heard.Flows != r.Flows:
+			case heard.Decision != r.Decision, full && (heard.Flows != r.Flows || heard.GapBound != r.GapBound):
 				complain("%s says %+v, but another reply said %+v", describe(call), heard, r.Run)
 			}
 		}

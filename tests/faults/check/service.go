@@ -9,8 +9,8 @@ import (
 	"tieline/tests/faults/record"
 )
 
-// answerTime is how soon a replica must answer, or say that it cannot.
-const answerTime = 10 * time.Second
+// answerTime is how soon a replica must answer, or say that it cannot: 4 s, and one for the way.
+const answerTime = 5 * time.Second
 
 // available: the service did each duty in the window that it was given.
 func available(h *history, complain complain) {
@@ -61,7 +61,7 @@ func staysUp(h *history, complain complain) {
 	}
 }
 
-// prompt: a replica that runs, and that the client can reach, replies to a read within 10 s.
+// prompt: a replica that runs, and that the client can reach, replies to a read in time.
 func prompt(h *history, complain complain) {
 	for _, call := range h.Calls {
 		if call.Request.Key != "" || call.End.Sub(call.Start) <= answerTime {

@@ -20,9 +20,12 @@ type Result struct {
 	FromPeriod uint32                     `json:"from_period"`
 	Flows      record.Flows               `json:"flows"`
 	Plans      map[string]json.RawMessage `json:"plans"`
+	GapBound   float64                    `json:"gap_bound"`
+	// Follows says that the run was submitted after the version before its own was committed.
+	Follows bool `json:"follows"`
 }
 
-// Validate returns what is wrong with the results.
+// Validate returns what is wrong with the results, each as "PROMISE: evidence".
 type Validate func([]Result) ([]string, error)
 
 //go:embed audit.py
@@ -45,27 +48,39 @@ func Validator(study, folder string) Validate {
 	}
 }
 
-// feasible: every plan obeys its area's files, and an intraday version keeps its predecessor's past.
-func feasible(h *history, complain complain) {
+// audited is the check of a promise that needs the study's files, and so is left to the validator.
+func audited(promise string) func(*history, complain) {
+	return func(h *history, complain complain) {
+		violations, err := h.audit()
+		if err != nil {
+			complain("the validator failed: %v", err)
+		}
+		for _, violation := range violations {
+			if evidence, found := strings.CutPrefix(violation, promise+": "); found {
+				complain("%s", evidence)
+			}
+		}
+	}
+}
+
+func (h *history) results() []Result {
 	results := []Result{}
 	for _, r := range h.scheduled() {
 		result := Result{
 			Name: r.request.Key, Version: r.Version, Scenario: r.request.Scenario,
 			FromPeriod: r.request.FromPeriod, Flows: h.flows(r.Flows), Plans: map[string]json.RawMessage{},
+			GapBound: r.GapBound,
 		}
 		if r.Version != 0 {
 			result.Name = fmt.Sprint("version-", r.Version)
+		}
+		if before := h.byVersion[r.Version-1]; before != nil {
+			result.Follows = before.Decided.Before(r.Submitted)
 		}
 		for area, digest := range h.plans[r] {
 			result.Plans[area] = h.Bodies[digest]
 		}
 		results = append(results, result)
 	}
-	violations, err := h.validate(results)
-	if err != nil {
-		complain("the validator failed: %v", err)
-	}
-	for _, violation := range violations {
-		complain("%s", violation)
-	}
+	return results
 }

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// readTimeout is longer than the 10 s within which a replica must say that it does not know.
+	// readTimeout is longer than the 4 s within which a replica must say that it does not know.
 	readTimeout = 15 * time.Second
 	// runTimeout is when a dispatcher gives up on one replica and tries another.
 	runTimeout = 3 * time.Second
