@@ -145,8 +145,9 @@ def test_multipliers_do_reveal_the_marginal_price(recording: Recording) -> None:
 
 def test_the_search_can_read_the_coordinators_store(recording: Recording) -> None:
     stored = files_of(recording.cluster.replicas(None))
-    # The limit is in the grid's record. The price shows that the checkpoints can be read too.
+    # The limit is in the grid's record. The price is in warm starts and checkpoints, both gobs.
     assert search(stored, {"limit": TIE_LIMIT_MW, "price": MARGINAL_PRICE}) == {"limit", "price"}
+    assert b"StageRounds" in stored  # Only a checkpoint names this, so they lie open too.
 
 
 def zipped(number: float) -> bytes:
