@@ -115,3 +115,15 @@ finely and tries once more.
   has the count.
 - An area cannot tell the coordinator how its gap compares with its cost, since that would reveal the
   cost. So the run cannot tell a poor pass from a loose relaxation, and repeats both.
+
+## Found by the last sweep
+
+A hundred studies that nothing had been tuned on showed what the fix for the cheap pin had done. The
+California units of pglib-uc have last cost segments ten thousand times steeper than their typical
+price, so a pin priced above the dearest unit made areas pay almost anything to close a MW. One study
+of seven small areas cost 6.70 million, where the central solve found 5.82. The pin now starts at 300
+typical prices and rises fourfold with each failed try; the same study costs 5.75 million. Three more
+with such fleets moved by 2% or less either way.
+
+The same sweep refused a two-area puzzle of 48 periods. With one period left to mend, eight fruitless
+auctions threw the other 47 away. A pass now gets more patience the more it has mended.

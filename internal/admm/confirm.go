@@ -31,7 +31,7 @@ func (r *Run) confirm() {
 			if a.Confirmed && (a.within(exactMW/2) || a.Anchored) {
 				return nil
 			}
-			return a.confirmation()
+			return r.confirmation(a)
 		})
 	}
 	if r.every(idle) {
@@ -48,6 +48,7 @@ func (r *Run) leaveConfirming() {
 		r.conclude()
 	default:
 		r.Settling.Exhausted = true
+		r.FailedConfirmations++
 		r.startRepairing()
 	}
 }
@@ -62,8 +63,8 @@ func (r *Run) totalMismatchMW() float64 {
 
 func (r *Run) confirmed() bool { return r.every(func(a *area) bool { return a.Confirmed }) }
 
-func (a *area) confirmation() *pb.Task {
-	task := &pb.Task{Kind: pb.Task_KIND_CONFIRM, TargetsMw: a.Terms.ExportsMW.flatten()}
+func (r *Run) confirmation(a *area) *pb.Task {
+	task := &pb.Task{Kind: pb.Task_KIND_CONFIRM, TargetsMw: a.Terms.ExportsMW.flatten(), Variation: r.FailedConfirmations}
 	if a.Anchored && !a.Pinned {
 		// It has had no say in these targets, so it may decline those that would cost it far more
 		// than it quoted. At the market's prices instead, it could swing by thousands of MW.

@@ -18,7 +18,8 @@ const (
 	attemptsBeforeTurns = 3
 	attemptsBeforeProof = 6
 	// A pass is given up for a new one after so many repairs that left no fewer periods stuck, or
-	// so many in a row that nobody won. It gets fewer if it would only better an agreement.
+	// so many in a row that nobody won. It gets more the more it has mended, and fewer if it
+	// would only better an agreement.
 	mostRepairs         = 40
 	mostFruitless       = 8
 	mostOptionalRepairs = 5
@@ -52,7 +53,7 @@ func (r *Run) startRepairing() {
 	case p.Total > briskRepairs && r.leaveShortWay():
 	case r.Agreement != nil && p.Total > mostOptionalRepairs:
 		r.conclude()
-	case p.Total-p.NarrowedAt > mostRepairs || p.Fruitless >= mostFruitless:
+	case p.Total-p.NarrowedAt > mostRepairs+3*p.NarrowedAt || p.Fruitless >= mostFruitless+p.NarrowedAt:
 		r.startCommitting()
 	default:
 		r.openAuction()

@@ -35,6 +35,9 @@ type negotiation struct {
 	Settling   settling
 	Repairing  repairing
 
+	// FailedConfirmations counts the times that settled flows could not be confirmed.
+	FailedConfirmations uint32
+
 	Agreement *agreement
 	Failure   *Failure
 }

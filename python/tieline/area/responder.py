@@ -117,7 +117,7 @@ class Responder:
         reply = self._offer(task, state, solution)
         after = State.from_bytes(reply.state)
         reply.answer.recommitted = bool((after.on != state.on).any())
-        reply.answer.residual = round_up(after.residual() - state.residual())
+        reply.answer.residual = round_up(after.value() - state.value())
         return reply
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:

@@ -54,6 +54,10 @@ class State:
             np.save(buffer, getattr(self, field.name))
         return zlib.compress(buffer.getvalue(), level=1)
 
+    def value(self) -> float:
+        """The latest answer's cost, less what its exports earn at the bound's multipliers."""
+        return self.cost + float(np.vdot(self.bound_multipliers, self.exports_mw))
+
     def residual(self) -> float:
         """How far the latest answer is from the area's best one at the bound's multipliers."""
-        return self.cost + float(np.vdot(self.bound_multipliers, self.exports_mw)) - self.bound
+        return self.value() - self.bound

@@ -34,7 +34,10 @@ class TermsReader:
         return np.array(values, dtype=float).reshape(self._shape)
 
     def shortfall_price(self, task: Task) -> float:
-        return SHORTFALL_IN_PIN_PRICES * self._pin_price(task)
+        """While it searches, an area leaves a shortfall to repair rather than pay anything."""
+        searching = task.kind in (Task.KIND_COMMIT, Task.KIND_ROUND, Task.KIND_RECOMMIT)
+        pin_price = self._pin_price(task) if searching else self._highest_pin_price(task)
+        return SHORTFALL_IN_PIN_PRICES * pin_price
 
     def read(self, task: Task) -> Terms:
         if not task.typical_price:
@@ -86,7 +89,12 @@ class TermsReader:
         return max(task.typical_price, self._own_price or 0) or 1.0
 
     def _pin_price(self, task: Task) -> float:
-        # Where most units run for next to nothing, the typical price says little of the last MW.
+        """A fleet's last MW can cost ten thousand times its typical one. The area pays that to meet
+        a target only after tries at lower prices have failed, which `variation` counts."""
+        usual = PIN_IN_TYPICAL_PRICES * self._price(task)
+        return min(usual * 4.0 ** min(task.variation, 20), self._highest_pin_price(task))
+
+    def _highest_pin_price(self, task: Task) -> float:
         return max(
             PIN_IN_TYPICAL_PRICES * self._price(task), PIN_IN_DEAREST_PRICES * self._dearest_price
         )

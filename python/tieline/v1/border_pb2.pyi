@@ -271,7 +271,9 @@ class Task(_message.Message):
     commit_share: _builtins.float
     """For KIND_COMMIT: the share of what is still fractional to fix in this call, from 0 to 1."""
     variation: _builtins.int
-    """Unless 0, a seed with which to choose commitments differently from before."""
+    """How many tries came before this one. With each, the area chooses its commitments differently,
+    and pays more to meet a pinned target.
+    """
     polish: _builtins.bool
     """Spend more effort: reconsider earlier decisions, or for KIND_RECOMMIT search exactly."""
     @_builtins.property

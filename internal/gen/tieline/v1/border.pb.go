@@ -552,7 +552,8 @@ type Task struct {
 	CommitShare float64 `protobuf:"fixed64,8,opt,name=commit_share,json=commitShare,proto3" json:"commit_share,omitempty"`
 	// The periods whose commitments are to be decided afresh. One a period, or none.
 	Release []bool `protobuf:"varint,9,rep,packed,name=release,proto3" json:"release,omitempty"`
-	// Unless 0, a seed with which to choose commitments differently from before.
+	// How many tries came before this one. With each, the area chooses its commitments differently,
+	// and pays more to meet a pinned target.
 	Variation uint32 `protobuf:"varint,10,opt,name=variation,proto3" json:"variation,omitempty"`
 	// Spend more effort: reconsider earlier decisions, or for KIND_RECOMMIT search exactly.
 	Polish bool `protobuf:"varint,11,opt,name=polish,proto3" json:"polish,omitempty"`
