@@ -25,7 +25,7 @@ storm, which keeps to a minority, never makes them.
 
 ## Runs
 
-All have three areas, with two workers each. The machine had 32 cores and a load average of 35 to 145
+All have three areas, with two workers each. The machine had 32 cores and a load average of 35 to 150
 from other work. Every version and what-if of the numbered runs also passed a second validator,
 written separately.
 
@@ -35,15 +35,25 @@ written separately.
 | trial, `bad-blackout` only | 5814f9c | 3 | 3 min | 100 | 99 | 23,228 | *resumes* broken 4 times: finding 2. |
 | 1 | 3009a1f | 2 | 13 min | 509 | 308 | 99,958 | *resumes* broken 16 times: finding 2. |
 | 2 | 5b7dd87 | 2 | 12 min | 515 | 339 | 94,326 | *no quorum, no word* broken once: finding 3. |
-| 3 | 87927fa | 2 | 14 min | 515 | 288 | 104,346 | *resumes* broken twice: finding 4. All kept under the new rule. |
-| 4, separate machines | 87927fa | 5 | 7 min | 16 | 149 | 53,921 | *resumes* broken once: finding 4. All kept under the new rule. |
+| 3 | 87927fa | 2 | 14 min | 515 | 288 | 104,346 | *resumes* broken twice: finding 4. |
+| 4, separate machines | 87927fa | 5 | 7 min | 16 | 149 | 53,921 | *resumes* broken once: finding 4. |
+| trial of the strict *resumes* | cf4194f | 1 | 6 min | 155 | 78 | 36,760 | All kept. |
+| 5 | efa45fd | 2 | 14 min | 500 | 289 | 99,782 | **All kept.** |
+| 6, separate machines | efa45fd | 5 | 7 min | 16 | 164 | 53,766 | **All kept.** |
 
-Run 4 had six virtual machines of two cores, each with one replica of two groups and a worker, and a
-seventh for the clients. Its power cuts dropped unsynced writes: four took a minority of every group,
-and six took every machine, one of them 6 s after the restart from the last. It had five partitions
+Runs 4 and 6 had six virtual machines of two cores, each with one replica of two groups and a worker, and a
+seventh for the clients. In each, power cuts dropped unsynced writes: four took a minority of every group,
+and six took every machine, one of them 6 s after the restart from the last. There were five partitions
 (two one-way, one along the border, one into three). One machine was destroyed and replaced by an
-empty one, whose two replicas caught up within half a second of starting. Its clients used the API
+empty one, whose two replicas caught up within 0.6 s of starting. The clients used the API
 only, not the command line.
+
+At efa45fd the simulator also passed a million schedules, and 100,000 with two restores.
+
+A run on unchanged data now ends in one round, which could have left the faults nothing to hit. But the
+scenarios take turns. In run 5 the median run that reached a schedule took 48 rounds and 4.4 s, and 45 of
+the 318 took two rounds or fewer. A fault began during 191 of them, and 494 of the 500 faults began
+during a longer one.
 
 ## Findings
 
@@ -59,14 +69,34 @@ No run lost, mixed or took back a version, published an invalid one, or failed t
    from each other. They were a majority, and rightly accepted a run. Victims are now cut off singly;
    the check is unchanged.
 4. **A promise changed.** Runs now start warm, try a short way, and may then price again, which the
-   workers' logs confirmed in all three cases. The rule that no run returns to pricing now holds only
-   before the first version, so every fault run opens by killing all leaders just then. A warm run
-   may return once. For warm runs that is weaker: one restart that kept counting rounds would pass.
-   Rounds still may never fall.
+   workers' logs confirmed in all three cases. The first repair (9e675cf) let any warm run return to
+   pricing once. That was weaker: a restart that kept counting would have passed. So the API now says
+   whether a run is `warm`, and a return is allowed only where that goes from true to false (0d58919).
+   In run 5, 23 runs were seen to give up their warm start. A client still cannot tell that from a
+   new leader that drops the checkpoint and the warm start together, and keeps both counts.
+
+## A second reader's check
+
+Someone who had written neither the system nor these tests checked each later change to a fault test.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| Victims are cut off singly (87927fa) | Yes: finding 3. | Yes. The check is unchanged, and so is the fault for one victim. |
+| A warm run may price again (9e675cf) | Yes: finding 4. | No, until 0d58919. Now `solves` may not fall either, nor the counts of an overtaken intraday run. |
+| `tests/cluster/test_faults.py` starts a cluster for each test | Yes. A second run could end before the fault. | Yes. It still fails if the run is over by then. Its faults now meet only cold runs and a first version; the harness has the rest. |
+| The simulator's workers answer *keep*; the gateway's test follows `plansKept` (b2468e8) | Yes. The workers did not know the task, and 30 plans no longer reached the limit. | Yes. No assertion changed. |
+| The privacy recording waits for other messages (dd5f45c) | Yes. A fallen base plan now has the status that it took for a rejected one. | Nearly. The rejection's text is still required. But a warm start now holds the price too, so finding it no longer showed that checkpoints can be read. c8f0865 also looks for what only a checkpoint has. |
+| A test's replica waits for its port (b45937c) | Yes, if a forking child held the port, which was not reproduced here. | Yes. Starting fails only in opening that port. Nothing now notices a port that is released late. |
+
+The documents had also come to promise more than the list had. *Bounded* and *steady* are new, and
+*prompt* went from 10 s to the documented 4 s and one for the way; in run 5 the slowest such read took 4.11 s.
+Both new checks can fail. The record of run 2 has no bounds and is older than warm starts, and it breaks
+them 240 and 3 times.
 
 ## Planted bugs
 
-`make planted` builds each of the first six into the daemon. The last needs a real power cut.
+`make planted` builds each of the first six into the daemon, and caught them all again at efa45fd. The
+last needs a real power cut, and was tried only with run 4.
 
 | Bug | Story | Caught as |
 |---|---|---|
