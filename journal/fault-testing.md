@@ -40,6 +40,8 @@ written separately.
 | trial of the strict *resumes* | cf4194f | 1 | 6 min | 155 | 78 | 36,760 | All kept. |
 | 5 | efa45fd | 2 | 14 min | 500 | 289 | 99,782 | **All kept.** |
 | 6, separate machines | efa45fd | 5 | 7 min | 16 | 164 | 53,766 | **All kept.** |
+| 7 | 5435b38 | 2 | 14 min | 500 | 285 | 104,362 | **All kept.** |
+| 8 | 5435b38 | 3 | 12 min | 500 | 268 | 94,097 | **All kept.** |
 
 Runs 4 and 6 had six virtual machines of two cores, each with one replica of two groups and a worker, and a
 seventh for the clients. In each, power cuts dropped unsynced writes: four took a minority of every group,
@@ -74,6 +76,7 @@ No run lost, mixed or took back a version, published an invalid one, or failed t
    whether a run is `warm`, and a return is allowed only where that goes from true to false (0d58919).
    In run 5, 23 runs were seen to give up their warm start. A client still cannot tell that from a
    new leader that drops the checkpoint and the warm start together, and keeps both counts.
+   One that drops only the checkpoint, planted once by hand, broke the rule four times in nine faults.
 
 ## A second reader's check
 
