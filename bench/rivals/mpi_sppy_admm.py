@@ -39,7 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seconds", type=float, default=600, help="start no round after this")
     add("--gap", type=float, default=5e-4, help="of an area's search, as a share of its cost")
     add("--search-seconds", type=float, default=120, help="the limit on one area's search")
-    add("--out", type=Path, help="write the result here, for the referee")
+    add("--out", type=Path, help="write the result here, for `tieline check`")
     return parser.parse_args()
 
 
