@@ -121,11 +121,7 @@ func (r *Run) resettle() bool {
 		r.enter(stageSettle)
 		return true
 	}
-	for index := range r.Areas {
-		if b := r.invite(index, calls); b != nil {
-			p.Bidders = append(p.Bidders, b)
-		}
-	}
+	r.inviteAll(calls)
 	r.enter(stageRepair)
 	return true
 }
@@ -138,17 +134,14 @@ func (r *Run) inviteAnchored(won bool) bool {
 	if won && !overdue || slices.ContainsFunc(p.Bidders, func(b *bidder) bool { return r.Areas[b.Area].Anchored }) {
 		return false
 	}
-	p.Bidders = nil
-	for index, a := range r.Areas {
-		calls := make([]call, r.Periods)
-		for t, gapMW := range p.GapMW {
+	calls := make([]call, r.Periods)
+	for t, gapMW := range p.GapMW {
+		for _, a := range r.Areas {
 			if a.Anchored && gapMW > 0 && a.shareMW(p.MismatchesMW, t) > exactMW {
-				calls[t] = call{Areas: []*area{a}, MW: gapMW + headroomMW}
+				calls[t] = call{Areas: append(calls[t].Areas, a), MW: gapMW + headroomMW}
 			}
 		}
-		if b := r.invite(index, calls); b != nil {
-			p.Bidders = append(p.Bidders, b)
-		}
 	}
+	r.inviteAll(calls)
 	return len(p.Bidders) > 0
 }

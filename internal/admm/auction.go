@@ -12,7 +12,7 @@ import (
 // the rise in its optimality residual. The best bids win, and the others keep the commitments that
 // they had. Were all to respond at once, a dozen units would start where one will do.
 
-// reserveShare of the value traded is the most that a first auction pays for a repair.
+// reserveShare of the value traded is the most that a second auction pays for a repair.
 const reserveShare = 0.02
 
 // An effort is how widely bidders search. Successive attempts go round these.
@@ -44,6 +44,16 @@ type bidder struct {
 	Short     []bool
 	Residual  float64
 	Confirmed bool
+}
+
+// inviteAll makes the areas that the calls name the auction's only bidders.
+func (r *Run) inviteAll(calls []call) {
+	r.Repairing.Bidders = nil
+	for index := range r.Areas {
+		if b := r.invite(index, calls); b != nil {
+			r.Repairing.Bidders = append(r.Repairing.Bidders, b)
+		}
+	}
 }
 
 // invite stretches an area's own share of each gap to the whole. It returns nil if none calls it.

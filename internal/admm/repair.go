@@ -65,7 +65,7 @@ func (r *Run) openAuction() {
 	random := rand.New(rand.NewPCG(uint64(r.Round), 0))
 	calls := make([]call, r.Periods)
 	p.MismatchesMW = r.mismatchesMW()
-	p.GapMW, p.Bidders = make([]float64, r.Periods), nil
+	p.GapMW = make([]float64, r.Periods)
 	for t := range calls {
 		var involved []*area
 		if involved, p.GapMW[t] = r.shortage(t); len(involved) > 0 {
@@ -77,11 +77,7 @@ func (r *Run) openAuction() {
 	if p.Fewest == 0 || open < p.Fewest && r.StageRounds >= leastSettleRounds {
 		p.Fewest, p.NarrowedAt = open, p.Total
 	}
-	for index := range r.Areas {
-		if b := r.invite(index, calls); b != nil {
-			p.Bidders = append(p.Bidders, b)
-		}
-	}
+	r.inviteAll(calls)
 	if slices.Max(p.Attempts) >= attemptsBeforeProof && p.Total >= p.NextProof {
 		p.NextProof = 4 * p.Total
 		r.tryToDisprove(stageRepair)
