@@ -270,7 +270,7 @@ var publicStages = map[stage]pb.Progress_Stage{
 	stagePrice:      pb.Progress_STAGE_PRICE,
 	stageBound:      pb.Progress_STAGE_PRICE,
 	stageKeep:       pb.Progress_STAGE_PRICE,
-	stageScrutinise: pb.Progress_STAGE_PRICE,
+	stageScrutinise: pb.Progress_STAGE_COMMIT,
 	stageCommit:     pb.Progress_STAGE_COMMIT,
 	stageRepair:     pb.Progress_STAGE_COMMIT,
 	stageSettle:     pb.Progress_STAGE_SETTLE,
