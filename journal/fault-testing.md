@@ -43,6 +43,7 @@ written separately.
 | 7 | 5435b38 | 2 | 14 min | 500 | 285 | 104,362 | **All kept.** |
 | 8 | 5435b38 | 3 | 12 min | 500 | 268 | 94,097 | **All kept.** |
 | 9, by another reader | 5435b38 | 3 | 13 min | 500 | 284 | 98,936 | **All kept.** |
+| 10, without the second validator | 6ebf9cf | 3 | 12 min | 500 | 303 | 96,936 | **All kept.** |
 
 Runs 4 and 6 had six virtual machines of two cores, each with one replica of two groups and a worker, and a
 seventh for the clients. In each, power cuts dropped unsynced writes: four took a minority of every group,
