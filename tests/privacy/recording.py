@@ -11,8 +11,8 @@ from typing import Any
 import pytest
 from google.protobuf.message import Message
 from tieline.area.audit import audit
-from tieline.client import BadRequestError, Coordinator, Gateway
-from tieline.cluster import Cluster, processes, results
+from tieline.client import BadRequestError, Coordinator, Gateway, results
+from tieline.cluster import Cluster, processes
 from tieline.study import load_study, read_result
 from tieline.v1 import border_pb2 as border
 from tieline.v1.coordinator_pb2 import Run
@@ -110,7 +110,7 @@ class _Script:
         nodes.back_up(replica, backup := replica.folder / "backup")
 
         runs["day-ahead"] = self._run()
-        results.save_run(cluster, runs["day-ahead"], result := cluster.folder / "result")
+        results.save_run(cluster.access(), runs["day-ahead"], result := cluster.folder / "result")
         self.recording.north_cost = audit(study, read_result(result)).area_costs["north"] or 0
         runs["what-if"] = self._run(what_if=True)
         for scenario in ("bad-patch", "stuck-unit", "short-area", "raising-solver"):

@@ -10,8 +10,8 @@ from typer import Exit
 from tieline.cli.exits import Status
 from tieline.cli.outcome import summary_of
 from tieline.cli.runs import follow
-from tieline.client import Coordinator
-from tieline.cluster import Settings, results
+from tieline.client import Coordinator, results
+from tieline.cluster import Settings
 
 GENERATORS = (20, 40)
 DEADLINE = timedelta(minutes=15)
@@ -39,7 +39,7 @@ def demo() -> None:
             run = follow(coordinator, coordinator.submit(DEADLINE))
             if run.version:
                 screen.show_schedule(coordinator.schedule())
-                results.save_run(cluster, run, out)
+                results.save_run(cluster.access(), run, out)
         print(summary_of(run))
         if not run.version:
             raise Exit(Status.REFUSED)

@@ -11,7 +11,15 @@ from typer import Argument, Option
 
 from tieline.client import BadRequestError
 
-Dir = Annotated[Path, Option("--dir", metavar="DIR", help="The cluster's folder.")]
+Dir = Annotated[
+    Path,
+    Option(
+        "--dir",
+        metavar="DIR",
+        envvar="TIELINE_DIR",
+        help="A local cluster's folder, or any other with a client.json.",
+    ),
+]
 StudyFolder = Annotated[Path, Argument(metavar="STUDY", help="A study's folder.")]
 Scenario = Annotated[str, Option(metavar="NAME", help="Apply this scenario's patches.")]
 Out = Annotated[Path | None, Option(metavar="RESULT", help="Write the result folder here.")]

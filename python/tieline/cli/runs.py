@@ -13,8 +13,8 @@ from typer import Argument, Exit, Option
 from tieline.cli import options
 from tieline.cli.exits import Status
 from tieline.cli.outcome import outcome_of, report_of, summary_of
-from tieline.client import BadRequestError, Coordinator, UnavailableError
-from tieline.cluster import Cluster, loading, results
+from tieline.client import Access, BadRequestError, Coordinator, UnavailableError, results
+from tieline.cluster import Cluster, loading
 from tieline.v1.coordinator_pb2 import Run
 
 log = logging.getLogger(__name__)
@@ -38,10 +38,10 @@ def run(
     """Submit a run and follow it to its outcome."""
     time_allowed = timedelta(seconds=options.seconds("--deadline", deadline))
     options.check_out(out)
-    cluster = Cluster.open(folder)
-    if scenario:
-        loading.load_scenario(cluster, scenario)
-    with Coordinator(cluster.endpoint()) as coordinator:
+    access = Access.open(folder)
+    if scenario and Cluster.is_in(folder):
+        loading.load_scenario(Cluster.open(folder), scenario)
+    with Coordinator(access.endpoint()) as coordinator:
         submitted = coordinator.submit(
             time_allowed, scenario=scenario, from_period=from_period, what_if=what_if, key=key
         )
@@ -54,7 +54,7 @@ def run(
                 f"run {submitted.id} goes on. Follow it with --key {submitted.request.key}, "
                 "or stop it with `tieline cancel`"
             ) from None
-    _conclude(decided, *_collect(cluster, decided, out), as_json=as_json)
+    _conclude(decided, *_collect(access, decided, out), as_json=as_json)
 
 
 def runs(
@@ -63,7 +63,7 @@ def runs(
     as_json: options.Json = False,
 ) -> None:
     """List the newest runs."""
-    with Coordinator(Cluster.open(folder).endpoint()) as coordinator:
+    with Coordinator(Access.open(folder).endpoint()) as coordinator:
         newest = coordinator.runs(limit)
     if as_json:
         print(json.dumps({"runs": [report_of(run) for run in newest]}))
@@ -79,7 +79,7 @@ def cancel(
     as_json: options.Json = False,
 ) -> None:
     """Refuse a run that has no outcome yet."""
-    with Coordinator(Cluster.open(folder).endpoint()) as coordinator:
+    with Coordinator(Access.open(folder).endpoint()) as coordinator:
         decided = coordinator.cancel(run_id)
     if decided.outcome == Run.OUTCOME_REFUSED:
         _conclude(decided, Status.DONE, "", as_json=as_json)
@@ -97,17 +97,17 @@ def follow(coordinator: Coordinator, submitted: Run) -> Run:
         return coordinator.follow(submitted, watch)
 
 
-def _collect(cluster: Cluster, decided: Run, out: Path | None) -> tuple[Status, str]:
+def _collect(access: Access, decided: Run, out: Path | None) -> tuple[Status, str]:
     """Fetches what only the areas know. Returns the exit status, and any error to go with it."""
     if decided.refusal in (Run.REFUSAL_BAD_INPUT, Run.REFUSAL_AREA_FAILED):
-        texts = (f"{area}: {text}" for area, text in results.failures(cluster, decided).items())
+        texts = (f"{area}: {text}" for area, text in results.failures(access, decided).items())
         is_input = decided.refusal == Run.REFUSAL_BAD_INPUT
         return Status.BAD_INPUT if is_input else Status.REFUSED, "\n".join(texts)
     if decided.outcome == Run.OUTCOME_REFUSED:
         return Status.REFUSED, ""
     try:
         if out:
-            results.save_run(cluster, decided, out)
+            results.save_run(access, decided, out)
     except (BadRequestError, UnavailableError, OSError) as error:
         # Not status 2, which promises that nothing has changed.
         return Status.UNAVAILABLE, f"{out} was not written: {error}"

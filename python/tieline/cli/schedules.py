@@ -7,8 +7,7 @@ from typing import Annotated
 from typer import Option
 
 from tieline.cli import options
-from tieline.client import BadRequestError, Coordinator, Gateway
-from tieline.cluster import Cluster, results
+from tieline.client import Access, Coordinator, Gateway, results
 
 # A reader is promised an answer within 10 s, and Python may be slow to start on a busy machine.
 PATIENCE_S = 7.0
@@ -25,19 +24,18 @@ def schedule(
 ) -> None:
     """Print a committed version: a table on a terminal, and otherwise JSON."""
     options.check_out(out)
-    cluster = Cluster.open(folder)
-    source: Coordinator | Gateway
-    if node is None:
-        source, areas = Coordinator(cluster.endpoint(), PATIENCE_S), cluster.areas
-    elif (asked := cluster.node(node)).role == "worker":
-        raise BadRequestError(f"--node: {node} is a worker, and holds no schedule")
+    access = Access.open(folder)
+    if node:
+        area = access.group_of(node)
+        endpoint = access.endpoint(area).only(node)
     else:
-        source = cluster.client_of(asked, PATIENCE_S)
-        areas = [asked.area] if asked.area else cluster.areas
-    with source:
+        # An area's own gateway can answer even while the area is cut off.
+        area = access.own_area() if access.is_one_area() else None
+        endpoint = access.endpoint(area)
+    with (Gateway if area else Coordinator)(endpoint, PATIENCE_S) as source:
         found = source.schedule(version or 0)
     if out:
-        results.save_version(cluster, found, areas, out)
+        results.save_version(access, found, [area] if area else access.areas, out)
     if as_json or not sys.stdout.isatty():
         print(json.dumps({"version": found.version, "flows": results.flows_by_tie(found.flows)}))
     else:

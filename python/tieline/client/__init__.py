@@ -5,12 +5,14 @@ with Coordinator(endpoint) as coordinator:
     schedule = coordinator.schedule(run.latest_version)
 """
 
+from tieline.client.access import Access
 from tieline.client.coordinator import Coordinator
 from tieline.client.endpoint import Credentials, Endpoint
 from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 
 __all__ = [
+    "Access",
     "BadRequestError",
     "Coordinator",
     "Credentials",

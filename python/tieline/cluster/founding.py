@@ -31,6 +31,8 @@ def found(folder: Path, settings: Settings, areas: list[str]) -> Cluster:
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda area: _issue_certificates(cluster, area), [None, *areas]))
         list(pool.map(lambda node: _prepare(cluster, node), cluster.nodes))
+    for access in (cluster.access(), *map(cluster.access_of, [None, *areas])):
+        access.write()
     unfinished.rename(folder / "settings.json")
     return cluster
 

@@ -2,18 +2,19 @@
 
 settings.json       what `up` was asked for; all else follows from it
 cluster.json        the nodes and their pids, for other programs to read
+client.json         where each group is, and the keys to call it with
 loaded.json         digests of the study's files as they were loaded
-credentials/        coordination/ and areas/<area>/: an authority and its clients' keys
+credentials/        coordination/ and areas/<area>/: an authority, and its clients' keys and file
 nodes/<name>/       node.json, node.pem, node.key, node.log, and data/ for replicated state
 """
 
 import json
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 from typing import Literal, Self
 
-from tieline.client import BadRequestError, Coordinator, Credentials, Endpoint, Gateway
+from tieline.client import Access, BadRequestError, Coordinator, Credentials, Endpoint, Gateway
 
 Role = Literal["coordinator", "gateway", "worker"]
 
@@ -66,6 +67,10 @@ class Cluster:
     areas: list[str]
     host: str
 
+    @staticmethod
+    def is_in(folder: Path) -> bool:
+        return (folder / "settings.json").exists()
+
     @classmethod
     def open(cls, folder: Path) -> Self:
         path = folder / "settings.json"
@@ -111,6 +116,20 @@ class Cluster:
             {node.name: node.api for node in self.replicas(area) if node.api},
             Credentials(keys / "ca.pem", keys / f"{role}.pem", keys / f"{role}.key"),
         )
+
+    def access(self) -> Access:
+        """Every party's at once, which only a local cluster can give."""
+        gateways = {area: self.endpoint(area) for area in self.areas}
+        return Access(self.folder, self.endpoint(), gateways)
+
+    def access_of(self, area: str | None) -> Access:
+        """What one organisation would hold on a machine of its own."""
+        coordinator, folder = self.endpoint(), self.organisation(area)
+        if area is None:
+            return Access(folder, coordinator)
+        gateway = self.endpoint(area)
+        as_operator = replace(gateway.credentials, ca=coordinator.credentials.ca)
+        return Access(folder, replace(coordinator, credentials=as_operator), {area: gateway})
 
     def client_of(self, replica: Node, patience_s: float) -> Coordinator | Gateway:
         """A client that asks one replica only."""

@@ -14,9 +14,9 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from tieline.client import BadRequestError, Coordinator
+from tieline.client.results import ask_gateways
 from tieline.cluster import files
 from tieline.cluster.layout import Cluster
-from tieline.cluster.results import ask_gateways
 
 # tieline.study is slow to import, so the functions that need it import it themselves.
 if TYPE_CHECKING:
@@ -119,7 +119,7 @@ def _is_loaded(cluster: Cluster, scenario: str) -> bool:
 
 def _load_areas(cluster: Cluster, contents: dict[str, bytes], scenario: str = "") -> None:
     ask_gateways(
-        cluster, cluster.areas, lambda gate, area: gate.load_area(contents[area], scenario)
+        cluster.access(), cluster.areas, lambda gate, area: gate.load_area(contents[area], scenario)
     )
 
 

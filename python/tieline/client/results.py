@@ -5,8 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from tieline.client import BadRequestError, Gateway, UnavailableError
-from tieline.cluster.layout import Cluster
+from tieline.client.access import Access
+from tieline.client.errors import BadRequestError, UnavailableError
+from tieline.client.gateway import Gateway
 from tieline.v1.border_pb2 import Flow
 from tieline.v1.coordinator_pb2 import Run, Schedule
 
@@ -14,12 +15,12 @@ Reply = TypeVar("Reply")
 
 
 def ask_gateways(
-    cluster: Cluster, areas: list[str], ask: Callable[[Gateway, str], Reply]
+    access: Access, areas: list[str], ask: Callable[[Gateway, str], Reply]
 ) -> dict[str, Reply]:
     """Puts a question to several areas at once."""
 
     def ask_one(area: str) -> Reply:
-        with Gateway(cluster.endpoint(area)) as gateway:
+        with Gateway(access.endpoint(area)) as gateway:
             return ask(gateway, area)
 
     with ThreadPoolExecutor() as pool:
@@ -30,24 +31,24 @@ def flows_by_tie(flows: Iterable[Flow]) -> dict[str, list[float]]:
     return {flow.tie: list(flow.mw) for flow in flows}
 
 
-def save_run(cluster: Cluster, run: Run, out: Path) -> None:
+def save_run(access: Access, run: Run, out: Path) -> None:
     """Writes the result folder of a committed or evaluated run."""
     if run.version:
-        save_version(cluster, Schedule(version=run.version, flows=run.flows), cluster.areas, out)
+        save_version(access, Schedule(version=run.version, flows=run.flows), access.areas, out)
     else:
-        plans = ask_gateways(cluster, cluster.areas, lambda g, _: g.what_if_plan(run.id))
+        plans = ask_gateways(access, access.areas, lambda g, _: g.what_if_plan(run.id))
         _write(out, None, run.flows, plans)
 
 
-def save_version(cluster: Cluster, schedule: Schedule, areas: list[str], out: Path) -> None:
+def save_version(access: Access, schedule: Schedule, areas: list[str], out: Path) -> None:
     """Writes a result folder with these areas' plans. Version 0 has none."""
     asked = areas if schedule.version else []
-    plans = ask_gateways(cluster, asked, lambda gateway, _: gateway.plan(schedule.version))
+    plans = ask_gateways(access, asked, lambda gateway, _: gateway.plan(schedule.version))
     _write(out, schedule.version, schedule.flows, plans)
 
 
-def failures(cluster: Cluster, run: Run) -> dict[str, str]:
-    """What went wrong in each area that a refusal blames, in that area's own words."""
+def failures(access: Access, run: Run) -> dict[str, str]:
+    """What went wrong in each of our areas that a refusal blames, in its own words."""
 
     def failure(gateway: Gateway, _: str) -> str:
         try:
@@ -55,7 +56,7 @@ def failures(cluster: Cluster, run: Run) -> dict[str, str]:
         except (BadRequestError, UnavailableError) as error:
             return f"its gateway gives no details ({error})"
 
-    return ask_gateways(cluster, list(run.areas_at_fault), failure)
+    return ask_gateways(access, [a for a in run.areas_at_fault if a in access.areas], failure)
 
 
 def _write(out: Path, version: int | None, flows: Iterable[Flow], plans: dict[str, bytes]) -> None:
