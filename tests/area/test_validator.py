@@ -102,6 +102,12 @@ def test_cost_follows_the_lower_envelope_and_the_time_off() -> None:
     assert intraday.cost == pytest.approx(900 + 7)
 
 
+def test_a_curve_that_ends_short_goes_on_at_its_last_slope() -> None:
+    whole, short = ([{"mw": mw, "cost": 10 * mw} for mw in (20, end)] for end in (100, 30))
+    costs = [judge(plan(SWING), unit={"piecewise_production": c}).cost for c in (whole, short)]
+    assert costs[1] == pytest.approx(costs[0])
+
+
 def test_the_past_is_kept_exactly_but_not_judged() -> None:
     intraday: dict[str, Any] = {"from_period": 3, "base": plan(FLAT)}
     assert faults(plan(FLAT), demand=[0, 0, 0, 50, 50, 50], **intraday) == []

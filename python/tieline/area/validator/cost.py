@@ -34,7 +34,10 @@ def _production(generator: ThermalGenerator, plan: UnitPlan, start: int) -> floa
     corners, costs = np.array(envelope).T
     # The first point stands for the unit's minimum, whatever output it names.
     above = outputs - generator.power_output_minimum
-    return float(np.interp(above, corners - corners[0], costs).sum())
+    corners -= corners[0]
+    last_slope = (costs[-1] - costs[-2]) / (corners[-1] - corners[-2]) if len(costs) > 1 else 0.0
+    beyond = np.maximum(above - corners[-1], 0)  # a curve that ends short gives no free energy
+    return float((np.interp(above, corners, costs) + last_slope * beyond).sum())
 
 
 def _starts(generator: ThermalGenerator, plan: UnitPlan, start: int) -> Iterator[float]:
