@@ -6,7 +6,6 @@ It uses only the command line, so it can time any commit since the baseline.
 import argparse
 import json
 import math
-import re
 import signal
 import subprocess
 import sys
@@ -21,7 +20,6 @@ import psutil
 GENERATE_OPTIONS = ("areas", "generators", "ties", "periods", "seed", "fleet", "networks")
 UP_OPTIONS = ("replicas", "workers", "solver")
 REFUSED, INVALID = 3, 1
-LOGGED_JOB = re.compile(r"(.+) INFO run (\S+): \w+ done after (\S+) s, of which (\S+) s solving")
 
 
 class Job(NamedTuple):
@@ -76,10 +74,10 @@ def tieline(*words: object, may_end_with: int = 0) -> str:
 def logged_jobs(cluster: Path, run: str) -> list[Job]:
     jobs = []
     for log in cluster.glob("nodes/*/node.log"):
-        for stamp, its_run, took_s, solving_s in LOGGED_JOB.findall(log.read_text()):
-            if its_run == run:
-                end_s = datetime.fromisoformat(stamp).timestamp()
-                jobs.append(Job(end_s - float(took_s), end_s, float(solving_s)))
+        for line in log.read_text().splitlines():
+            if '"fate":"done"' in line and (job := json.loads(line))["run"] == run:
+                end_s = datetime.fromisoformat(job["time"]).timestamp()
+                jobs.append(Job(end_s - job["took_s"], end_s, job["solving_s"]))
     return jobs
 
 

@@ -27,6 +27,6 @@ func main() {
 func serve(command *cobra.Command, node *config.Node, _ []string) error {
 	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	log := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", node.Name)
+	log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("node", node.Name)
 	return daemon.Serve(ctx, node, coordinator.ADMM, log, replica.RestartInPlace)
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 
 	"tieline/internal/identity"
 )
@@ -26,7 +27,29 @@ func (n *Node) check() error {
 		required("tls.cert", n.TLS.Cert),
 		required("tls.key", n.TLS.Key),
 		required("tls.coordination_ca", n.TLS.CoordinationCA),
+		n.Monitor.check(),
 	)
+}
+
+func (m *Monitor) check() error {
+	if m == nil {
+		return nil
+	}
+	return cmp.Or(address("monitor.listen", m.Listen), required("monitor.token_file", m.TokenFile))
+}
+
+func (m *Monitor) loadToken() error {
+	if m == nil {
+		return nil
+	}
+	text, err := os.ReadFile(m.TokenFile)
+	if err != nil {
+		return fmt.Errorf("monitor.token_file: %w", err)
+	}
+	if m.Token = strings.TrimSpace(string(text)); m.Token == "" {
+		return fmt.Errorf("monitor.token_file: %s is empty", m.TokenFile)
+	}
+	return nil
 }
 
 func (n *Node) checkRole() error {

@@ -4,6 +4,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ type Node struct {
 	Members     []Member      `json:"members"`
 	Coordinator []string      `json:"coordinator,omitempty"` // API addresses, for a gateway
 	TLS         TLS           `json:"tls"`
+	Monitor     *Monitor      `json:"monitor,omitempty"`
 
 	// Credentials are what the files under TLS hold. Load sets them.
 	Credentials *identity.Credentials `json:"-"`
@@ -48,6 +50,15 @@ type TLS struct {
 	Key            string            `json:"key"`
 	CoordinationCA string            `json:"coordination_ca"`
 	AreaCAs        map[string]string `json:"area_cas"`
+}
+
+// Monitor says where to serve probes and metrics.
+type Monitor struct {
+	Listen    string `json:"listen"`
+	TokenFile string `json:"token_file"`
+
+	// Token is what TokenFile holds. Load sets it.
+	Token string `json:"-"`
 }
 
 // Load reads and checks a node's file and the certificates that it names.
@@ -85,7 +96,7 @@ func parse(text []byte, folder string) (*Node, error) {
 		return nil, err
 	}
 	node.resolvePaths(folder)
-	return node, node.loadCredentials()
+	return node, cmp.Or(node.loadCredentials(), node.Monitor.loadToken())
 }
 
 func (n *Node) resolvePaths(folder string) {
@@ -97,6 +108,9 @@ func (n *Node) resolvePaths(folder string) {
 	}
 	for _, path := range []*string{&n.DataDir, &n.TLS.Cert, &n.TLS.Key, &n.TLS.CoordinationCA} {
 		*path = resolve(*path)
+	}
+	if n.Monitor != nil {
+		n.Monitor.TokenFile = resolve(n.Monitor.TokenFile)
 	}
 	for area, path := range n.TLS.AreaCAs {
 		n.TLS.AreaCAs[area] = resolve(path)

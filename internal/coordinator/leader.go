@@ -35,6 +35,8 @@ type Term struct {
 	// Send must not block. It may lose the instruction.
 	Send func(area string, instruction *pb.Instruction)
 	Log  *slog.Logger
+	// Decided, if set, is told of each run that this leader concludes.
+	Decided func(*pb.Run)
 
 	// The rest is for a Recovery. TrustedAreas stands in for a grid that the backup lacks.
 	TrustedAreas []string

@@ -116,6 +116,9 @@ func (l *Leader) decide(r *run, record func(context.Context) (*records.Run, erro
 func (l *Leader) conclude(r *run, outcome *records.Run) {
 	l.Log.Info("decided", "run", r.Id, "outcome", outcome.Run.Outcome, "latest_version", outcome.Run.LatestVersion,
 		"reason", outcome.Run.Reason)
+	if l.Decided != nil {
+		l.Decided(outcome.Run)
+	}
 	grid := r.grid
 	if p := r.proposal; outcome.Run.Version != 0 && p != nil && proto.Equal(p.Key, outcome.Key) {
 		grid = p.Basis.Grid

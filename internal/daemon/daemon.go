@@ -4,6 +4,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	coordinatorserver "tieline/internal/coordinator/server"
 	gatewayserver "tieline/internal/gateway/server"
 	"tieline/internal/identity"
+	"tieline/internal/monitor"
 	"tieline/internal/replica"
 )
 
@@ -23,6 +25,7 @@ const quiet = 10 * time.Second
 type service interface {
 	Handler() http.Handler
 	Run(context.Context)
+	monitor.Subject
 }
 
 // Serve runs a replica until the context ends. A gateway has no use for the method.
@@ -43,6 +46,15 @@ func Serve(ctx context.Context, node *config.Node, method coordinator.Method, lo
 		s = coordinatorserver.NewService(node, r, method, log)
 	} else {
 		s = gatewayserver.NewService(node, r, log)
+	}
+	if node.Monitor != nil {
+		probes, err := net.Listen("tcp", node.Monitor.Listen)
+		if err != nil {
+			return fmt.Errorf("monitor.listen: %w", err)
+		}
+		watched := &http.Server{Handler: monitor.Handler(s, node.Monitor.Token), ReadHeaderTimeout: quiet}
+		defer watched.Close()
+		go watched.Serve(probes) // The replica's work goes on even if this fails.
 	}
 	server := &http.Server{
 		Handler:           s.Handler(),

@@ -10,6 +10,9 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 const (
@@ -18,6 +21,11 @@ const (
 	// ErrandTimeout ends an errand that the store or the network has left hanging.
 	ErrandTimeout = 5 * time.Second
 )
+
+var eventSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+	Name: "tieline_event_seconds", Help: "Events that this replica's state machine handled, one at a time.",
+	Buckets: prometheus.ExponentialBuckets(0.0001, 10, 5),
+})
 
 // Errand is slow work. The function that it returns is its result: an event for the machine.
 type Errand func(ctx context.Context) (then func())
@@ -55,7 +63,9 @@ func (l *Loop) Do(event func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.ctx.Err() == nil {
+		began := time.Now()
 		event()
+		eventSeconds.Observe(time.Since(began).Seconds())
 	}
 }
 

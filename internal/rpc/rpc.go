@@ -55,8 +55,11 @@ func Options(maxRequestBytes int) connect.HandlerOption {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			ctx, cancel := context.WithTimeout(ctx, patience+Wait(request.Any()))
 			defer cancel()
+			began := time.Now()
 			response, err := next(ctx, request)
-			return response, withCode(err)
+			err = withCode(err)
+			observe(request.Spec().Procedure, err, time.Since(began))
+			return response, err
 		}
 	})
 	// Flows hardly compress, and gzip's tables would cost more than the bytes that they save.

@@ -52,6 +52,7 @@ BACK_DOORS = [
     "/",
     "/debug/pprof/heap",
     "/debug/vars",
+    "/metrics",
     "/etcdserverpb.KV/Range",
     "/v3/kv/range",
     "/raft",
@@ -189,4 +190,4 @@ def test_nothing_else_listens(cluster: Cluster) -> None:
             s for s in sockets if s.status == psutil.CONN_LISTEN or (s.laddr and not s.raddr)
         ]
         addresses = {":".join(map(str, socket.laddr)) for socket in open_to_calls}
-        assert addresses == {node.api, node.peer} - {None}
+        assert addresses == {node.api, node.peer, node.monitor} - {None}

@@ -61,6 +61,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
 		Epoch: term.Epoch, Host: s.loop, Ledger: publish.Ledger{Store: term}, Method: b.method, Send: s.send,
 		Log: b.log.With("epoch", term.Epoch), TrustedAreas: b.trusted, RaiseEpoch: term.RaiseEpoch, Resign: resign,
+		Decided: observe,
 	})
 	if err != nil {
 		return err

@@ -61,6 +61,7 @@ type Service struct {
 
 // NewService returns a service that does nothing until its Handler is served and it is Run.
 func NewService(node *config.Node, r *replica.Replica, method coordinator.Method, log *slog.Logger) *Service {
+	startCounting()
 	ledger := publish.Ledger{Store: store.Reconciled(r)}
 	return &Service{
 		node: node, replica: r,

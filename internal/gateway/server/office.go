@@ -35,6 +35,7 @@ type office struct {
 type session struct {
 	loop   *machine.Loop
 	leader *gateway.Leader
+	uplink *uplink
 }
 
 // lead serves one term.
@@ -47,7 +48,7 @@ func (o *office) lead(ctx context.Context, term *replica.Term) error {
 	if err != nil {
 		return err
 	}
-	o.current.Store(&session{loop, leader})
+	o.current.Store(&session{loop, leader, uplink})
 	defer o.current.Store(nil)
 	wait := uplink.attend(ctx, func(instruction *pb.Instruction) { loop.Do(func() { leader.Receive(instruction) }) })
 	defer wait()

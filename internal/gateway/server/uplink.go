@@ -85,6 +85,16 @@ func (u *uplink) send(report *pb.Report) {
 	}
 }
 
+// heard reports whether a replica that believes it leads is connected.
+func (u *uplink) heard() bool {
+	for i := range u.outboxes {
+		if u.outboxes[i].Load() != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // attend keeps the streams open until the context ends. It returns a function that waits for that.
 func (u *uplink) attend(ctx context.Context, receive func(*pb.Instruction)) (wait func()) {
 	var streams sync.WaitGroup

@@ -1,7 +1,6 @@
 """`up`, `status`, `load`, `down` and `worker`."""
 
 import json
-import logging
 from pathlib import Path
 from typing import Annotated
 
@@ -86,7 +85,9 @@ def down(folder: options.Dir) -> None:
 def worker(config: Annotated[Path, Argument(help="The worker's configuration file.")]) -> None:
     """Run one worker in the foreground."""
     from tieline.worker.config import WorkerConfig
+    from tieline.worker.logs import log_as_json
     from tieline.worker.loop import Worker
 
-    logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s", level="INFO", force=True)
-    Worker(WorkerConfig.read(config)).serve()
+    checked = WorkerConfig.read(config)
+    log_as_json()
+    Worker(checked).serve()

@@ -48,6 +48,7 @@ class Replicas(Generic[Stub]):
         self._channels = endpoint.channels()
         self._stubs = {name: stub(channel) for name, channel in self._channels.items()}
         self._preferred = next(iter(self._stubs))
+        self.answered_at = -math.inf  # by time.monotonic()
 
     def __enter__(self) -> Self:
         return self
@@ -73,6 +74,7 @@ class Replicas(Generic[Stub]):
                     race.enter(replica, attempt)
                 if won := race.wait(give_up):
                     self._preferred, response = won
+                    self.answered_at = time.monotonic()
                     return response  # type: ignore[no-any-return]
             raise UnavailableError(race.excuses())
         finally:

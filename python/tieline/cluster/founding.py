@@ -49,6 +49,7 @@ def _own_address() -> str:
 def _issue_certificates(cluster: Cluster, area: str | None) -> None:
     authority, folder = Authority(area), cluster.organisation(area)
     authority.save(folder / "ca")
+    files.write(folder / "monitor.token", secrets.token_hex().encode(), mode=0o600)
     for role in ["operator"] if area else ["dispatcher", "reader"]:
         authority.issue(folder / role, role, "local")
     for node in cluster.nodes:
@@ -76,6 +77,7 @@ def _replica_config(cluster: Cluster, node: Node) -> dict[str, object]:
         "role": node.role,
         "data_dir": node.data_dir.name,
         "listen": {"api": node.api, "peer": node.peer},
+        "monitor": _monitor_config(cluster, node),
         "members": [
             {"name": member.name, "api": member.api, "peer": member.peer}
             for member in cluster.replicas(node.area)
@@ -101,9 +103,15 @@ def _worker_config(cluster: Cluster, node: Node) -> dict[str, object]:
             "key": "node.key",
             "ca": _authority_path(cluster, node, node.area),
         },
+        "monitor": _monitor_config(cluster, node),
         "solver": cluster.settings.solver,
         "solve_floor_s": floors_s.get(node.area or "", floors_s.get("", 0.0)),
     }
+
+
+def _monitor_config(cluster: Cluster, node: Node) -> dict[str, object]:
+    token_file = cluster.organisation(node.area) / "monitor.token"
+    return {"listen": node.monitor, "token_file": os.path.relpath(token_file, node.folder)}
 
 
 def _authority_path(cluster: Cluster, node: Node, area: str | None) -> str:

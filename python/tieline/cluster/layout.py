@@ -20,6 +20,7 @@ Role = Literal["coordinator", "gateway", "worker"]
 
 # Ports count up from here, well below those that Linux gives to outgoing connections.
 FIRST_PORT = 17400
+FIRST_MONITOR_PORT = 20400
 
 
 @dataclass(frozen=True)
@@ -36,7 +37,7 @@ class Settings:
 
 @dataclass(frozen=True)
 class Node:
-    """One process. The coordinator's replicas have no area, and workers listen on no address."""
+    """One process. The coordinator's replicas have no area, and workers have only a monitor."""
 
     name: str
     role: Role
@@ -44,6 +45,7 @@ class Node:
     folder: Path
     api: str | None = None
     peer: str | None = None
+    monitor: str | None = None
 
     @property
     def config(self) -> Path:
@@ -94,7 +96,8 @@ class Cluster:
                 port += 2
             if area:
                 nodes += (self._node("worker", area, i) for i in range(self.settings.workers))
-        return nodes
+        numbered = enumerate(nodes, FIRST_MONITOR_PORT)
+        return [replace(node, monitor=f"{self.host}:{port}") for port, node in numbered]
 
     def node(self, name: str) -> Node:
         for node in self.nodes:

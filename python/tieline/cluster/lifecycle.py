@@ -158,6 +158,7 @@ class _Launch:
                 "pid": self._running[node.name].pid,
                 "data_dir": str(node.data_dir),
                 "address": node.api,
+                "monitor": node.monitor,
                 "config": str(node.config),
                 "log": str(node.log),
             }

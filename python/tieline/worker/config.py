@@ -16,11 +16,19 @@ class Tls(BaseModel, extra="forbid"):
     ca: Path
 
 
+class Monitor(BaseModel, extra="forbid"):
+    """Where to serve probes and metrics."""
+
+    listen: str = Field(pattern=r":\d{1,5}$")
+    token_file: Path
+
+
 class WorkerConfig(BaseModel, extra="forbid"):
     """All that a worker knows: it learns its area's data from the gateway."""
 
     gateways: list[str] = Field(min_length=1)
     tls: Tls
+    monitor: Monitor | None = None
     solver: str = "default"
     warm_runs: int = Field(default=4, ge=1)
     solve_floor_s: float = Field(default=0.0, ge=0, allow_inf_nan=False)
@@ -37,6 +45,8 @@ class WorkerConfig(BaseModel, extra="forbid"):
             field = ".".join(map(str, first["loc"])) or "the document"
             raise BadRequestError(f"{path}: {field}: {first['msg']}") from None
         config.tls = Tls(**{name: path.parent / file for name, file in config.tls})
+        if config.monitor:
+            config.monitor.token_file = path.parent / config.monitor.token_file
         return config
 
     def endpoint(self) -> Endpoint:

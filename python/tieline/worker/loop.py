@@ -10,6 +10,7 @@ from tieline.client.replicas import Replicas
 from tieline.v1 import worker_pb2 as pb
 from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2_grpc import WorkerServiceStub
+from tieline.worker import monitor
 from tieline.worker.config import WorkerConfig
 from tieline.worker.lease import Lease
 from tieline.worker.solver_process import AbandonedError, CrashedError, Solved, SolverProcess
@@ -24,6 +25,8 @@ IDLE_HEDGE_S = 1.0
 GRACE_S = 1.0
 # A job that crashes this many solver processes is reported as failed.
 CRASHES = 2
+# A gateway's leader answers a worker at least every second, and an election takes two.
+OUT_OF_TOUCH_S = 5.0
 _PAUSE_AFTER_ERROR_S = 1.0
 
 
@@ -37,13 +40,15 @@ class Worker:
 
     def serve(self) -> NoReturn:
         """Never returns: whatever goes wrong, the gateway gives the job out again."""
+        if self._config.monitor:
+            monitor.serve(self._config.monitor, self._obstacle)
         while True:
             try:
                 self.step()
             except UnavailableError as error:
-                log.warning("no gateway leads: %s", error)
+                log.warning("no gateway leads", extra={"error": error})
             except (BadRequestError, CrashedError) as error:
-                log.warning("%s", error)
+                log.warning("cannot do a job", extra={"error": error})
                 time.sleep(_PAUSE_AFTER_ERROR_S)
             except Exception:
                 log.exception("unexpected error")
@@ -66,21 +71,20 @@ class Worker:
                 result.job = taken.job.id
                 self._gateway.call(lambda stub: stub.FinishJob, result, PATIENCE_S)
                 fate = "done"
-        log.info(
-            "run %s: %s %s after %.3f s, of which %.3f s solving",
-            taken.job.run,
-            Task.Kind.Name(taken.job.task.kind),
-            fate,
-            time.monotonic() - started,
-            solving_s,
-        )
+        _report(taken.job, fate, time.monotonic() - started, solving_s)
+
+    def _obstacle(self) -> str | None:
+        """Why this worker is of no use to its area just now."""
+        if time.monotonic() - self._gateway.answered_at > OUT_OF_TOUCH_S:
+            return "no gateway has answered lately, or the solver has yet to start"
+        return None
 
     def _solve(self, job: pb.Job, lease: Lease) -> Solved:
         for _ in range(CRASHES):
             try:
                 return self._call_solver(job, lease)
             except CrashedError as error:
-                log.warning("run %s: %s", job.run, error)
+                log.warning("the solver crashed", extra={"run": job.run, "error": error})
                 failure = str(error)
         failed = Answer(status=Answer.STATUS_SOLVER_FAILED)
         return Solved(pb.FinishJobRequest(answer=failed, failure=failure), solving_s=0.0)
@@ -111,3 +115,10 @@ class Worker:
         if self._process is not None:
             self._process.kill()
             self._process = None
+
+
+def _report(job: pb.Job, fate: str, took_s: float, solving_s: float) -> None:
+    kind = Task.Kind.Name(job.task.kind).removeprefix("KIND_").lower()
+    monitor.JOB_SECONDS.labels(kind, fate).observe(took_s)
+    times = {"took_s": round(took_s, 4), "solving_s": round(solving_s, 4)}
+    log.info("job", extra={"run": job.run, "kind": kind, "fate": fate, **times})

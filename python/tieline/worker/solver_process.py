@@ -8,8 +8,10 @@ from collections.abc import Callable
 from multiprocessing import Pipe
 from typing import Any, NamedTuple
 
+import psutil
+
 from tieline.v1 import worker_pb2 as pb
-from tieline.worker import child
+from tieline.worker import child, monitor
 
 log = logging.getLogger(__name__)
 
@@ -54,10 +56,12 @@ class SolverProcess:
                 env=os.environ | ONE_THREAD,
                 start_new_session=True,
             )
+        monitor.SOLVER_STARTS.inc()
+        monitor.SOLVER_MEMORY.set_function(self._resident_bytes)
 
     def wait_until_ready(self) -> None:
         self._receive(give_up=lambda: False)
-        log.info("solver process %d is ready", self._process.pid)
+        log.info("the solver is ready", extra={"pid": self._process.pid})
 
     def answer(
         self, job: pb.Job, inputs: Callable[[], pb.GetInputsResponse], give_up: Callable[[], bool]
@@ -65,6 +69,7 @@ class SolverProcess:
         """Makes one solver call. After any exception the process must be killed."""
         self._send(job)
         if (reply := self._receive(give_up)) == child.NEED_INPUTS:
+            monitor.INPUT_READS.inc()
             self._send(inputs())
             reply = self._receive(give_up)
         return Solved(*reply)
@@ -73,6 +78,12 @@ class SolverProcess:
         self._process.kill()
         self._process.wait()
         self._pipe.close()
+
+    def _resident_bytes(self) -> float:
+        try:
+            return psutil.Process(self._process.pid).memory_info().rss
+        except psutil.Error:
+            return 0
 
     def _send(self, message: object) -> None:
         try:

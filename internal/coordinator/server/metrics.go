@@ -1,0 +1,94 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tieline/internal/coordinator"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/monitor"
+	"tieline/internal/rpc"
+)
+
+const publishing, whatIf = "publishing", "what_if"
+
+var (
+	runSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "tieline_run_seconds", Help: "From submission to outcome, of the runs that this replica decided.",
+		Buckets: []float64{1, 2, 5, 10, 20, 45, 90, 180, 300, 450, 600, 810, 900, 1800},
+	}, []string{"kind", "outcome"})
+	runRounds = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "tieline_rounds_total", Help: "Rounds of the runs that this replica decided.",
+	}, []string{"kind"})
+)
+
+// observe counts a run that has its outcome.
+func observe(run *pb.Run) {
+	kind := publishing
+	if run.Request.WhatIf {
+		kind = whatIf
+	}
+	runSeconds.WithLabelValues(kind, label(run.Outcome)).Observe(run.Decided.AsTime().Sub(run.Submitted.AsTime()).Seconds())
+	runRounds.WithLabelValues(kind).Add(float64(run.Progress.GetRound()))
+}
+
+// startCounting publishes the zeros, without which an alert would miss the first refusal.
+func startCounting() {
+	runSeconds.WithLabelValues(publishing, label(pb.Run_OUTCOME_COMMITTED))
+	runSeconds.WithLabelValues(publishing, label(pb.Run_OUTCOME_REFUSED))
+	runSeconds.WithLabelValues(whatIf, label(pb.Run_OUTCOME_EVALUATED))
+	runSeconds.WithLabelValues(whatIf, label(pb.Run_OUTCOME_REFUSED))
+}
+
+func label(outcome pb.Run_Outcome) string {
+	return strings.ToLower(strings.TrimPrefix(outcome.String(), "OUTCOME_"))
+}
+
+// Ready implements monitor.Subject.
+func (s *Service) Ready(ctx context.Context) error {
+	_, _, err := rpc.Status(ctx, s.replica, s.desk.Ledger.Store)
+	return err
+}
+
+// Gauges implements monitor.Subject.
+func (s *Service) Gauges(gauge monitor.Gauge) {
+	s.border.mu.Lock()
+	current := s.border.current
+	s.border.mu.Unlock()
+	leads := false
+	if current != nil {
+		current.loop.Do(func() {
+			leads = true
+			current.gauges(gauge, s.border.trusted)
+		})
+	}
+	gauge("leader", "Whether this replica leads its group.", monitor.Flag(leads))
+}
+
+func (s *session) gauges(gauge monitor.Gauge, areas []string) {
+	for _, area := range areas {
+		gauge("area_attending", "Whether the area's gateway is connected.", monitor.Flag(len(s.streams[area]) > 0), "area", area)
+	}
+	leader, reconciled := s.machine.(*coordinator.Leader)
+	if !reconciled {
+		return
+	}
+	c := leader.Census()
+	gauge("latest_version", "The latest committed version.", float64(c.LatestVersion))
+	gauge("open_runs", "Runs without an outcome.", float64(c.Publishing), "kind", publishing)
+	gauge("open_runs", "Runs without an outcome.", float64(c.WhatIfs), "kind", whatIf)
+	if c.Publishing == 0 {
+		return
+	}
+	gauge("urgent_run_left_seconds", "Time to the earliest deadline of a publishing run.", c.Left.Seconds())
+	gauge("urgent_run_round", "That run's round.", float64(c.Urgent.GetRound()))
+	gauge("urgent_run_mismatch_mw", "That run's widest disagreement on a tie.", c.Urgent.GetMismatchMw())
+	for _, area := range areas {
+		awaited := slices.Contains(c.Urgent.GetWaitingFor(), area)
+		gauge("urgent_run_awaits", "Whether that run is waiting for the area.", monitor.Flag(awaited), "area", area)
+	}
+}

@@ -1,0 +1,30 @@
+package server
+
+import (
+	"context"
+
+	"tieline/internal/gateway"
+	"tieline/internal/monitor"
+	"tieline/internal/rpc"
+)
+
+// Ready implements monitor.Subject.
+func (s *Service) Ready(ctx context.Context) error {
+	_, _, err := rpc.Status(ctx, s.replica, s.area.Store)
+	return err
+}
+
+// Gauges implements monitor.Subject.
+func (s *Service) Gauges(gauge monitor.Gauge) {
+	current := s.office.current.Load()
+	err := current.do(func(l *gateway.Leader) error {
+		c := l.Census()
+		gauge("coordinator_heard", "Whether a stream to the coordinator's leader is open.", monitor.Flag(current.uplink.heard()))
+		gauge("area_runs", "Open runs that this area has joined.", float64(c.Runs))
+		gauge("waiting_jobs", "Solver calls that no worker has taken.", float64(c.WaitingJobs))
+		gauge("workers", "Workers heard from lately.", float64(c.BusyWorkers), "state", "busy")
+		gauge("workers", "Workers heard from lately.", float64(c.IdleWorkers), "state", "idle")
+		return nil
+	})
+	gauge("leader", "Whether this replica leads its group.", monitor.Flag(err == nil))
+}

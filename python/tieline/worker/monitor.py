@@ -1,0 +1,77 @@
+"""Telling a worker's own area how the worker is. docs/monitoring.md lists what it says."""
+
+import hmac
+import threading
+from collections.abc import Callable
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler
+from socketserver import ThreadingTCPServer
+
+from prometheus_client import CONTENT_TYPE_LATEST, Counter, Gauge, Histogram, generate_latest
+
+from tieline.client import BadRequestError
+from tieline.worker.config import Monitor
+
+JOB_SECONDS = Histogram(
+    "tieline_job_seconds",
+    "From taking a job to handing it in or dropping it.",
+    ["kind", "fate"],
+    buckets=(0.01, 0.03, 0.1, 0.3, 1, 2, 5, 10, 20, 45, 90, 300),
+)
+INPUT_READS = Counter("tieline_input_reads", "Jobs for which the worker was not warm.")
+SOLVER_STARTS = Counter("tieline_solver_starts", "Solver processes started, the first included.")
+SOLVER_MEMORY = Gauge("tieline_solver_resident_memory_bytes", "Of the solver's process.")
+
+
+class _Server(ThreadingTCPServer):
+    """Unlike http.server's own, it does not wait for a name server before it starts."""
+
+    allow_reuse_address = daemon_threads = True
+
+
+def serve(config: Monitor, obstacle: Callable[[], str | None]) -> None:
+    """Serves in the background. `obstacle` says why the worker is not ready, if it is not."""
+    token = _read_token(config)
+
+    class Handler(BaseHTTPRequestHandler):
+        timeout = 10
+
+        def do_GET(self) -> None:
+            authorisation = self.headers.get("Authorization", "").encode()
+            match self.path.partition("?")[0]:
+                case "/readyz" if reason := obstacle():
+                    self._reply(HTTPStatus.SERVICE_UNAVAILABLE, f"{reason}\n".encode())
+                case "/healthz" | "/readyz":
+                    self._reply(HTTPStatus.OK, b"ok\n")
+                case "/metrics" if hmac.compare_digest(authorisation, f"Bearer {token}".encode()):
+                    self._reply(HTTPStatus.OK, generate_latest(), CONTENT_TYPE_LATEST)
+                case "/metrics":
+                    self._reply(HTTPStatus.UNAUTHORIZED, b"this area's token is required\n")
+                case _:
+                    self._reply(HTTPStatus.NOT_FOUND, b"not found\n")
+
+        def _reply(self, status: HTTPStatus, body: bytes, kind: str = "text/plain") -> None:
+            self.send_response(status)
+            self.send_header("Content-Type", kind)
+            self.end_headers()
+            self.wfile.write(body)
+
+        def log_message(self, *_: object) -> None:
+            """A line for every probe would drown the rest."""
+
+    host, _, port = config.listen.rpartition(":")
+    try:
+        server = _Server((host, int(port)), Handler)
+    except (OSError, OverflowError) as error:
+        raise BadRequestError(f"monitor.listen: {config.listen}: {error}") from None
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+
+
+def _read_token(config: Monitor) -> str:
+    try:
+        token = config.token_file.read_text().strip()
+    except (OSError, ValueError) as error:
+        raise BadRequestError(f"monitor.token_file: {error}") from None
+    if not token:
+        raise BadRequestError(f"monitor.token_file: {config.token_file} is empty")
+    return token

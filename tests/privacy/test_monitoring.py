@@ -1,0 +1,109 @@
+"""Probes, metrics and logs of a real cluster, and who may read them."""
+
+import http.client
+import json
+import shutil
+from collections.abc import Iterator
+from contextlib import closing, suppress
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+from tieline.cluster import Cluster, Node, processes
+
+from tests.cluster.rig import BASIN, NORTH, Rig
+from tests.privacy import nodes
+from tests.waiting import PATIENCE_S, eventually
+
+pytestmark = pytest.mark.xdist_group("monitoring")  # They share one cluster.
+
+
+@pytest.fixture(scope="module")
+def rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
+    with Rig(tmp_path_factory.mktemp("monitoring"), 1, "--replicas", 1).running() as rig:
+        rig.commit()
+        yield rig
+
+
+@pytest.fixture(scope="module")
+def cluster(rig: Rig) -> Cluster:
+    return Cluster.open(rig.folder)
+
+
+def get(node: Node, path: str, token: str = "") -> tuple[int, str]:
+    with closing(http.client.HTTPConnection(str(node.monitor), timeout=PATIENCE_S)) as call:
+        call.request("GET", path, headers={"Authorization": f"Bearer {token}"})
+        response = call.getresponse()
+        return response.status, response.read().decode()
+
+
+def token_of(cluster: Cluster, area: str | None) -> str:
+    return (cluster.organisation(area) / "monitor.token").read_text()
+
+
+def totals(cluster: Cluster, name: str, **labels: str) -> dict[str, float]:
+    """A node's metrics, each summed over the series that have these labels."""
+    node, found = cluster.node(name), dict[str, float]()
+    _, text = get(node, "/metrics", token_of(cluster, node.area))
+    for family in text_string_to_metric_families(text):
+        for sample in family.samples:
+            if labels.items() <= sample.labels.items():
+                found[sample.name] = found.get(sample.name, 0) + sample.value
+    return found
+
+
+def test_metrics_go_only_to_the_nodes_own_organisation(cluster: Cluster) -> None:
+    tokens = {area: token_of(cluster, area) for area in (None, NORTH, BASIN)} | {"nobody": ""}
+    for node in cluster.nodes:
+        served = [who for who, token in tokens.items() if get(node, "/metrics", token)[0] == 200]
+        assert served == [node.area], node.name
+
+
+def test_the_coordinator_measures_nothing_inside_an_area(cluster: Cluster) -> None:
+    about_north = totals(cluster, "coordinator-0", area=NORTH)
+    assert about_north == {"tieline_area_attending": 1}
+    assert not [
+        name for name in totals(cluster, "coordinator-0") if "job" in name or "worker" in name
+    ]
+
+
+def test_every_role_counts_the_run(rig: Rig, cluster: Cluster) -> None:
+    before = totals(cluster, f"{NORTH}-worker-0", fate="done")["tieline_job_seconds_count"]
+    run = rig.run().json()
+    jobs = totals(cluster, f"{NORTH}-worker-0", fate="done")["tieline_job_seconds_count"]
+    assert jobs > before
+    assert totals(cluster, f"{NORTH}-gateway-0")["tieline_workers"] == 1
+    eventually(lambda: totals(cluster, "coordinator-0")["tieline_latest_version"] == run["version"])
+    committed = totals(cluster, "coordinator-0", outcome="committed")
+    assert committed["tieline_run_seconds_count"] == run["version"]
+
+
+def test_logs_are_json_lines(cluster: Cluster) -> None:
+    for node in cluster.nodes:
+        lines = [json.loads(line) for line in node.log.read_text().splitlines()]
+        assert lines
+        assert all({"time", "level", "msg"} <= line.keys() for line in lines)
+
+
+def test_a_worker_without_a_gateway_is_healthy_and_not_ready(rig: Rig, cluster: Cluster) -> None:
+    eventually(lambda: all(get(node, "/readyz")[0] == 200 for node in cluster.nodes))
+    worker = cluster.node(f"{NORTH}-worker-0")
+    with rig.paused(f"{NORTH}-gateway-0"):
+        eventually(lambda: get(worker, "/readyz")[0] == 503)
+        assert get(worker, "/healthz")[0] == 200
+    eventually(lambda: get(worker, "/readyz")[0] == 200)
+
+
+def test_a_replica_without_its_state_is_healthy_and_not_ready(cluster: Cluster) -> None:
+    replica = cluster.node(f"{BASIN}-gateway-0")
+    nodes.stop(replica)
+    shutil.rmtree(replica.data_dir)
+    processes.start(replica)
+
+    def healthy() -> bool:
+        with suppress(ConnectionRefusedError):
+            return get(replica, "/healthz")[0] == 200
+        return False
+
+    eventually(healthy)
+    status, reason = get(replica, "/readyz")
+    assert (status, "is waiting" in reason) == (503, True)
