@@ -17,7 +17,10 @@ from typing import Any, NamedTuple
 
 import psutil
 
-GENERATE_OPTIONS = ("areas", "generators", "ties", "periods", "seed", "fleet", "networks")
+GENERATE_OPTIONS = (
+    *("areas", "generators", "ties", "periods", "period-minutes"),
+    *("seed", "fleet", "networks"),
+)
 UP_OPTIONS = ("replicas", "workers", "solver")
 REFUSED, INVALID = 3, 1
 
@@ -59,7 +62,8 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def given(arguments: argparse.Namespace, names: tuple[str, ...]) -> list[str]:
-    return [f"--{name}={value}" for name in names if (value := getattr(arguments, name))]
+    values = {name: getattr(arguments, name.replace("-", "_")) for name in names}
+    return [f"--{name}={value}" for name, value in values.items() if value]
 
 
 def tieline(*words: object, may_end_with: int = 0) -> str:
@@ -104,6 +108,13 @@ def peak_memory_mb(cluster: Path) -> dict[str, float]:
     return peaks
 
 
+def coordinator_processor_s(cluster: Path) -> float:
+    """What all of the coordinator's replicas have used so far."""
+    nodes = json.loads((cluster / "cluster.json").read_text())["nodes"]
+    pids = (node["pid"] for node in nodes if node["role"] == "coordinator")
+    return sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids)
+
+
 def measure_intraday(
     arguments: argparse.Namespace, study: Path, folder: Path, scenario: str
 ) -> dict[str, Any]:
@@ -127,9 +138,10 @@ def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
     try:
         tieline("up", study, "--dir", cluster, *given(arguments, UP_OPTIONS), *floors)
         options = "--dir", cluster, "--deadline", arguments.deadline, "--json"
-        started = time.monotonic()
+        started, used_s = time.monotonic(), coordinator_processor_s(cluster)
         run = json.loads(tieline("run", *options, "--out", result, may_end_with=REFUSED))
         command_seconds = time.monotonic() - started
+        used_s = coordinator_processor_s(cluster) - used_s
         intraday = {
             scenario: measure_intraday(arguments, study, folder, scenario)
             for scenario in arguments.intraday
@@ -157,6 +169,7 @@ def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
         "solving_seconds": solving_s,
         "service_percent": solving_s and 100 * (1 - solving_s / run["seconds"]),
         "command_seconds": command_seconds,
+        "coordinator_ms_a_round": 1000 * used_s / max(run["rounds"], 1),
         **memory,
         **{f"{scenario}_seconds": update["seconds"] for scenario, update in intraday.items()},
         "solves_by_area": run["solves"],
