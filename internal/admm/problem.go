@@ -30,6 +30,8 @@ type Agreement struct {
 	States    map[string]uint64
 	GapBound  float64
 	WarmStart []byte
+	// Multipliers has those of each tie from FromPeriod on, at which the areas proved their bounds.
+	Multipliers map[string][]float64
 }
 
 // Failure says why a run cannot reach agreement.

@@ -42,6 +42,7 @@ type Member struct {
 	Name string `json:"name"`
 	API  string `json:"api"`
 	Peer string `json:"peer"`
+	Page string `json:"page,omitempty"` // the control room's URL, if it serves one
 }
 
 // TLS names PEM files.

@@ -60,6 +60,12 @@ func (d Desk) LoadGrid(ctx context.Context, scenario string, grid *pb.Grid) erro
 	return err
 }
 
+// Grid reads grid.json, or nil if it has not been loaded.
+func (d Desk) Grid(ctx context.Context) (grid *pb.Grid, err error) {
+	err = store.Read(ctx, d.Ledger.Store, store.One(gridPrefix, &grid))
+	return grid, err
+}
+
 func gridFile(scenario string) string {
 	if scenario == "" {
 		return "grid.json"

@@ -44,7 +44,10 @@ func (l *Leader) propose(r *run, agreement *admm.Agreement) {
 		key := &pb.PlanKey{Run: r.Id, Epoch: l.Epoch, Digest: publish.Digest(agreement.Flows), BaseVersion: l.latest.Version.Number}
 		r.proposal = &records.Proposal{
 			Key: key, Flows: agreement.Flows, GapBound: agreement.GapBound, Progress: proto.CloneOf(r.progress),
-			Basis: &records.Basis{Grid: r.grid, WarmStart: agreement.WarmStart},
+			Basis: &records.Basis{
+				Grid: r.grid, WarmStart: agreement.WarmStart,
+				Prices: borderPrices(r.grid, agreement.Multipliers, l.latest.Basis.GetPrices()),
+			},
 		}
 		r.prepared = map[string]bool{}
 		clear(r.orders)

@@ -186,7 +186,9 @@ func (l *Leader) advance(r *run) {
 // askAreas orders what the negotiation wants or, once it has reached agreement, the plans.
 func (l *Leader) askAreas(r *run) {
 	agreement, failure := r.negotiation.Outcome()
-	r.progress = r.total(r.negotiation.Progress())
+	progress := r.total(r.negotiation.Progress())
+	progress.History = history(r.progress, progress, l.Host.Now().Sub(r.Submitted.AsTime()))
+	r.progress = progress
 	switch {
 	case failure != nil:
 		r.refuse(failure.Refusal, failure.Reason, failure.Areas...)

@@ -70,6 +70,11 @@ func NewCredentials(certificate tls.Certificate, trust Trust) (*Credentials, err
 	return &Credentials{Self: self, certificate: certificate, trust: trust}, nil
 }
 
+// Verify returns the identity in a client's chain, if a handshake would admit it now.
+func (c *Credentials) Verify(chain []*x509.Certificate) (Identity, error) {
+	return c.trust.Verify(chain, x509.ExtKeyUsageClientAuth)
+}
+
 // ServerTLS admits any identity of a trusted organisation. What each may then
 // do is for the handlers to decide: see Middleware.
 func (c *Credentials) ServerTLS() *tls.Config {

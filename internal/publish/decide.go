@@ -49,7 +49,8 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 	run.Decided, run.Flows, run.GapBound = timestamppb.New(durable), proposal.Flows, proposal.GapBound
 	if run.Request.WhatIf {
 		run.Outcome = pb.Run_OUTCOME_EVALUATED
-		return l.keepLatest(ctx, &records.Run{Run: run, Key: proposal.Key})
+		basis := &records.Basis{Grid: proposal.Basis.GetGrid(), Prices: proposal.Basis.GetPrices()}
+		return l.keepLatest(ctx, &records.Run{Run: run, Key: proposal.Key}, store.Record(evaluatedPrefix+run.Id, basis))
 	}
 	return l.commit(ctx, run, proposal)
 }
@@ -71,19 +72,22 @@ func (l Ledger) Refuse(ctx context.Context, run *pb.Run, refusal Refusal, now Cl
 	run = proto.CloneOf(run)
 	run.Outcome, run.Decided = pb.Run_OUTCOME_REFUSED, timestamppb.New(now())
 	run.Refusal, run.Reason, run.AreasAtFault = refusal.Kind, refusal.Reason, refusal.Areas
-	return l.keepLatest(ctx, &records.Run{Run: run})
+	if run.Request.WhatIf {
+		return l.keepLatest(ctx, &records.Run{Run: run})
+	}
+	return l.keepLatest(ctx, &records.Run{Run: run}, store.Entry{Key: refusedPrefix + run.Id})
 }
 
 // keepLatest records an outcome that adds no version, and with it the version that was kept.
-func (l Ledger) keepLatest(ctx context.Context, record *records.Run) (*records.Run, error) {
+func (l Ledger) keepLatest(ctx context.Context, record *records.Run, also ...store.Entry) (*records.Run, error) {
 	run := record.Run
-	spent := store.Entry{Key: spentPrefix + run.Id, Value: []byte(run.Request.Key)}
+	also = append(also, store.Entry{Key: spentPrefix + run.Id, Value: []byte(run.Request.Key)})
 	for {
 		run.LatestVersion = 0
 		if err := store.Read(ctx, l.Store, store.Count(latestKey, &run.LatestVersion)); err != nil {
 			return nil, err
 		}
-		if decided, err := l.decide(ctx, record, run.LatestVersion, spent); err != ErrBaseMoved {
+		if decided, err := l.decide(ctx, record, run.LatestVersion, also...); err != ErrBaseMoved {
 			return decided, err
 		}
 	}

@@ -90,7 +90,7 @@ func (l Ledger) record(ctx context.Context, id string) (*records.Run, error) {
 	return record, nil
 }
 
-// Runs reads the newest runs, newest first and without their flows.
+// Runs reads the newest runs, newest first and without their flows and history.
 func (l Ledger) Runs(ctx context.Context, limit int) ([]*pb.Run, error) {
 	var found []*records.Run
 	span := store.Span{Key: runPrefix, Prefix: true, Last: limit}
@@ -100,13 +100,16 @@ func (l Ledger) Runs(ctx context.Context, limit int) ([]*pb.Run, error) {
 	runs := make([]*pb.Run, len(found))
 	var progresses []store.Query
 	for i, record := range found {
-		runs[i], record.Run.Flows = record.Run, nil
+		runs[i] = record.Run
 		if record.Run.Outcome == pb.Run_OUTCOME_UNSPECIFIED {
 			progresses = append(progresses, store.One(progressKey(record.Run.Id), &record.Run.Progress))
 		}
 	}
 	if err := store.Read(ctx, l.Store, progresses...); err != nil {
 		return nil, err
+	}
+	for _, run := range runs {
+		summary(run)
 	}
 	slices.SortFunc(runs, func(a, b *pb.Run) int { return strings.Compare(b.Id, a.Id) })
 	return runs, nil
@@ -177,12 +180,14 @@ func (l Ledger) Prune(ctx context.Context, keep int) error {
 		}
 		// The condition stops a repeat that lands late from deleting the key of a newer run.
 		_, err := l.Store.Write(ctx, store.Change{
-			If:     []store.Condition{store.Exists(spentPrefix + id)},
-			Delete: []store.Span{store.Key(spentPrefix + id), store.Key(runPrefix + id), store.Key(keyPrefix + string(key))},
+			If: []store.Condition{store.Exists(spentPrefix + id)},
+			Delete: []store.Span{
+				store.Key(spentPrefix + id), store.Key(refusedPrefix + id), store.Key(runPrefix + id), store.Key(keyPrefix + string(key)),
+			},
 		})
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return l.pruneDetails(ctx)
 }

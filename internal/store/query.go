@@ -66,8 +66,11 @@ func All[T any, M message[T]](span Span, into *[]M) Query {
 }
 
 // Names reads the rest of each key under a prefix, in the order in which they were written.
-func Names(prefix string, into *[]string) Query {
-	return Query{Span{Key: prefix, Prefix: true, KeysOnly: true}, func(entry Entry) error {
+func Names(prefix string, into *[]string) Query { return LastNames(prefix, 0, into) }
+
+// LastNames is Names for only so many of the highest keys.
+func LastNames(prefix string, last int, into *[]string) Query {
+	return Query{Span{Key: prefix, Prefix: true, KeysOnly: true, Last: last}, func(entry Entry) error {
 		*into = append(*into, strings.TrimPrefix(entry.Key, prefix))
 		return nil
 	}}

@@ -27,6 +27,7 @@ IDENTITIES = [
 GATEWAYS = {"area/north/gateway", "area/south/gateway"}
 DISPATCHERS = {"coordination/dispatcher"}
 READERS = {"coordination/dispatcher", "coordination/reader"}
+VIEWERS = READERS | {"area/north/operator", "area/south/operator"}
 
 # Who may make each call. The gateway that is tried is the north's.
 AT_COORDINATOR = {
@@ -39,6 +40,11 @@ AT_COORDINATOR = {
     "CoordinatorService/ListRuns": READERS,
     "CoordinatorService/GetSchedule": READERS,
     "CoordinatorService/GetStatus": READERS,
+    "ControlRoomService/GetOverview": VIEWERS,
+    "ControlRoomService/ListVersions": VIEWERS,
+    "ControlRoomService/GetDetail": VIEWERS,
+    "ControlRoomService/CreateLogin": VIEWERS,
+    "ControlRoomService/GetHealth": VIEWERS | {"coordination/coordinator"},
 }
 AT_GATEWAY = {
     f"GatewayService/{method}": {"area/north/operator"}

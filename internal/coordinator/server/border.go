@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -40,12 +41,14 @@ type border struct {
 	began chan struct{}
 }
 
-// session is one term. The loop guards the machine and the streams.
+// session is one term. The loop guards the machine, the streams and the contacts.
 type session struct {
-	ctx     context.Context
-	loop    *machine.Loop
-	machine coordinator.Machine
-	streams map[string][]*stream
+	ctx      context.Context
+	loop     *machine.Loop
+	machine  coordinator.Machine
+	streams  map[string][]*stream
+	epoch    uint64
+	contacts map[string]contact
 }
 
 type stream struct {
@@ -57,7 +60,7 @@ type stream struct {
 func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	ctx, resign := context.WithCancel(ctx)
 	defer resign()
-	s := &session{ctx: ctx, loop: machine.NewLoop(ctx), streams: map[string][]*stream{}}
+	s := &session{ctx: ctx, loop: machine.NewLoop(ctx), streams: map[string][]*stream{}, epoch: term.Epoch, contacts: map[string]contact{}}
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
 		Epoch: term.Epoch, Host: s.loop, Ledger: publish.Ledger{Store: term}, Method: b.method, Send: s.send,
 		Log: b.log.With("epoch", term.Epoch), TrustedAreas: b.trusted, RaiseEpoch: term.RaiseEpoch, Resign: resign,
@@ -136,7 +139,8 @@ func (b *border) Attend(ctx context.Context, wire *connect.BidiStream[pb.Report,
 	if strings.Contains(wire.RequestHeader().Get("Content-Type"), "json") { // which would bypass frugalCodec
 		return connect.NewError(connect.CodeUnimplemented, errors.New("reports must be in binary"))
 	}
-	area := identity.FromContext(ctx).Area
+	caller := identity.FromContext(ctx)
+	area := caller.Area
 	s := b.await(ctx)
 	if s == nil {
 		return errTermOver
@@ -154,7 +158,10 @@ func (b *border) Attend(ctx context.Context, wire *connect.BidiStream[pb.Report,
 			if err != nil {
 				return
 			}
-			s.loop.Do(func() { s.machine.Receive(area, report) })
+			s.loop.Do(func() {
+				s.contacts[area] = contact{caller.Name, time.Now()}
+				s.machine.Receive(area, report)
+			})
 		}
 	}()
 	_ = attending.outbox.Drain(ctx, wire.Send) // Whatever the cause, the gateway dials again.

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"tieline/internal/config"
+	"tieline/internal/controlroom"
 	"tieline/internal/coordinator"
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
@@ -35,18 +36,24 @@ const (
 var (
 	dispatchers = []identity.Role{identity.Dispatcher}
 	readers     = []identity.Role{identity.Dispatcher, identity.Reader}
+	viewers     = []identity.Role{identity.Dispatcher, identity.Reader, identity.Operator}
 	gateways    = []identity.Role{identity.Gateway}
 
 	policy = rpc.Policy{
-		api.CoordinatorServiceLoadGridProcedure:    dispatchers,
-		api.CoordinatorServiceSubmitRunProcedure:   dispatchers,
-		api.CoordinatorServiceCancelRunProcedure:   dispatchers,
-		api.CoordinatorServiceGetRunProcedure:      readers,
-		api.CoordinatorServiceListRunsProcedure:    readers,
-		api.CoordinatorServiceGetScheduleProcedure: readers,
-		api.CoordinatorServiceGetStatusProcedure:   readers,
-		api.BorderServiceAttendProcedure:           gateways,
-		api.BorderServiceInquireProcedure:          gateways,
+		api.CoordinatorServiceLoadGridProcedure:     dispatchers,
+		api.CoordinatorServiceSubmitRunProcedure:    dispatchers,
+		api.CoordinatorServiceCancelRunProcedure:    dispatchers,
+		api.CoordinatorServiceGetRunProcedure:       readers,
+		api.CoordinatorServiceListRunsProcedure:     readers,
+		api.CoordinatorServiceGetScheduleProcedure:  readers,
+		api.CoordinatorServiceGetStatusProcedure:    readers,
+		api.ControlRoomServiceGetOverviewProcedure:  viewers,
+		api.ControlRoomServiceListVersionsProcedure: viewers,
+		api.ControlRoomServiceGetDetailProcedure:    viewers,
+		api.ControlRoomServiceCreateLoginProcedure:  viewers,
+		api.ControlRoomServiceGetHealthProcedure:    append(viewers, identity.Coordinator),
+		api.BorderServiceAttendProcedure:            gateways,
+		api.BorderServiceInquireProcedure:           gateways,
 	}
 )
 
@@ -57,13 +64,14 @@ type Service struct {
 	replica *replica.Replica
 	desk    coordinator.Desk
 	border  *border
+	room    *controlroom.Service
 }
 
 // NewService returns a service that does nothing until its Handler is served and it is Run.
 func NewService(node *config.Node, r *replica.Replica, method coordinator.Method, log *slog.Logger) *Service {
 	startCounting()
 	ledger := publish.Ledger{Store: store.Reconciled(r)}
-	return &Service{
+	s := &Service{
 		node: node, replica: r,
 		desk: coordinator.Desk{Ledger: ledger, Now: time.Now, Random: rand.Uint64},
 		border: &border{
@@ -71,6 +79,8 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 			trusted: slices.Sorted(maps.Keys(node.TLS.AreaCAs)), began: make(chan struct{}),
 		},
 	}
+	s.room = controlroom.NewService(controlroom.Replica{Node: node, Desk: s.desk, Ready: r.Ready, Attendance: s.border.attendance})
+	return s
 }
 
 // Handler serves the clients and the gateways, over gRPC and plain JSON.
@@ -80,6 +90,7 @@ func (s *Service) Handler() http.Handler {
 	mux.Handle(api.NewBorderServiceHandler(s.border, rpc.Options(maxRequestBytes), connect.WithCodec(frugalCodec{})))
 	_, inquiries := api.NewBorderServiceHandler(s.border, rpc.Options(maxInquiryBytes))
 	mux.Handle(api.BorderServiceInquireProcedure, inquiries)
+	mux.Handle(s.room.API())
 	return policy.Guard("", mux)
 }
 

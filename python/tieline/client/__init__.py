@@ -6,6 +6,7 @@ with Coordinator(endpoint) as coordinator:
 """
 
 from tieline.client.access import Access
+from tieline.client.control_room import ControlRoom
 from tieline.client.coordinator import Coordinator
 from tieline.client.endpoint import Credentials, Endpoint
 from tieline.client.errors import BadRequestError, UnavailableError
@@ -14,6 +15,7 @@ from tieline.client.gateway import Gateway
 __all__ = [
     "Access",
     "BadRequestError",
+    "ControlRoom",
     "Coordinator",
     "Credentials",
     "Endpoint",

@@ -27,7 +27,7 @@ from google.protobuf import timestamp_pb2 as google_dot_protobuf_dot_timestamp__
 from tieline.v1 import border_pb2 as tieline_dot_v1_dot_border__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1ctieline/v1/coordinator.proto\x12\ntieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\"]\n\x04Grid\x12\x0f\n\x07periods\x18\x01 \x01(\r\x12\x16\n\x0eperiod_minutes\x18\x02 \x01(\x01\x12\r\n\x05\x61reas\x18\x03 \x03(\t\x12\x1d\n\x04ties\x18\x04 \x03(\x0b\x32\x0f.tieline.v1.Tie\"<\n\x08Schedule\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x1f\n\x05\x66lows\x18\x02 \x03(\x0b\x32\x10.tieline.v1.Flow\"\xeb\x02\n\x08Progress\x12)\n\x05stage\x18\x01 \x01(\x0e\x32\x1a.tieline.v1.Progress.Stage\x12\r\n\x05round\x18\x02 \x01(\r\x12\x13\n\x0bmismatch_mw\x18\x03 \x01(\x01\x12\x13\n\x0bwaiting_for\x18\x04 \x03(\t\x12\x30\n\x06solves\x18\x05 \x03(\x0b\x32 .tieline.v1.Progress.SolvesEntry\x12\x0c\n\x04warm\x18\x06 \x01(\x08\x1a-\n\x0bSolvesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\"\x8b\x01\n\x05Stage\x12\x15\n\x11STAGE_UNSPECIFIED\x10\x00\x12\x10\n\x0cSTAGE_QUEUED\x10\x01\x12\x0f\n\x0bSTAGE_PRICE\x10\x02\x12\x10\n\x0cSTAGE_COMMIT\x10\x03\x12\x10\n\x0cSTAGE_SETTLE\x10\x04\x12\x11\n\rSTAGE_CONFIRM\x10\x05\x12\x11\n\rSTAGE_PUBLISH\x10\x06\"\xee\x05\n\x03Run\x12\n\n\x02id\x18\x01 \x01(\t\x12-\n\x07request\x18\x02 \x01(\x0b\x32\x1c.tieline.v1.SubmitRunRequest\x12-\n\tsubmitted\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12,\n\x08\x64\x65\x61\x64line\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12+\n\x07\x64\x65\x63ided\x18\x05 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12&\n\x08progress\x18\x06 \x01(\x0b\x32\x14.tieline.v1.Progress\x12(\n\x07outcome\x18\x07 \x01(\x0e\x32\x17.tieline.v1.Run.Outcome\x12(\n\x07refusal\x18\x08 \x01(\x0e\x32\x17.tieline.v1.Run.Refusal\x12\x0e\n\x06reason\x18\t \x01(\t\x12\x16\n\x0e\x61reas_at_fault\x18\n \x03(\t\x12\x0f\n\x07version\x18\x0b \x01(\x04\x12\x16\n\x0elatest_version\x18\x0c \x01(\x04\x12\x11\n\tgap_bound\x18\r \x01(\x01\x12\x1f\n\x05\x66lows\x18\x0e \x03(\x0b\x32\x10.tieline.v1.Flow\"e\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n\x11OUTCOME_COMMITTED\x10\x01\x12\x15\n\x11OUTCOME_EVALUATED\x10\x02\x12\x13\n\x0fOUTCOME_REFUSED\x10\x03\"\xb9\x01\n\x07Refusal\x12\x17\n\x13REFUSAL_UNSPECIFIED\x10\x00\x12\x14\n\x10REFUSAL_DEADLINE\x10\x01\x12\x18\n\x14REFUSAL_NO_AGREEMENT\x10\x02\x12\x15\n\x11REFUSAL_CANCELLED\x10\x03\x12\x15\n\x11REFUSAL_BAD_INPUT\x10\x04\x12\x17\n\x13REFUSAL_AREA_FAILED\x10\x05\x12\x1e\n\x1aREFUSAL_COORDINATOR_FAILED\x10\x06\"C\n\x0fLoadGridRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\x12\x1e\n\x04grid\x18\x02 \x01(\x0b\x32\x10.tieline.v1.Grid\"\x12\n\x10LoadGridResponse\"\x84\x01\n\x10SubmitRunRequest\x12\x0b\n\x03key\x18\x01 \x01(\t\x12+\n\x08\x64\x65\x61\x64line\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x10\n\x08scenario\x18\x03 \x01(\t\x12\x13\n\x0b\x66rom_period\x18\x04 \x01(\r\x12\x0f\n\x07what_if\x18\x05 \x01(\x08\"1\n\x11SubmitRunResponse\x12\x1c\n\x03run\x18\x01 \x01(\x0b\x32\x0f.tieline.v1.Run\"E\n\rGetRunRequest\x12\x0b\n\x03run\x18\x01 \x01(\t\x12\'\n\x04wait\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\".\n\x0eGetRunResponse\x12\x1c\n\x03run\x18\x01 \x01(\x0b\x32\x0f.tieline.v1.Run\" \n\x0fListRunsRequest\x12\r\n\x05limit\x18\x01 \x01(\r\"1\n\x10ListRunsResponse\x12\x1d\n\x04runs\x18\x01 \x03(\x0b\x32\x0f.tieline.v1.Run\"\x1f\n\x10\x43\x61ncelRunRequest\x12\x0b\n\x03run\x18\x01 \x01(\t\"1\n\x11\x43\x61ncelRunResponse\x12\x1c\n\x03run\x18\x01 \x01(\x0b\x32\x0f.tieline.v1.Run\"%\n\x12GetScheduleRequest\x12\x0f\n\x07version\x18\x01 \x01(\x04\"=\n\x13GetScheduleResponse\x12&\n\x08schedule\x18\x01 \x01(\x0b\x32\x14.tieline.v1.Schedule\"\x12\n\x10GetStatusRequest\"j\n\x11GetStatusResponse\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0e\n\x06leader\x18\x02 \x01(\t\x12\r\n\x05\x65poch\x18\x03 \x01(\x04\x12\x17\n\x0f\x61ttending_areas\x18\x04 \x03(\t\x12\x0f\n\x07workers\x18\x05 \x03(\t2\x91\x04\n\x12\x43oordinatorService\x12\x45\n\x08LoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12H\n\tSubmitRun\x12\x1c.tieline.v1.SubmitRunRequest\x1a\x1d.tieline.v1.SubmitRunResponse\x12?\n\x06GetRun\x12\x19.tieline.v1.GetRunRequest\x1a\x1a.tieline.v1.GetRunResponse\x12\x45\n\x08ListRuns\x12\x1b.tieline.v1.ListRunsRequest\x1a\x1c.tieline.v1.ListRunsResponse\x12H\n\tCancelRun\x12\x1c.tieline.v1.CancelRunRequest\x1a\x1d.tieline.v1.CancelRunResponse\x12N\n\x0bGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12H\n\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1ctieline/v1/coordinator.proto\x12\ntieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\"]\n\x04Grid\x12\x0f\n\x07periods\x18\x01 \x01(\r\x12\x16\n\x0eperiod_minutes\x18\x02 \x01(\x01\x12\r\n\x05\x61reas\x18\x03 \x03(\t\x12\x1d\n\x04ties\x18\x04 \x03(\x0b\x32\x0f.tieline.v1.Tie\"<\n\x08Schedule\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x1f\n\x05\x66lows\x18\x02 \x03(\x0b\x32\x10.tieline.v1.Flow\"\x85\x04\n\x08Progress\x12)\n\x05stage\x18\x01 \x01(\x0e\x32\x1a.tieline.v1.Progress.Stage\x12\r\n\x05round\x18\x02 \x01(\r\x12\x13\n\x0bmismatch_mw\x18\x03 \x01(\x01\x12\x13\n\x0bwaiting_for\x18\x04 \x03(\t\x12\x30\n\x06solves\x18\x05 \x03(\x0b\x32 .tieline.v1.Progress.SolvesEntry\x12\x0c\n\x04warm\x18\x06 \x01(\x08\x12,\n\x07history\x18\x07 \x03(\x0b\x32\x1b.tieline.v1.Progress.Sample\x1a-\n\x0bSolvesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\x1aj\n\x06Sample\x12\r\n\x05round\x18\x01 \x01(\r\x12)\n\x05stage\x18\x02 \x01(\x0e\x32\x1a.tieline.v1.Progress.Stage\x12\x13\n\x0bmismatch_mw\x18\x03 \x01(\x02\x12\x11\n\telapsed_s\x18\x04 \x01(\x02\"\x8b\x01\n\x05Stage\x12\x15\n\x11STAGE_UNSPECIFIED\x10\x00\x12\x10\n\x0cSTAGE_QUEUED\x10\x01\x12\x0f\n\x0bSTAGE_PRICE\x10\x02\x12\x10\n\x0cSTAGE_COMMIT\x10\x03\x12\x10\n\x0cSTAGE_SETTLE\x10\x04\x12\x11\n\rSTAGE_CONFIRM\x10\x05\x12\x11\n\rSTAGE_PUBLISH\x10\x06\"\xee\x05\n\x03Run\x12\n\n\x02id\x18\x01 \x01(\t\x12-\n\x07request\x18\x02 \x01(\x0b\x32\x1c.tieline.v1.SubmitRunRequest\x12-\n\tsubmitted\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12,\n\x08\x64\x65\x61\x64line\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12+\n\x07\x64\x65\x63ided\x18\x05 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12&\n\x08progress\x18\x06 \x01(\x0b\x32\x14.tieline.v1.Progress\x12(\n\x07outcome\x18\x07 \x01(\x0e\x32\x17.tieline.v1.Run.Outcome\x12(\n\x07refusal\x18\x08 \x01(\x0e\x32\x17.tieline.v1.Run.Refusal\x12\x0e\n\x06reason\x18\t \x01(\t\x12\x16\n\x0e\x61reas_at_fault\x18\n \x03(\t\x12\x0f\n\x07version\x18\x0b \x01(\x04\x12\x16\n\x0elatest_version\x18\x0c \x01(\x04\x12\x11\n\tgap_bound\x18\r \x01(\x01\x12\x1f\n\x05\x66lows\x18\x0e \x03(\x0b\x32\x10.tieline.v1.Flow\"e\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n\x11OUTCOME_COMMITTED\x10\x01\x12\x15\n\x11OUTCOME_EVALUATED\x10\x02\x12\x13\n\x0fOUTCOME_REFUSED\x10\x03\"\xb9\x01\n\x07Refusal\x12\x17\n\x13REFUSAL_UNSPECIFIED\x10\x00\x12\x14\n\x10REFUSAL_DEADLINE\x10\x01\x12\x18\n\x14REFUSAL_NO_AGREEMENT\x10\x02\x12\x15\n\x11REFUSAL_CANCELLED\x10\x03\x12\x15\n\x11REFUSAL_BAD_INPUT\x10\x04\x12\x17\n\x13REFUSAL_AREA_FAILED\x10\x05\x12\x1e\n\x1aREFUSAL_COORDINATOR_FAILED\x10\x06\"C\n\x0fLoadGridRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\x12\x1e\n\x04grid\x18\x02 \x01(\x0b\x32\x10.tieline.v1.Grid\"\x12\n\x10LoadGridResponse\"\x84\x01\n\x10SubmitRunRequest\x12\x0b\n\x03key\x18\x01 \x01(\t\x12+\n\x08\x64\x65\x61\x64line\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x10\n\x08scenario\x18\x03 \x01(\t\x12\x13\n\x0b\x66rom_period\x18\x04 \x01(\r\x12\x0f\n\x07what_if\x18\x05 \x01(\x08\"1\n\x11SubmitRunResponse\x12\x1c\n\x03run\x18\x01 \x01(\x0b\x32\x0f.tieline.v1.Run\"E\n\rGetRunRequest\x12\x0b\n\x03run\x18\x01 \x01(\t\x12\'\n\x04wait\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\".\n\x0eGetRunResponse\x12\x1c\n\x03run\x18\x01 \x01(\x0b\x32\x0f.tieline.v1.Run\" \n\x0fListRunsRequest\x12\r\n\x05limit\x18\x01 \x01(\r\"1\n\x10ListRunsResponse\x12\x1d\n\x04runs\x18\x01 \x03(\x0b\x32\x0f.tieline.v1.Run\"\x1f\n\x10\x43\x61ncelRunRequest\x12\x0b\n\x03run\x18\x01 \x01(\t\"1\n\x11\x43\x61ncelRunResponse\x12\x1c\n\x03run\x18\x01 \x01(\x0b\x32\x0f.tieline.v1.Run\"%\n\x12GetScheduleRequest\x12\x0f\n\x07version\x18\x01 \x01(\x04\"=\n\x13GetScheduleResponse\x12&\n\x08schedule\x18\x01 \x01(\x0b\x32\x14.tieline.v1.Schedule\"\x12\n\x10GetStatusRequest\"j\n\x11GetStatusResponse\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0e\n\x06leader\x18\x02 \x01(\t\x12\r\n\x05\x65poch\x18\x03 \x01(\x04\x12\x17\n\x0f\x61ttending_areas\x18\x04 \x03(\t\x12\x0f\n\x07workers\x18\x05 \x03(\t2\x91\x04\n\x12\x43oordinatorService\x12\x45\n\x08LoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12H\n\tSubmitRun\x12\x1c.tieline.v1.SubmitRunRequest\x1a\x1d.tieline.v1.SubmitRunResponse\x12?\n\x06GetRun\x12\x19.tieline.v1.GetRunRequest\x1a\x1a.tieline.v1.GetRunResponse\x12\x45\n\x08ListRuns\x12\x1b.tieline.v1.ListRunsRequest\x1a\x1c.tieline.v1.ListRunsResponse\x12H\n\tCancelRun\x12\x1c.tieline.v1.CancelRunRequest\x1a\x1d.tieline.v1.CancelRunResponse\x12N\n\x0bGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12H\n\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -41,45 +41,47 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_SCHEDULE']._serialized_start=229
   _globals['_SCHEDULE']._serialized_end=289
   _globals['_PROGRESS']._serialized_start=292
-  _globals['_PROGRESS']._serialized_end=655
-  _globals['_PROGRESS_SOLVESENTRY']._serialized_start=468
-  _globals['_PROGRESS_SOLVESENTRY']._serialized_end=513
-  _globals['_PROGRESS_STAGE']._serialized_start=516
-  _globals['_PROGRESS_STAGE']._serialized_end=655
-  _globals['_RUN']._serialized_start=658
-  _globals['_RUN']._serialized_end=1408
-  _globals['_RUN_OUTCOME']._serialized_start=1119
-  _globals['_RUN_OUTCOME']._serialized_end=1220
-  _globals['_RUN_REFUSAL']._serialized_start=1223
-  _globals['_RUN_REFUSAL']._serialized_end=1408
-  _globals['_LOADGRIDREQUEST']._serialized_start=1410
-  _globals['_LOADGRIDREQUEST']._serialized_end=1477
-  _globals['_LOADGRIDRESPONSE']._serialized_start=1479
-  _globals['_LOADGRIDRESPONSE']._serialized_end=1497
-  _globals['_SUBMITRUNREQUEST']._serialized_start=1500
-  _globals['_SUBMITRUNREQUEST']._serialized_end=1632
-  _globals['_SUBMITRUNRESPONSE']._serialized_start=1634
-  _globals['_SUBMITRUNRESPONSE']._serialized_end=1683
-  _globals['_GETRUNREQUEST']._serialized_start=1685
-  _globals['_GETRUNREQUEST']._serialized_end=1754
-  _globals['_GETRUNRESPONSE']._serialized_start=1756
-  _globals['_GETRUNRESPONSE']._serialized_end=1802
-  _globals['_LISTRUNSREQUEST']._serialized_start=1804
-  _globals['_LISTRUNSREQUEST']._serialized_end=1836
-  _globals['_LISTRUNSRESPONSE']._serialized_start=1838
-  _globals['_LISTRUNSRESPONSE']._serialized_end=1887
-  _globals['_CANCELRUNREQUEST']._serialized_start=1889
-  _globals['_CANCELRUNREQUEST']._serialized_end=1920
-  _globals['_CANCELRUNRESPONSE']._serialized_start=1922
-  _globals['_CANCELRUNRESPONSE']._serialized_end=1971
-  _globals['_GETSCHEDULEREQUEST']._serialized_start=1973
-  _globals['_GETSCHEDULEREQUEST']._serialized_end=2010
-  _globals['_GETSCHEDULERESPONSE']._serialized_start=2012
-  _globals['_GETSCHEDULERESPONSE']._serialized_end=2073
-  _globals['_GETSTATUSREQUEST']._serialized_start=2075
-  _globals['_GETSTATUSREQUEST']._serialized_end=2093
-  _globals['_GETSTATUSRESPONSE']._serialized_start=2095
-  _globals['_GETSTATUSRESPONSE']._serialized_end=2201
-  _globals['_COORDINATORSERVICE']._serialized_start=2204
-  _globals['_COORDINATORSERVICE']._serialized_end=2733
+  _globals['_PROGRESS']._serialized_end=809
+  _globals['_PROGRESS_SOLVESENTRY']._serialized_start=514
+  _globals['_PROGRESS_SOLVESENTRY']._serialized_end=559
+  _globals['_PROGRESS_SAMPLE']._serialized_start=561
+  _globals['_PROGRESS_SAMPLE']._serialized_end=667
+  _globals['_PROGRESS_STAGE']._serialized_start=670
+  _globals['_PROGRESS_STAGE']._serialized_end=809
+  _globals['_RUN']._serialized_start=812
+  _globals['_RUN']._serialized_end=1562
+  _globals['_RUN_OUTCOME']._serialized_start=1273
+  _globals['_RUN_OUTCOME']._serialized_end=1374
+  _globals['_RUN_REFUSAL']._serialized_start=1377
+  _globals['_RUN_REFUSAL']._serialized_end=1562
+  _globals['_LOADGRIDREQUEST']._serialized_start=1564
+  _globals['_LOADGRIDREQUEST']._serialized_end=1631
+  _globals['_LOADGRIDRESPONSE']._serialized_start=1633
+  _globals['_LOADGRIDRESPONSE']._serialized_end=1651
+  _globals['_SUBMITRUNREQUEST']._serialized_start=1654
+  _globals['_SUBMITRUNREQUEST']._serialized_end=1786
+  _globals['_SUBMITRUNRESPONSE']._serialized_start=1788
+  _globals['_SUBMITRUNRESPONSE']._serialized_end=1837
+  _globals['_GETRUNREQUEST']._serialized_start=1839
+  _globals['_GETRUNREQUEST']._serialized_end=1908
+  _globals['_GETRUNRESPONSE']._serialized_start=1910
+  _globals['_GETRUNRESPONSE']._serialized_end=1956
+  _globals['_LISTRUNSREQUEST']._serialized_start=1958
+  _globals['_LISTRUNSREQUEST']._serialized_end=1990
+  _globals['_LISTRUNSRESPONSE']._serialized_start=1992
+  _globals['_LISTRUNSRESPONSE']._serialized_end=2041
+  _globals['_CANCELRUNREQUEST']._serialized_start=2043
+  _globals['_CANCELRUNREQUEST']._serialized_end=2074
+  _globals['_CANCELRUNRESPONSE']._serialized_start=2076
+  _globals['_CANCELRUNRESPONSE']._serialized_end=2125
+  _globals['_GETSCHEDULEREQUEST']._serialized_start=2127
+  _globals['_GETSCHEDULEREQUEST']._serialized_end=2164
+  _globals['_GETSCHEDULERESPONSE']._serialized_start=2166
+  _globals['_GETSCHEDULERESPONSE']._serialized_end=2227
+  _globals['_GETSTATUSREQUEST']._serialized_start=2229
+  _globals['_GETSTATUSREQUEST']._serialized_end=2247
+  _globals['_GETSTATUSRESPONSE']._serialized_start=2249
+  _globals['_GETSTATUSRESPONSE']._serialized_end=2355
+  _globals['_COORDINATORSERVICE']._serialized_start=2358
+  _globals['_COORDINATORSERVICE']._serialized_end=2887
 # @@protoc_insertion_point(module_scope)

@@ -130,12 +130,42 @@ class Progress(_message.Message):
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 
+    @_typing.final
+    class Sample(_message.Message):
+        """Sample is where a run stood when a round ended."""
+
+        DESCRIPTOR: _descriptor.Descriptor
+
+        ROUND_FIELD_NUMBER: _builtins.int
+        STAGE_FIELD_NUMBER: _builtins.int
+        MISMATCH_MW_FIELD_NUMBER: _builtins.int
+        ELAPSED_S_FIELD_NUMBER: _builtins.int
+        round: _builtins.int
+        stage: Global___Progress.Stage.ValueType
+        mismatch_mw: _builtins.float
+        elapsed_s: _builtins.float
+        """Since the run was submitted."""
+        def __init__(
+            self,
+            *,
+            round: _builtins.int = ...,
+            stage: Global___Progress.Stage.ValueType = ...,
+            mismatch_mw: _builtins.float = ...,
+            elapsed_s: _builtins.float = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["elapsed_s", b"elapsed_s", "mismatch_mw", b"mismatch_mw", "round", b"round", "stage", b"stage"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
     STAGE_FIELD_NUMBER: _builtins.int
     ROUND_FIELD_NUMBER: _builtins.int
     MISMATCH_MW_FIELD_NUMBER: _builtins.int
     WAITING_FOR_FIELD_NUMBER: _builtins.int
     SOLVES_FIELD_NUMBER: _builtins.int
     WARM_FIELD_NUMBER: _builtins.int
+    HISTORY_FIELD_NUMBER: _builtins.int
     stage: Global___Progress.Stage.ValueType
     round: _builtins.int
     mismatch_mw: _builtins.float
@@ -150,6 +180,10 @@ class Progress(_message.Message):
     def solves(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]:
         """Solver calls so far, by area."""
 
+    @_builtins.property
+    def history(self) -> _containers.RepeatedCompositeFieldContainer[Global___Progress.Sample]:
+        """Every round so far, thinned evenly beyond 200. ListRuns leaves it out."""
+
     def __init__(
         self,
         *,
@@ -159,10 +193,11 @@ class Progress(_message.Message):
         waiting_for: _abc.Iterable[_builtins.str] | None = ...,
         solves: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
         warm: _builtins.bool = ...,
+        history: _abc.Iterable[Global___Progress.Sample] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["mismatch_mw", b"mismatch_mw", "round", b"round", "solves", b"solves", "stage", b"stage", "waiting_for", b"waiting_for", "warm", b"warm"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["history", b"history", "mismatch_mw", b"mismatch_mw", "round", b"round", "solves", b"solves", "stage", b"stage", "waiting_for", b"waiting_for", "warm", b"warm"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -337,7 +337,9 @@ type Progress struct {
 	Solves map[string]uint32 `protobuf:"bytes,5,rep,name=solves,proto3" json:"solves,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Whether the run is building on an earlier version's prices. It may give them up once, and then
 	// returns to STAGE_PRICE.
-	Warm          bool `protobuf:"varint,6,opt,name=warm,proto3" json:"warm,omitempty"`
+	Warm bool `protobuf:"varint,6,opt,name=warm,proto3" json:"warm,omitempty"`
+	// Every round so far, thinned evenly beyond 200. ListRuns leaves it out.
+	History       []*Progress_Sample `protobuf:"bytes,7,rep,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +414,13 @@ func (x *Progress) GetWarm() bool {
 		return x.Warm
 	}
 	return false
+}
+
+func (x *Progress) GetHistory() []*Progress_Sample {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 // Run is one attempt to reach a schedule by a deadline.
@@ -1255,6 +1264,76 @@ func (x *GetStatusResponse) GetWorkers() []string {
 	return nil
 }
 
+// Sample is where a run stood when a round ended.
+type Progress_Sample struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Round      uint32                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Stage      Progress_Stage         `protobuf:"varint,2,opt,name=stage,proto3,enum=tieline.v1.Progress_Stage" json:"stage,omitempty"`
+	MismatchMw float32                `protobuf:"fixed32,3,opt,name=mismatch_mw,json=mismatchMw,proto3" json:"mismatch_mw,omitempty"`
+	// Since the run was submitted.
+	ElapsedS      float32 `protobuf:"fixed32,4,opt,name=elapsed_s,json=elapsedS,proto3" json:"elapsed_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress_Sample) Reset() {
+	*x = Progress_Sample{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress_Sample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress_Sample) ProtoMessage() {}
+
+func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress_Sample.ProtoReflect.Descriptor instead.
+func (*Progress_Sample) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{2, 1}
+}
+
+func (x *Progress_Sample) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Progress_Sample) GetStage() Progress_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Progress_STAGE_UNSPECIFIED
+}
+
+func (x *Progress_Sample) GetMismatchMw() float32 {
+	if x != nil {
+		return x.MismatchMw
+	}
+	return 0
+}
+
+func (x *Progress_Sample) GetElapsedS() float32 {
+	if x != nil {
+		return x.ElapsedS
+	}
+	return 0
+}
+
 var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
@@ -1268,7 +1347,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x04ties\x18\x04 \x03(\v2\x0f.tieline.v1.TieR\x04ties\"L\n" +
 	"\bSchedule\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
-	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\"\xab\x03\n" +
+	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\"\xf3\x04\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +
@@ -1277,10 +1356,17 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\vwaiting_for\x18\x04 \x03(\tR\n" +
 	"waitingFor\x128\n" +
 	"\x06solves\x18\x05 \x03(\v2 .tieline.v1.Progress.SolvesEntryR\x06solves\x12\x12\n" +
-	"\x04warm\x18\x06 \x01(\bR\x04warm\x1a9\n" +
+	"\x04warm\x18\x06 \x01(\bR\x04warm\x125\n" +
+	"\ahistory\x18\a \x03(\v2\x1b.tieline.v1.Progress.SampleR\ahistory\x1a9\n" +
 	"\vSolvesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8b\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a\x8e\x01\n" +
+	"\x06Sample\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\rR\x05round\x120\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x1f\n" +
+	"\vmismatch_mw\x18\x03 \x01(\x02R\n" +
+	"mismatchMw\x12\x1b\n" +
+	"\telapsed_s\x18\x04 \x01(\x02R\belapsedS\"\x8b\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTAGE_QUEUED\x10\x01\x12\x0f\n" +
@@ -1380,7 +1466,7 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Progress_Stage)(0),           // 0: tieline.v1.Progress.Stage
 	(Run_Outcome)(0),              // 1: tieline.v1.Run.Outcome
@@ -1404,51 +1490,54 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),      // 19: tieline.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),     // 20: tieline.v1.GetStatusResponse
 	nil,                           // 21: tieline.v1.Progress.SolvesEntry
-	(*Tie)(nil),                   // 22: tieline.v1.Tie
-	(*Flow)(nil),                  // 23: tieline.v1.Flow
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
+	(*Progress_Sample)(nil),       // 22: tieline.v1.Progress.Sample
+	(*Tie)(nil),                   // 23: tieline.v1.Tie
+	(*Flow)(nil),                  // 24: tieline.v1.Flow
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	22, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	23, // 1: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	23, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	24, // 1: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
 	0,  // 2: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
 	21, // 3: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	9,  // 4: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	24, // 5: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	24, // 6: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	24, // 7: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
-	5,  // 8: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
-	1,  // 9: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
-	2,  // 10: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	23, // 11: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	3,  // 12: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	25, // 13: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	6,  // 14: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	25, // 15: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	6,  // 16: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	6,  // 17: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	6,  // 18: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	4,  // 19: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	7,  // 20: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	9,  // 21: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	11, // 22: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	13, // 23: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	15, // 24: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	17, // 25: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	19, // 26: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	8,  // 27: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	10, // 28: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	12, // 29: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	14, // 30: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	16, // 31: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	18, // 32: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	20, // 33: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	27, // [27:34] is the sub-list for method output_type
-	20, // [20:27] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	22, // 4: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	9,  // 5: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
+	25, // 6: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	25, // 7: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	25, // 8: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	5,  // 9: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
+	1,  // 10: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
+	2,  // 11: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
+	24, // 12: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	3,  // 13: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
+	26, // 14: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	6,  // 15: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	26, // 16: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	6,  // 17: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	6,  // 18: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	6,  // 19: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	4,  // 20: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	0,  // 21: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	7,  // 22: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	9,  // 23: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	11, // 24: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	13, // 25: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	15, // 26: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	17, // 27: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	19, // 28: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	8,  // 29: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	10, // 30: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	12, // 31: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	14, // 32: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	16, // 33: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	18, // 34: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	20, // 35: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	29, // [29:36] is the sub-list for method output_type
+	22, // [22:29] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -1463,7 +1552,7 @@ func file_tieline_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

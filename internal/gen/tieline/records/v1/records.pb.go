@@ -11,6 +11,7 @@ package recordsv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	v1 "tieline/internal/gen/tieline/v1"
@@ -181,6 +182,7 @@ type Basis struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grid          *v1.Grid               `protobuf:"bytes,1,opt,name=grid,proto3" json:"grid,omitempty"`
 	WarmStart     []byte                 `protobuf:"bytes,2,opt,name=warm_start,json=warmStart,proto3" json:"warm_start,omitempty"`
+	Prices        []*v1.Price            `protobuf:"bytes,3,rep,name=prices,proto3" json:"prices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *Basis) GetGrid() *v1.Grid {
 func (x *Basis) GetWarmStart() []byte {
 	if x != nil {
 		return x.WarmStart
+	}
+	return nil
+}
+
+func (x *Basis) GetPrices() []*v1.Price {
+	if x != nil {
+		return x.Prices
 	}
 	return nil
 }
@@ -368,6 +377,60 @@ func (x *Checkpoint) GetEarlier() *v1.Progress {
 	return nil
 }
 
+// Login lets a browser read the control room. It is stored under a hash of its secret.
+type Login struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The chain that asked for it, leaf first, which must go on being valid.
+	CertificatesDer [][]byte               `protobuf:"bytes,1,rep,name=certificates_der,json=certificatesDer,proto3" json:"certificates_der,omitempty"`
+	Expires         *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expires,proto3" json:"expires,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Login) Reset() {
+	*x = Login{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Login) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Login) ProtoMessage() {}
+
+func (x *Login) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Login.ProtoReflect.Descriptor instead.
+func (*Login) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Login) GetCertificatesDer() [][]byte {
+	if x != nil {
+		return x.CertificatesDer
+	}
+	return nil
+}
+
+func (x *Login) GetExpires() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Expires
+	}
+	return nil
+}
+
 // Inputs are the private files that a run started with, gzipped.
 type Inputs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -379,7 +442,7 @@ type Inputs struct {
 
 func (x *Inputs) Reset() {
 	*x = Inputs{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +454,7 @@ func (x *Inputs) String() string {
 func (*Inputs) ProtoMessage() {}
 
 func (x *Inputs) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +467,7 @@ func (x *Inputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inputs.ProtoReflect.Descriptor instead.
 func (*Inputs) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Inputs) GetAreaGzip() []byte {
@@ -437,7 +500,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +512,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +525,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Result) GetJob() string {
@@ -518,7 +581,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +593,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +606,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Prepared) GetHolding() *v1.Holding {
@@ -564,7 +627,7 @@ var File_tieline_records_v1_records_proto protoreflect.FileDescriptor
 
 const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\n" +
-	" tieline/records/v1/records.proto\x12\x12tieline.records.v1\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\"\x1f\n" +
+	" tieline/records/v1/records.proto\x12\x12tieline.records.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\x1a\x1dtieline/v1/control_room.proto\x1a\x1ctieline/v1/coordinator.proto\"\x1f\n" +
 	"\aCounter\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"6\n" +
 	"\bPresence\x12\x14\n" +
@@ -572,11 +635,12 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x05names\x18\x02 \x03(\tR\x05names\"O\n" +
 	"\x03Run\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x12%\n" +
-	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\"L\n" +
+	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\"w\n" +
 	"\x05Basis\x12$\n" +
 	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12\x1d\n" +
 	"\n" +
-	"warm_start\x18\x02 \x01(\fR\twarmStart\"\xd9\x01\n" +
+	"warm_start\x18\x02 \x01(\fR\twarmStart\x12)\n" +
+	"\x06prices\x18\x03 \x03(\v2\x11.tieline.v1.PriceR\x06prices\"\xd9\x01\n" +
 	"\bProposal\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x1b\n" +
@@ -587,7 +651,10 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"Checkpoint\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12 \n" +
 	"\vnegotiation\x18\x02 \x01(\fR\vnegotiation\x12.\n" +
-	"\aearlier\x18\x03 \x01(\v2\x14.tieline.v1.ProgressR\aearlier\"D\n" +
+	"\aearlier\x18\x03 \x01(\v2\x14.tieline.v1.ProgressR\aearlier\"h\n" +
+	"\x05Login\x12)\n" +
+	"\x10certificates_der\x18\x01 \x03(\fR\x0fcertificatesDer\x124\n" +
+	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"D\n" +
 	"\x06Inputs\x12\x1b\n" +
 	"\tarea_gzip\x18\x01 \x01(\fR\bareaGzip\x12\x1d\n" +
 	"\n" +
@@ -616,41 +683,46 @@ func file_tieline_records_v1_records_proto_rawDescGZIP() []byte {
 	return file_tieline_records_v1_records_proto_rawDescData
 }
 
-var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tieline_records_v1_records_proto_goTypes = []any{
-	(*Counter)(nil),     // 0: tieline.records.v1.Counter
-	(*Presence)(nil),    // 1: tieline.records.v1.Presence
-	(*Run)(nil),         // 2: tieline.records.v1.Run
-	(*Basis)(nil),       // 3: tieline.records.v1.Basis
-	(*Proposal)(nil),    // 4: tieline.records.v1.Proposal
-	(*Checkpoint)(nil),  // 5: tieline.records.v1.Checkpoint
-	(*Inputs)(nil),      // 6: tieline.records.v1.Inputs
-	(*Result)(nil),      // 7: tieline.records.v1.Result
-	(*Prepared)(nil),    // 8: tieline.records.v1.Prepared
-	(*v1.Run)(nil),      // 9: tieline.v1.Run
-	(*v1.PlanKey)(nil),  // 10: tieline.v1.PlanKey
-	(*v1.Grid)(nil),     // 11: tieline.v1.Grid
-	(*v1.Flow)(nil),     // 12: tieline.v1.Flow
-	(*v1.Progress)(nil), // 13: tieline.v1.Progress
-	(*v1.Answer)(nil),   // 14: tieline.v1.Answer
-	(*v1.Holding)(nil),  // 15: tieline.v1.Holding
+	(*Counter)(nil),               // 0: tieline.records.v1.Counter
+	(*Presence)(nil),              // 1: tieline.records.v1.Presence
+	(*Run)(nil),                   // 2: tieline.records.v1.Run
+	(*Basis)(nil),                 // 3: tieline.records.v1.Basis
+	(*Proposal)(nil),              // 4: tieline.records.v1.Proposal
+	(*Checkpoint)(nil),            // 5: tieline.records.v1.Checkpoint
+	(*Login)(nil),                 // 6: tieline.records.v1.Login
+	(*Inputs)(nil),                // 7: tieline.records.v1.Inputs
+	(*Result)(nil),                // 8: tieline.records.v1.Result
+	(*Prepared)(nil),              // 9: tieline.records.v1.Prepared
+	(*v1.Run)(nil),                // 10: tieline.v1.Run
+	(*v1.PlanKey)(nil),            // 11: tieline.v1.PlanKey
+	(*v1.Grid)(nil),               // 12: tieline.v1.Grid
+	(*v1.Price)(nil),              // 13: tieline.v1.Price
+	(*v1.Flow)(nil),               // 14: tieline.v1.Flow
+	(*v1.Progress)(nil),           // 15: tieline.v1.Progress
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*v1.Answer)(nil),             // 17: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 18: tieline.v1.Holding
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
-	9,  // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
-	10, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	11, // 2: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	10, // 3: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	12, // 4: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
-	3,  // 5: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	13, // 6: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	13, // 7: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	14, // 8: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	15, // 9: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
+	11, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
+	12, // 2: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	13, // 3: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	11, // 4: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	14, // 5: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	3,  // 6: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
+	15, // 7: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	15, // 8: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	16, // 9: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	17, // 10: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	18, // 11: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
@@ -664,7 +736,7 @@ func file_tieline_records_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_records_v1_records_proto_rawDesc), len(file_tieline_records_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,68 @@
+package controlroom
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/identity"
+)
+
+// peerPatience is how long another replica may take before it counts as unreachable.
+const peerPatience = time.Second
+
+// GetHealth asks every replica for its own view, and takes the areas from the leader's. It reads
+// nothing from the store, so it still answers when the group has lost its majority.
+func (s *Service) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.GetHealthResponse, error) {
+	own := s.ownView()
+	if identity.FromContext(ctx).Is(identity.Coordinator) {
+		return own, nil
+	}
+	health := &pb.GetHealthResponse{Node: s.Node.Name, Areas: own.Areas}
+	views := s.views(ctx, own)
+	for _, view := range views {
+		if view.GetEpoch() > health.Epoch {
+			health.Epoch, health.Areas = view.Epoch, view.Areas
+		}
+	}
+	for i, member := range s.Node.Members {
+		state := pb.GetHealthResponse_Replica_STATE_UNREACHABLE
+		if view := views[i]; len(view.GetReplicas()) == 1 {
+			state = view.Replicas[0].State
+			if 0 < view.Epoch && view.Epoch < health.Epoch { // It has been replaced, and does not know it yet.
+				state = pb.GetHealthResponse_Replica_STATE_FOLLOWING
+			}
+		}
+		health.Replicas = append(health.Replicas, &pb.GetHealthResponse_Replica{Name: member.Name, State: state, PageUrl: member.Page})
+	}
+	return health, nil
+}
+
+// views has each member's view of itself, or nil if it gives none in time.
+func (s *Service) views(ctx context.Context, own *pb.GetHealthResponse) []*pb.GetHealthResponse {
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	views := make([]*pb.GetHealthResponse, len(s.Node.Members))
+	var asking sync.WaitGroup
+	for i, member := range s.Node.Members {
+		if peer := s.peers[member.Name]; peer != nil {
+			asking.Go(func() { views[i], _ = peer.GetHealth(ctx, &pb.GetHealthRequest{}) })
+		} else {
+			views[i] = own
+		}
+	}
+	asking.Wait()
+	return views
+}
+
+func (s *Service) ownView() *pb.GetHealthResponse {
+	epoch, areas := s.Attendance()
+	self := &pb.GetHealthResponse_Replica{Name: s.Node.Name, State: pb.GetHealthResponse_Replica_STATE_FOLLOWING}
+	if epoch > 0 {
+		self.State = pb.GetHealthResponse_Replica_STATE_LEADING
+	} else if s.Ready() != nil {
+		self.State = pb.GetHealthResponse_Replica_STATE_JOINING
+	}
+	return &pb.GetHealthResponse{Node: s.Node.Name, Epoch: epoch, Replicas: []*pb.GetHealthResponse_Replica{self}, Areas: areas}
+}

@@ -1,0 +1,115 @@
+package controlroom
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/identity"
+	"tieline/internal/input"
+	"tieline/internal/store"
+)
+
+const (
+	usualLifetime   = 12 * time.Hour // a shift
+	longestLifetime = 7 * 24 * time.Hour
+	// loginsKept bounds what one organisation can store. Another login ends its oldest.
+	loginsKept = 100
+)
+
+// logins issues and checks logins. They are in the store, so every replica knows them. A login is
+// "<organisation's tag>.<secret>", and only a hash of the secret is kept.
+type logins struct {
+	store  store.Store
+	verify func([]*x509.Certificate) (identity.Identity, error)
+	now    func() time.Time
+}
+
+func newLogins(s store.Store, verify func([]*x509.Certificate) (identity.Identity, error), now func() time.Time) *logins {
+	return &logins{store: s, verify: verify, now: now}
+}
+
+func (s *Service) CreateLogin(ctx context.Context, request *pb.CreateLoginRequest) (*pb.CreateLoginResponse, error) {
+	lifetime := cmp.Or(request.Lifetime.AsDuration(), usualLifetime)
+	if lifetime < 0 || lifetime > longestLifetime {
+		return nil, input.Errorf("lifetime: must be positive and at most %v, not %v", longestLifetime, lifetime)
+	}
+	pages := s.pages()
+	if len(pages) == 0 {
+		return nil, input.Errorf("no replica of the coordinator serves the page: see members[].page in its configuration")
+	}
+	login, expires, err := s.logins.create(ctx, identity.FromContext(ctx), chainOf(ctx), lifetime)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.CreateLoginResponse{Expires: timestamppb.New(expires)}
+	for _, page := range pages {
+		// A browser sends a fragment to no server, so it reaches no log.
+		response.Links = append(response.Links, page+"/#login="+login)
+	}
+	return response, nil
+}
+
+// pages lists where the page is served, this replica first.
+func (s *Service) pages() []string {
+	pages := []string{s.Node.Self().Page}
+	for _, member := range s.Node.Members {
+		if member.Name != s.Node.Name {
+			pages = append(pages, member.Page)
+		}
+	}
+	return slices.DeleteFunc(pages, func(page string) bool { return page == "" })
+}
+
+func (l *logins) create(
+	ctx context.Context, holder identity.Identity, chain []*x509.Certificate, lifetime time.Duration,
+) (login string, expires time.Time, err error) {
+	expires = slices.MinFunc([]time.Time{l.now().Add(lifetime), chain[0].NotAfter}, time.Time.Compare)
+	record := &records.Login{Expires: timestamppb.New(expires)}
+	for _, certificate := range chain {
+		record.CertificatesDer = append(record.CertificatesDer, certificate.Raw)
+	}
+	login = digest(holder.Area)[:8] + "." + rand.Text()
+	prefix, name := locate(login)
+	var names []string
+	if err := store.Read(ctx, l.store, store.Names(prefix, &names)); err != nil {
+		return "", time.Time{}, err
+	}
+	var change store.Change
+	change.PutRecent(prefix, names, loginsKept, name, store.Record(name, record).Value)
+	_, err = l.store.Write(ctx, change)
+	return login, expires, err
+}
+
+// locate gives the two parts of a login's key.
+func locate(login string) (prefix, name string) {
+	tag, _, _ := strings.Cut(login, ".")
+	return "login/" + digest(tag)[:16] + "/", digest(login)
+}
+
+func digest(text string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(text))) }
+
+type chainKey struct{}
+
+// keepChain lets a handler see the caller's certificates.
+func keepChain(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), chainKey{}, r.TLS.PeerCertificates)))
+	})
+}
+
+func chainOf(ctx context.Context) []*x509.Certificate {
+	chain, _ := ctx.Value(chainKey{}).([]*x509.Certificate)
+	return chain
+}

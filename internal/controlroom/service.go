@@ -1,0 +1,117 @@
+// Package controlroom lets people watch the coordinator: a read API, and a page that shows it.
+//
+// Certificates call the API on the coordinator's own port. Browsers call the same handlers on the
+// page's port, with a login that a certificate has asked for and that stands in for it.
+package controlroom
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"tieline/internal/config"
+	"tieline/internal/coordinator"
+	pb "tieline/internal/gen/tieline/v1"
+	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/identity"
+	"tieline/internal/publish"
+	"tieline/internal/rpc"
+)
+
+const (
+	maxRequestBytes   = 1 << 10
+	versionsListed    = 20
+	maxVersionsListed = 100
+)
+
+// Replica is what the control room needs of the replica that serves it.
+type Replica struct {
+	Node *config.Node
+	Desk coordinator.Desk
+	// Ready returns nil once the replica has caught up with its group.
+	Ready func() error
+	// Attendance returns the replica's epoch if it leads, and what it can see of each area.
+	Attendance func() (epoch uint64, areas []*pb.GetHealthResponse_Area)
+}
+
+// Service implements ControlRoomService.
+type Service struct {
+	Replica
+	logins *logins
+	// peers has a client for each of the other replicas, by name.
+	peers map[string]api.ControlRoomServiceClient
+}
+
+// NewService returns a service that does nothing until it is called.
+func NewService(replica Replica) *Service {
+	node := replica.Node
+	s := &Service{
+		Replica: replica, peers: map[string]api.ControlRoomServiceClient{},
+		logins: newLogins(replica.Desk.Ledger.Store, node.Credentials.Verify, time.Now),
+	}
+	client := node.Credentials.HTTPClient("")
+	for _, member := range node.Members {
+		if member.Name != node.Name {
+			s.peers[member.Name] = api.NewControlRoomServiceClient(client, "https://"+member.API)
+		}
+	}
+	return s
+}
+
+// API returns the path of the service, and a handler for callers whose certificate has been admitted.
+func (s *Service) API() (string, http.Handler) {
+	path, handler := api.NewControlRoomServiceHandler(s, rpc.Options(maxRequestBytes))
+	return path, keepChain(handler)
+}
+
+func (s *Service) GetOverview(ctx context.Context, _ *pb.GetOverviewRequest) (*pb.GetOverviewResponse, error) {
+	overview, err := s.Desk.Ledger.Overview(ctx)
+	if err != nil {
+		return nil, err
+	}
+	overview.Now = timestamppb.New(s.Desk.Now())
+	return overview, nil
+}
+
+func (s *Service) ListVersions(ctx context.Context, request *pb.ListVersionsRequest) (*pb.ListVersionsResponse, error) {
+	runs, err := s.Desk.Ledger.Committed(ctx, request.Before, int(min(cmp.Or(request.Limit, versionsListed), maxVersionsListed)))
+	return &pb.ListVersionsResponse{Runs: runs}, err
+}
+
+func (s *Service) GetDetail(ctx context.Context, request *pb.GetDetailRequest) (*pb.GetDetailResponse, error) {
+	detail, err := s.detail(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if area := identity.FromContext(ctx).Area; area != "" {
+		detail.Prices = pricesOn(publish.TiesOf(area, detail.Grid), detail.Prices)
+	}
+	return detail, nil
+}
+
+func (s *Service) detail(ctx context.Context, request *pb.GetDetailRequest) (detail *pb.GetDetailResponse, err error) {
+	if id := request.GetRun(); id != "" {
+		return s.Desk.Ledger.RunDetail(ctx, id)
+	}
+	number := request.GetVersion()
+	if number == 0 {
+		if number, err = s.Desk.Ledger.Latest(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if number == 0 {
+		grid, err := s.Desk.Grid(ctx)
+		return &pb.GetDetailResponse{Grid: grid}, err
+	}
+	return s.Desk.Ledger.VersionDetail(ctx, number)
+}
+
+func pricesOn(ties []*pb.Tie, prices []*pb.Price) []*pb.Price {
+	return slices.DeleteFunc(prices, func(price *pb.Price) bool {
+		return !slices.ContainsFunc(ties, func(tie *pb.Tie) bool { return tie.Name == price.Tie })
+	})
+}

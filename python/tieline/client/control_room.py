@@ -1,0 +1,45 @@
+"""What the control-room page shows, for a dispatcher, a reader or an area's operator."""
+
+from datetime import timedelta
+
+from tieline.client.coordinator import PATIENCE_S
+from tieline.client.endpoint import Endpoint
+from tieline.client.replicas import Replicas
+from tieline.v1 import control_room_pb2 as pb
+from tieline.v1.control_room_pb2_grpc import ControlRoomServiceStub
+from tieline.v1.coordinator_pb2 import Run
+
+
+class ControlRoom(Replicas[ControlRoomServiceStub]):
+    """Reads runs, versions, prices and health at the coordinator, and gets logins for the page.
+
+    Every method raises BadRequestError or, after `patience_s`, UnavailableError.
+    """
+
+    def __init__(self, endpoint: Endpoint, patience_s: float = PATIENCE_S) -> None:
+        super().__init__(endpoint, ControlRoomServiceStub)
+        self._patience_s = patience_s
+
+    def overview(self) -> pb.GetOverviewResponse:
+        """The open runs, and the last few refusals and what-ifs."""
+        return self.call(lambda stub: stub.GetOverview, pb.GetOverviewRequest(), self._patience_s)
+
+    def versions(self, before: int = 0, limit: int = 0) -> list[Run]:
+        """The runs that committed the newest versions, or those below `before`."""
+        request = pb.ListVersionsRequest(before=before, limit=limit)
+        return list(self.call(lambda stub: stub.ListVersions, request, self._patience_s).runs)
+
+    def detail(self, version: int = 0, run: str = "") -> pb.GetDetailResponse:
+        """A run or a version, by default the latest, with its grid, flows and border prices."""
+        request = pb.GetDetailRequest(run=run) if run else pb.GetDetailRequest(version=version)
+        return self.call(lambda stub: stub.GetDetail, request, self._patience_s)
+
+    def health(self) -> pb.GetHealthResponse:
+        """Every replica group, as the coordinator's own connections see it."""
+        return self.call(lambda stub: stub.GetHealth, pb.GetHealthRequest(), self._patience_s)
+
+    def login(self, lifetime: timedelta = timedelta(hours=12)) -> pb.CreateLoginResponse:
+        """Links that open the page with the rights of our certificate."""
+        request = pb.CreateLoginRequest()
+        request.lifetime.FromTimedelta(lifetime)
+        return self.call(lambda stub: stub.CreateLogin, request, self._patience_s)
