@@ -1,8 +1,6 @@
 package admm
 
 import (
-	"bytes"
-	"encoding/gob"
 	"math"
 	"slices"
 )
@@ -24,6 +22,7 @@ type warmStart struct {
 	FromPeriod, Periods int
 	TypicalPrice        float64
 	AttainedGap         float64 // see inheritance
+	GapPeriods          int     // how many periods that gap was attained over
 	Prices              []warmTie
 	Areas               []warmArea
 }
@@ -71,7 +70,7 @@ func (r *Run) warmStart() []byte {
 	if r.Pricing.Converged == nil {
 		return nil // time ran out after startCold
 	}
-	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Periods, TypicalPrice: r.TypicalPrice, AttainedGap: r.attainedGap()}
+	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Periods, TypicalPrice: r.TypicalPrice, AttainedGap: r.attainedGap(), GapPeriods: r.Periods}
 	for k, tie := range r.Ties {
 		warm.Prices = append(warm.Prices, warmTie{tie.Name, r.Pricing.Prices[k]})
 	}
@@ -106,8 +105,8 @@ func (r *Run) tieNames(a *area) []string {
 // inherit reports whether the warm start covers every area, tie and period, and if so starts from
 // it. Without ties there are no prices to inherit, and nothing to show that its money is today's.
 func (r *Run) inherit(encoded []byte) bool {
-	var warm warmStart
-	if gob.NewDecoder(bytes.NewReader(encoded)).Decode(&warm) != nil {
+	warm := readWarmStart(encoded)
+	if warm == nil {
 		return false
 	}
 	skipped := r.FromPeriod - warm.FromPeriod
@@ -125,12 +124,12 @@ func (r *Run) inherit(encoded []byte) bool {
 		a.Latest = a.Curve
 	}
 	r.Base.Warm, r.Base.AttainedGap = true, warm.AttainedGap
-	r.Base.Brisk = warm.AttainedGap <= briskGap*r.valueTraded()*float64(warm.Periods)/float64(r.Periods)
+	r.Base.Brisk = warm.AttainedGap <= briskGap*r.valueTraded()*float64(warm.GapPeriods)/float64(r.Periods)
 	return true
 }
 
 // prices returns the multipliers at which the base proved its bound, or nil if a tie is new.
-func (w warmStart) prices(ties []tie, skipped int) table {
+func (w *warmStart) prices(ties []tie, skipped int) table {
 	var prices table
 	for _, tie := range ties {
 		k := slices.IndexFunc(w.Prices, func(was warmTie) bool { return was.Name == tie.Name })
@@ -143,7 +142,7 @@ func (w warmStart) prices(ties []tie, skipped int) table {
 }
 
 // inheritedMarket returns the areas' curves and penalties, or nil if an area or an end is new.
-func (r *Run) inheritedMarket(warm warmStart, skipped int) *snapshot {
+func (r *Run) inheritedMarket(warm *warmStart, skipped int) *snapshot {
 	market := &snapshot{FlowsMW: r.FlowsMW}
 	for _, a := range r.Areas {
 		n := slices.IndexFunc(warm.Areas, func(was warmArea) bool { return was.Name == a.Name })

@@ -96,22 +96,31 @@ func (d Desk) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run
 			return run, err
 		}
 	}
+	run, grid, err := d.draft(ctx, request, now)
+	if err != nil {
+		return nil, err
+	}
+	return d.Ledger.Accept(ctx, run, grid)
+}
+
+// draft checks a request, and returns its run and the grid over its horizon.
+func (d Desk) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.Time) (*pb.Run, *pb.Grid, error) {
 	grid, err := d.gridFor(ctx, request)
 	if err == nil {
-		err = d.checkPast(ctx, request, grid)
+		grid, err = d.followLatest(ctx, request, grid)
 	}
 	if err == nil {
 		err = d.fixShape(ctx, request.Scenario, grid)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return d.Ledger.Accept(ctx, &pb.Run{
+	return &pb.Run{
 		// Ids sort by time of submission, and a restored coordinator cannot repeat one.
 		Id:      fmt.Sprintf("%s-%08x", now.UTC().Format("20060102-150405.000"), uint32(d.Random())),
-		Request: request, Submitted: timestamppb.New(now), Deadline: timestamppb.New(now.Add(deadline)),
-		Progress: &pb.Progress{Stage: pb.Progress_STAGE_QUEUED},
-	}, grid)
+		Request: request, Submitted: timestamppb.New(now), Deadline: timestamppb.New(now.Add(request.Deadline.AsDuration())),
+		Progress: &pb.Progress{Stage: pb.Progress_STAGE_QUEUED}, Start: grid.Start, PeriodMinutes: grid.PeriodMinutes,
+	}, grid, nil
 }
 
 func (d Desk) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (grid *pb.Grid, err error) {
@@ -128,26 +137,26 @@ func (d Desk) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (grid *
 	return grid, nil
 }
 
-// checkPast checks that an intraday run has a past to keep.
-func (d Desk) checkPast(ctx context.Context, request *pb.SubmitRunRequest, grid *pb.Grid) error {
-	if request.FromPeriod == 0 {
-		return nil
-	}
+// followLatest places the grid in time, and checks that the run can follow the latest version.
+func (d Desk) followLatest(ctx context.Context, request *pb.SubmitRunRequest, grid *pb.Grid) (*pb.Grid, error) {
 	latest, err := d.Ledger.Latest(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	base, err := d.Ledger.Base(ctx, latest)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if base.Version.Key == nil {
-		return input.Errorf("from_period: no version has been committed, so there are no earlier periods to keep")
+	if request.FromPeriod > 0 && base.Version.Key == nil {
+		return nil, input.Errorf("from_period: no version has been committed, so there are no earlier periods to keep")
 	}
-	if _, err := gridAfter(grid, int(request.FromPeriod), base); err != nil {
-		return input.Errorf("%w", err)
+	if grid, err = place(grid, request, base); err == nil {
+		_, err = gridAfter(grid, int(request.FromPeriod), base)
 	}
-	return nil
+	if err != nil {
+		return nil, input.Errorf("%w", err)
+	}
+	return grid, nil
 }
 
 func (d Desk) fixShape(ctx context.Context, scenario string, grid *pb.Grid) error {

@@ -31,6 +31,9 @@ func checkGrid(grid *pb.Grid) error {
 	if m := grid.PeriodMinutes; !finite(m) || m <= 0 {
 		return fmt.Errorf("period_minutes: must be positive, not %v", m)
 	}
+	if err := checkStart(grid, grid.Start); err != nil {
+		return err
+	}
 	if n := len(grid.Areas); n < 1 || n > maxAreas {
 		return fmt.Errorf("areas: must be from 1 to %d, not %d", maxAreas, n)
 	}
@@ -112,12 +115,13 @@ func shapeOf(grid *pb.Grid) *pb.Grid {
 // gridAfter returns the grid for a run that keeps a version's periods before `from`. A tie that
 // carried power then, and that the scenario has removed, stays with no capacity: its past is kept.
 func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
-	if from == 0 {
-		return grid, nil
+	horizon := publish.HorizonOf(grid, grid.Start)
+	if err := checkHorizon(horizon, from, base); err != nil || from == 0 {
+		return grid, err
 	}
-	grid = proto.CloneOf(grid)
+	grid, flows := proto.CloneOf(grid), base.FlowsIn(horizon)
 	for _, old := range base.Basis.GetGrid().GetTies() {
-		past := publish.FlowsOn([]*pb.Tie{old}, base.Version.Flows)[0].Mw[:from]
+		past := publish.FlowsOn([]*pb.Tie{old}, flows)[0].Mw[:from]
 		if !slices.ContainsFunc(past, func(mw float64) bool { return mw != 0 }) {
 			continue
 		}

@@ -37,6 +37,8 @@ type Term struct {
 	Log  *slog.Logger
 	// Decided, if set, is told of each run that this leader concludes.
 	Decided func(*pb.Run)
+	// Random returns 64 random bits.
+	Random func() uint64
 
 	// The rest is for a Recovery. TrustedAreas stands in for a grid that the backup lacks.
 	TrustedAreas []string
@@ -57,14 +59,15 @@ type Leader struct {
 	latest publish.Base
 	runs   []*run
 
-	refreshing, pruning machine.Chore
-	nextAgenda          time.Time
+	refreshing, pruning, following machine.Chore
+	nextAgenda, nextSlot           time.Time
 }
 
 // Tick says that time has passed. It is also what retries an errand that failed.
 func (l *Leader) Tick() {
 	l.refreshing.Start(l.Host, refreshInterval, l.refresh())
 	l.pruning.Start(l.Host, pruneInterval, l.prune)
+	l.followTimetable()
 	for _, r := range l.runs {
 		l.guard(r, func() { l.tick(r) })
 	}

@@ -13,8 +13,8 @@ import (
 	"tieline/internal/publish"
 )
 
-// followBase moves a publishing run on to a version that overtook it. A day-ahead agreement holds
-// on any base and need only be prepared again. An intraday one was reached on another past.
+// followBase moves a publishing run on to a version that overtook it. An agreement with no past holds
+// on any base and need only be prepared again. Any other was reached on the wrong past.
 func (l *Leader) followBase(r *run) {
 	latest := l.latest.Version.Number
 	if r.Request.WhatIf {
@@ -23,8 +23,8 @@ func (l *Leader) followBase(r *run) {
 	if r.proposal != nil && r.proposal.Key.BaseVersion != latest {
 		r.withdraw()
 	}
-	if r.Request.FromPeriod > 0 && r.base != latest {
-		warmStart := l.latest.Basis.GetWarmStart()
+	if _, leadsIn := l.latest.Shift(r.horizon()); r.base != latest && (r.followsOn() || !leadsIn) {
+		warmStart := l.inherited(r)
 		if agreement, _ := r.negotiation.Outcome(); agreement != nil {
 			warmStart = agreement.WarmStart
 		}
@@ -41,12 +41,15 @@ func (r *run) withdraw() {
 func (l *Leader) propose(r *run, agreement *admm.Agreement) {
 	r.progress.Stage, r.progress.WaitingFor = pb.Progress_STAGE_PUBLISH, nil
 	if r.proposal == nil {
-		key := &pb.PlanKey{Run: r.Id, Epoch: l.Epoch, Digest: publish.Digest(agreement.Flows), BaseVersion: l.latest.Version.Number}
+		key := &pb.PlanKey{
+			Run: r.Id, Epoch: l.Epoch, Digest: publish.Digest(agreement.Flows), BaseVersion: l.latest.Version.Number,
+			StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(),
+		}
 		r.proposal = &records.Proposal{
 			Key: key, Flows: agreement.Flows, GapBound: agreement.GapBound, Progress: proto.CloneOf(r.progress),
 			Basis: &records.Basis{
-				Grid: r.grid, WarmStart: agreement.WarmStart,
-				Prices: borderPrices(r.grid, agreement.Multipliers, l.latest.Basis.GetPrices()),
+				Grid: r.grid, WarmStart: admm.Backfill(agreement.WarmStart, l.inherited(r)),
+				Prices: borderPrices(r.grid, agreement.Multipliers, l.latest.PricesIn(r.horizon())),
 			},
 		}
 		r.prepared = map[string]bool{}

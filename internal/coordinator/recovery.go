@@ -85,7 +85,7 @@ func (r *Recovery) step(ctx context.Context, replies publish.Testimony) func() {
 	var err error
 	if highest >= r.Epoch {
 		err = r.RaiseEpoch(ctx, min(highest, r.Epoch+longestEpochJump))
-	} else {
+	} else if err = passSlots(ctx, r.Ledger, r.Host.Now()); err == nil {
 		err = r.Ledger.Recover(ctx, r.latest, replies, r.Host.Now)
 	}
 	if err != nil {

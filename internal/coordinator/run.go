@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"runtime/debug"
@@ -86,7 +87,7 @@ func (l *Leader) left(r *run) time.Duration {
 // resume starts a run, or continues from where an earlier leader left it.
 func (l *Leader) resume(r *run, work *publish.Work) {
 	if !l.restore(r, work.Checkpoint) {
-		l.negotiate(r, l.latest.Basis.GetWarmStart())
+		l.negotiate(r, l.inherited(r))
 	}
 	if work.Proposal != nil {
 		r.proposal, r.sealed = work.Proposal, true
@@ -96,7 +97,7 @@ func (l *Leader) resume(r *run, work *publish.Work) {
 
 // restore continues from a checkpoint, if there is one that can be used.
 func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
-	if checkpoint == nil || r.Request.FromPeriod > 0 && checkpoint.BaseVersion != l.latest.Version.Number {
+	if checkpoint == nil || r.followsOn() && checkpoint.BaseVersion != l.latest.Version.Number {
 		return false
 	}
 	negotiation, err := l.Method.Restore(checkpoint.Negotiation)
@@ -115,14 +116,17 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 func (l *Leader) negotiate(r *run, warmStart []byte) {
 	from := int(r.Request.FromPeriod)
 	grid, err := gridAfter(r.submittedGrid, from, l.latest)
-	if err != nil {
+	if errors.Is(err, errHorizonMoved) {
+		r.refuse(pb.Run_REFUSAL_HORIZON_MOVED, err.Error())
+		return
+	} else if err != nil {
 		r.refuse(pb.Run_REFUSAL_BAD_INPUT, err.Error())
 		return
 	}
 	r.earlier = &pb.Progress{Round: max(r.progress.GetRound(), r.nextRound), Solves: r.progress.GetSolves()}
 	r.grid, r.base, r.unsaved = grid, l.latest.Version.Number, true
 	clear(r.orders)
-	r.negotiation = l.Method.New(admm.Problem{Grid: grid, FromPeriod: from, Base: l.latest.Version.Flows, WarmStart: warmStart})
+	r.negotiation = l.Method.New(admm.Problem{Grid: grid, FromPeriod: from, Base: l.latest.FlowsIn(r.horizon()), WarmStart: warmStart})
 }
 
 func (l *Leader) tick(r *run) {
@@ -218,6 +222,7 @@ func (l *Leader) order(r *run, area string, want *pb.Order) {
 	want.Brief = &pb.Brief{
 		Run: r.Id, Scenario: r.Request.Scenario, WhatIf: r.Request.WhatIf, BaseVersion: r.base,
 		Periods: r.grid.Periods, FromPeriod: r.Request.FromPeriod, Ties: publish.TiesOf(area, r.grid),
+		StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(),
 	}
 	r.orders[area] = l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Order{Order: want}})
 }

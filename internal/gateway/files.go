@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -16,24 +17,72 @@ import (
 const maxFileGzipBytes = store.MaxChangeBytes / 3
 
 // LoadArea stores an area's file or a scenario's patch. What the JSON means is the workers' affair.
-func LoadArea(ctx context.Context, s store.Store, area string, request *pb.LoadAreaRequest) error {
-	key, file := areaKey, "areas/"+area+".json"
-	if request.Scenario != "" {
-		key, file = patchPrefix+request.Scenario, "scenarios/"+request.Scenario+"/"+file
-	}
-	change := store.Change{Delete: []store.Span{store.Key(key)}}
-	if request.Scenario == "" || len(request.Json) > 0 {
-		if err := json.Unmarshal(request.Json, &struct{}{}); err != nil {
-			return input.Errorf("%s: is not a JSON object: %w", file, err)
+func LoadArea(ctx context.Context, s store.Store, area string, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {
+	file := "areas/" + area + ".json"
+	if request.Scenario == "" {
+		compressed, err := pack(file, request.Json)
+		if err != nil {
+			return nil, err
 		}
-		compressed := compress(request.Json)
-		if len(compressed) > maxFileGzipBytes {
-			return input.Errorf("%s: takes more than %d bytes when compressed", file, maxFileGzipBytes)
+		revision, err := revise(ctx, s, file, compressed, request.Replaces)
+		return &pb.LoadAreaResponse{Revision: revision}, err
+	}
+	key := patchPrefix + request.Scenario
+	change := store.Change{Delete: []store.Span{store.Key(key)}}
+	if len(request.Json) > 0 {
+		compressed, err := pack("scenarios/"+request.Scenario+"/"+file, request.Json)
+		if err != nil {
+			return nil, err
 		}
 		change = store.Change{Put: []store.Entry{{Key: key, Value: compressed}}}
 	}
 	_, err := s.Write(ctx, change)
-	return err
+	return &pb.LoadAreaResponse{}, err
+}
+
+func pack(file string, document []byte) ([]byte, error) {
+	if err := json.Unmarshal(document, &struct{}{}); err != nil {
+		return nil, input.Errorf("%s: is not a JSON object: %w", file, err)
+	}
+	compressed := compress(document)
+	if len(compressed) > maxFileGzipBytes {
+		return nil, input.Errorf("%s: takes more than %d bytes when compressed", file, maxFileGzipBytes)
+	}
+	return compressed, nil
+}
+
+// revise makes a file the area's next revision. Loading what it has already changes nothing, so a
+// call whose reply was lost can be repeated.
+func revise(ctx context.Context, s store.Store, file string, compressed []byte, replaces uint64) (uint64, error) {
+	for {
+		var revision uint64
+		var current []byte
+		err := store.Read(ctx, s, store.Count(revisionKey, &revision), store.Bytes(areaKey, &current))
+		if err != nil || bytes.Equal(current, compressed) {
+			return revision, err
+		}
+		if replaces != 0 && replaces != revision {
+			return 0, input.Errorf("%s: was made from revision %d, but the area now has revision %d", file, replaces, revision)
+		}
+		revised, err := s.Write(ctx, store.Change{
+			If:  []store.Condition{store.CounterAt(revisionKey, revision)},
+			Put: []store.Entry{{Key: areaKey, Value: compressed}, store.Counter(revisionKey, revision+1)},
+		})
+		if err != nil || revised {
+			return revision + 1, err
+		}
+	}
+}
+
+// ReadArea reads the latest revision of an area's file.
+func ReadArea(ctx context.Context, s store.Store) (*pb.GetAreaResponse, error) {
+	response := &pb.GetAreaResponse{}
+	var compressed []byte
+	err := store.Read(ctx, s, store.Count(revisionKey, &response.Revision), store.Bytes(areaKey, &compressed))
+	if err == nil {
+		response.Json, err = decompress(compressed)
+	}
+	return response, err
 }
 
 // ReadPlan reads an area's plan for a version or a what-if.

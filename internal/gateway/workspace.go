@@ -24,6 +24,7 @@ const (
 // The gateway's own keys. Package publish has the rest.
 const (
 	areaKey       = "area"
+	revisionKey   = "revision"
 	patchPrefix   = "patch/"
 	failurePrefix = "failure/"
 )

@@ -97,6 +97,7 @@ func (l Ledger) keepLatest(ctx context.Context, record *records.Run, also ...sto
 // conditions.
 func (l Ledger) decide(ctx context.Context, record *records.Run, latest uint64, also ...store.Entry) (*records.Run, error) {
 	id := record.Run.Id
+	also = append(also, slotOutcome(record.Run)...)
 	decision := store.Change{
 		If:     []store.Condition{store.Exists(OpenKey(id)), store.CounterAt(latestKey, latest)},
 		Put:    append(also, store.Record(runPrefix+id, record)),

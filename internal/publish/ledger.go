@@ -42,13 +42,7 @@ type Ledger struct {
 
 // Accept stores a new run and returns it, or returns the run that already has its key.
 func (l Ledger) Accept(ctx context.Context, run *pb.Run, grid *pb.Grid) (*pb.Run, error) {
-	change := store.Change{
-		If: []store.Condition{store.Absent(runPrefix + run.Id)},
-		Put: []store.Entry{
-			store.Record(runPrefix+run.Id, &records.Run{Run: run}),
-			store.Record(OpenKey(run.Id), grid),
-		},
-	}
+	change := store.Change{If: []store.Condition{store.Absent(runPrefix + run.Id)}, Put: opening(run, grid)}
 	if key := run.Request.Key; key != "" {
 		change.If = append(change.If, store.Absent(keyPrefix+key))
 		change.Put = append(change.Put, store.Entry{Key: keyPrefix + key, Value: []byte(run.Id)})
@@ -57,6 +51,10 @@ func (l Ledger) Accept(ctx context.Context, run *pb.Run, grid *pb.Grid) (*pb.Run
 		return run, err
 	}
 	return l.Submitted(ctx, run.Request)
+}
+
+func opening(run *pb.Run, grid *pb.Grid) []store.Entry {
+	return []store.Entry{store.Record(runPrefix+run.Id, &records.Run{Run: run}), store.Record(OpenKey(run.Id), grid)}
 }
 
 // Submitted returns the run that the request's key started, whatever else the request says.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
@@ -67,7 +68,8 @@ func readSchedule(ctx context.Context, s store.Store, number uint64) (*pb.Schedu
 	case version.Void:
 		return nil, fmt.Errorf("version %d: %w: its number was given up when the coordinator was restored", number, ErrNotFound)
 	}
-	return &pb.Schedule{Version: number, Flows: version.Flows}, nil
+	period := time.Duration(version.Key.GetPeriodMs()) * time.Millisecond
+	return &pb.Schedule{Version: number, Flows: version.Flows, Start: StartOf(version.Key), PeriodMinutes: period.Minutes()}, nil
 }
 
 // Decisions answers an area's inquiry.

@@ -70,7 +70,8 @@ func (w *world) load() {
 // loadArea loads a new revision of an area's file.
 func (w *world) loadArea(g *group) error {
 	file := fmt.Appendf(nil, `{"%s": %d}`, secret, w.now)
-	return gateway.LoadArea(ctx, w.anyReplica(g), g.area, &pb.LoadAreaRequest{Json: file})
+	_, err := gateway.LoadArea(ctx, w.anyReplica(g), g.area, &pb.LoadAreaRequest{Json: file})
+	return err
 }
 
 // submit starts a client that submits a run and follows it to its outcome, through any fault.

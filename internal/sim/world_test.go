@@ -189,7 +189,7 @@ func (w *world) start(l *leader) {
 
 func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 	return coordinator.Term{
-		Epoch: l.epoch, Host: l, Ledger: publish.Ledger{Store: fenced}, Method: w.method, Log: discarded,
+		Epoch: l.epoch, Host: l, Ledger: publish.Ledger{Store: fenced}, Method: w.method, Random: w.Uint64, Log: discarded,
 		Send: func(area string, instruction *pb.Instruction) {
 			w.send(step{leader: l, area: area, instruction: instruction})
 		},

@@ -36,6 +36,8 @@ AT_COORDINATOR = {
     "CoordinatorService/LoadGrid": DISPATCHERS,
     "CoordinatorService/SubmitRun": DISPATCHERS,
     "CoordinatorService/CancelRun": DISPATCHERS,
+    "CoordinatorService/SetTimetable": DISPATCHERS,
+    "CoordinatorService/GetTimetable": READERS,
     "CoordinatorService/GetRun": READERS,
     "CoordinatorService/ListRuns": READERS,
     "CoordinatorService/GetSchedule": READERS,
@@ -48,7 +50,7 @@ AT_COORDINATOR = {
 }
 AT_GATEWAY = {
     f"GatewayService/{method}": {"area/north/operator"}
-    for method in ("LoadArea", "GetSchedule", "GetPlan", "GetFailure", "GetStatus")
+    for method in ("LoadArea", "GetArea", "GetSchedule", "GetPlan", "GetFailure", "GetStatus")
 } | {
     f"WorkerService/{method}": {"area/north/worker"}
     for method in ("TakeJob", "GetInputs", "KeepJob", "FinishJob")

@@ -43,6 +43,8 @@ var (
 		api.CoordinatorServiceLoadGridProcedure:     dispatchers,
 		api.CoordinatorServiceSubmitRunProcedure:    dispatchers,
 		api.CoordinatorServiceCancelRunProcedure:    dispatchers,
+		api.CoordinatorServiceSetTimetableProcedure: dispatchers,
+		api.CoordinatorServiceGetTimetableProcedure: readers,
 		api.CoordinatorServiceGetRunProcedure:       readers,
 		api.CoordinatorServiceListRunsProcedure:     readers,
 		api.CoordinatorServiceGetScheduleProcedure:  readers,
@@ -136,6 +138,14 @@ func (s *Service) CancelRun(ctx context.Context, request *pb.CancelRunRequest) (
 func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {
 	schedule, err := s.desk.Ledger.Schedule(ctx, request.Version)
 	return &pb.GetScheduleResponse{Schedule: schedule}, err
+}
+
+func (s *Service) SetTimetable(ctx context.Context, request *pb.SetTimetableRequest) (*pb.SetTimetableResponse, error) {
+	return &pb.SetTimetableResponse{}, s.desk.SetTimetable(ctx, request.Timetable)
+}
+
+func (s *Service) GetTimetable(ctx context.Context, request *pb.GetTimetableRequest) (*pb.GetTimetableResponse, error) {
+	return s.desk.Timetable(ctx, request)
 }
 
 func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {

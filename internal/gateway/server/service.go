@@ -25,6 +25,7 @@ var (
 
 	policy = rpc.Policy{
 		api.GatewayServiceLoadAreaProcedure:    operators,
+		api.GatewayServiceGetAreaProcedure:     operators,
 		api.GatewayServiceGetScheduleProcedure: operators,
 		api.GatewayServiceGetPlanProcedure:     operators,
 		api.GatewayServiceGetFailureProcedure:  operators,
@@ -67,7 +68,11 @@ func (s *Service) Handler() http.Handler {
 func (s *Service) Run(ctx context.Context) { s.replica.Lead(ctx, s.office.lead) }
 
 func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {
-	return &pb.LoadAreaResponse{}, gateway.LoadArea(ctx, s.area.Store, s.node.Area, request)
+	return gateway.LoadArea(ctx, s.area.Store, s.node.Area, request)
+}
+
+func (s *Service) GetArea(ctx context.Context, _ *pb.GetAreaRequest) (*pb.GetAreaResponse, error) {
+	return gateway.ReadArea(ctx, s.area.Store)
 }
 
 func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {

@@ -153,6 +153,8 @@ class Brief(_message.Message):
     BASE_VERSION_FIELD_NUMBER: _builtins.int
     TIES_FIELD_NUMBER: _builtins.int
     WHAT_IF_FIELD_NUMBER: _builtins.int
+    START_UNIX_MS_FIELD_NUMBER: _builtins.int
+    PERIOD_MS_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     scenario: _builtins.str
     """The scenario's name, or empty. Each area applies its own private patch, if it has one."""
@@ -161,6 +163,9 @@ class Brief(_message.Message):
     """Periods before this one stay as `base_version` has them."""
     base_version: _builtins.int
     what_if: _builtins.bool
+    start_unix_ms: _builtins.int
+    """When period 0 begins, or 0 in a study without times."""
+    period_ms: _builtins.int
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
         """The area's own ties, sorted by name."""
@@ -175,10 +180,12 @@ class Brief(_message.Message):
         base_version: _builtins.int = ...,
         ties: _abc.Iterable[Global___Tie] | None = ...,
         what_if: _builtins.bool = ...,
+        start_unix_ms: _builtins.int = ...,
+        period_ms: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_version", b"base_version", "from_period", b"from_period", "periods", b"periods", "run", b"run", "scenario", b"scenario", "ties", b"ties", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_version", b"base_version", "from_period", b"from_period", "period_ms", b"period_ms", "periods", b"periods", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "ties", b"ties", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -420,12 +427,17 @@ class PlanKey(_message.Message):
     EPOCH_FIELD_NUMBER: _builtins.int
     DIGEST_FIELD_NUMBER: _builtins.int
     BASE_VERSION_FIELD_NUMBER: _builtins.int
+    START_UNIX_MS_FIELD_NUMBER: _builtins.int
+    PERIOD_MS_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     epoch: _builtins.int
     digest: _builtins.int
     """A digest of the agreed flows on all ties."""
     base_version: _builtins.int
     """The version that the plans would follow."""
+    start_unix_ms: _builtins.int
+    """The horizon that the flows are for, as in the Brief."""
+    period_ms: _builtins.int
     def __init__(
         self,
         *,
@@ -433,10 +445,12 @@ class PlanKey(_message.Message):
         epoch: _builtins.int = ...,
         digest: _builtins.int = ...,
         base_version: _builtins.int = ...,
+        start_unix_ms: _builtins.int = ...,
+        period_ms: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_version", b"base_version", "digest", b"digest", "epoch", b"epoch", "run", b"run"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_version", b"base_version", "digest", b"digest", "epoch", b"epoch", "period_ms", b"period_ms", "run", b"run", "start_unix_ms", b"start_unix_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -32,6 +32,7 @@ class Grid(_message.Message):
     PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
     AREAS_FIELD_NUMBER: _builtins.int
     TIES_FIELD_NUMBER: _builtins.int
+    START_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
     @_builtins.property
@@ -40,6 +41,10 @@ class Grid(_message.Message):
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Tie]:
         """Sorted by name."""
 
+    @_builtins.property
+    def start(self) -> _timestamp_pb2.Timestamp:
+        """When the series begin. Before and after them, their first and last numbers hold."""
+
     def __init__(
         self,
         *,
@@ -47,10 +52,11 @@ class Grid(_message.Message):
         period_minutes: _builtins.float = ...,
         areas: _abc.Iterable[_builtins.str] | None = ...,
         ties: _abc.Iterable[_border_pb2.Tie] | None = ...,
+        start: _timestamp_pb2.Timestamp | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "period_minutes", b"period_minutes", "periods", b"periods", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -64,18 +70,27 @@ class Schedule(_message.Message):
 
     VERSION_FIELD_NUMBER: _builtins.int
     FLOWS_FIELD_NUMBER: _builtins.int
+    START_FIELD_NUMBER: _builtins.int
+    PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
     version: _builtins.int
+    period_minutes: _builtins.float
     @_builtins.property
     def flows(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Flow]: ...
+    @_builtins.property
+    def start(self) -> _timestamp_pb2.Timestamp:
+        """When period 0 begins. Unset in a study without times."""
+
     def __init__(
         self,
         *,
         version: _builtins.int = ...,
         flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
+        start: _timestamp_pb2.Timestamp | None = ...,
+        period_minutes: _builtins.float = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "period_minutes", b"period_minutes", "start", b"start", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -243,6 +258,8 @@ class Run(_message.Message):
         REFUSAL_AREA_FAILED: Run._Refusal.ValueType  # 5
         REFUSAL_COORDINATOR_FAILED: Run._Refusal.ValueType  # 6
         """The coordinator met an error of its own, or was restored from a backup."""
+        REFUSAL_HORIZON_MOVED: Run._Refusal.ValueType  # 7
+        """Another run moved the horizon on, past the one that this run was for."""
 
     class Refusal(_Refusal, metaclass=_RefusalEnumTypeWrapper): ...
     REFUSAL_UNSPECIFIED: Run.Refusal.ValueType  # 0
@@ -254,6 +271,8 @@ class Run(_message.Message):
     REFUSAL_AREA_FAILED: Run.Refusal.ValueType  # 5
     REFUSAL_COORDINATOR_FAILED: Run.Refusal.ValueType  # 6
     """The coordinator met an error of its own, or was restored from a backup."""
+    REFUSAL_HORIZON_MOVED: Run.Refusal.ValueType  # 7
+    """Another run moved the horizon on, past the one that this run was for."""
 
     ID_FIELD_NUMBER: _builtins.int
     REQUEST_FIELD_NUMBER: _builtins.int
@@ -269,6 +288,9 @@ class Run(_message.Message):
     LATEST_VERSION_FIELD_NUMBER: _builtins.int
     GAP_BOUND_FIELD_NUMBER: _builtins.int
     FLOWS_FIELD_NUMBER: _builtins.int
+    START_FIELD_NUMBER: _builtins.int
+    PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
+    SLOT_FIELD_NUMBER: _builtins.int
     id: _builtins.str
     outcome: Global___Run.Outcome.ValueType
     refusal: Global___Run.Refusal.ValueType
@@ -280,6 +302,7 @@ class Run(_message.Message):
     """The latest version once the run was decided: for a refusal, the one that was kept."""
     gap_bound: _builtins.float
     """The schedule costs at most this much more than the central optimum, in currency."""
+    period_minutes: _builtins.float
     @_builtins.property
     def request(self) -> Global___SubmitRunRequest: ...
     @_builtins.property
@@ -295,6 +318,14 @@ class Run(_message.Message):
     @_builtins.property
     def flows(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Flow]:
         """The agreed flows of a committed or evaluated run. ListRuns leaves them out."""
+
+    @_builtins.property
+    def start(self) -> _timestamp_pb2.Timestamp:
+        """When period 0 begins. Unset in a study without times."""
+
+    @_builtins.property
+    def slot(self) -> Global___Slot:
+        """The slot that started the run, as it was then. Unset if a dispatcher did."""
 
     def __init__(
         self,
@@ -313,14 +344,140 @@ class Run(_message.Message):
         latest_version: _builtins.int = ...,
         gap_bound: _builtins.float = ...,
         flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
+        start: _timestamp_pb2.Timestamp | None = ...,
+        period_minutes: _builtins.float = ...,
+        slot: Global___Slot | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "decided", b"decided", "progress", b"progress", "request", b"request", "submitted", b"submitted"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "decided", b"decided", "progress", b"progress", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas_at_fault", b"areas_at_fault", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "gap_bound", b"gap_bound", "id", b"id", "latest_version", b"latest_version", "outcome", b"outcome", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "submitted", b"submitted", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas_at_fault", b"areas_at_fault", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "gap_bound", b"gap_bound", "id", b"id", "latest_version", b"latest_version", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Run: _TypeAlias = Run  # noqa: Y015
+
+@_typing.final
+class Timetable(_message.Message):
+    """Timetable says when the service starts runs by itself. Days are those of UTC."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    DAY_AHEAD_CLOSES_FIELD_NUMBER: _builtins.int
+    DAY_AHEAD_TAKES_FIELD_NUMBER: _builtins.int
+    INTRADAY_EVERY_FIELD_NUMBER: _builtins.int
+    DAY_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def day_ahead_closes(self) -> _duration_pb2.Duration:
+        """The time of day by which the day-ahead run must be done, and how long before that it starts."""
+
+    @_builtins.property
+    def day_ahead_takes(self) -> _duration_pb2.Duration: ...
+    @_builtins.property
+    def intraday_every(self) -> _duration_pb2.Duration:
+        """Intraday runs start this often, and each must be done when the next starts. Unset for none."""
+
+    @_builtins.property
+    def day(self) -> _duration_pb2.Duration:
+        """24 hours if unset. A rehearsal on a compressed clock has shorter days, and shorter periods."""
+
+    def __init__(
+        self,
+        *,
+        day_ahead_closes: _duration_pb2.Duration | None = ...,
+        day_ahead_takes: _duration_pb2.Duration | None = ...,
+        intraday_every: _duration_pb2.Duration | None = ...,
+        day: _duration_pb2.Duration | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "day_ahead_closes", b"day_ahead_closes", "day_ahead_takes", b"day_ahead_takes", "intraday_every", b"intraday_every"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "day_ahead_closes", b"day_ahead_closes", "day_ahead_takes", b"day_ahead_takes", "intraday_every", b"intraday_every"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Timetable: _TypeAlias = Timetable  # noqa: Y015
+
+@_typing.final
+class Slot(_message.Message):
+    """Slot is one run's place in the timetable, and what became of it."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    class _Kind:
+        ValueType = _typing.NewType("ValueType", _builtins.int)
+        V: _TypeAlias = ValueType  # noqa: Y015
+
+    class _KindEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Slot._Kind.ValueType], _builtins.type):
+        DESCRIPTOR: _descriptor.EnumDescriptor
+        KIND_UNSPECIFIED: Slot._Kind.ValueType  # 0
+        KIND_DAY_AHEAD: Slot._Kind.ValueType  # 1
+        KIND_INTRADAY: Slot._Kind.ValueType  # 2
+
+    class Kind(_Kind, metaclass=_KindEnumTypeWrapper): ...
+    KIND_UNSPECIFIED: Slot.Kind.ValueType  # 0
+    KIND_DAY_AHEAD: Slot.Kind.ValueType  # 1
+    KIND_INTRADAY: Slot.Kind.ValueType  # 2
+
+    class _State:
+        ValueType = _typing.NewType("ValueType", _builtins.int)
+        V: _TypeAlias = ValueType  # noqa: Y015
+
+    class _StateEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Slot._State.ValueType], _builtins.type):
+        DESCRIPTOR: _descriptor.EnumDescriptor
+        STATE_UNSPECIFIED: Slot._State.ValueType  # 0
+        """The slot has yet to open."""
+        STATE_RUNNING: Slot._State.ValueType  # 1
+        STATE_COMMITTED: Slot._State.ValueType  # 2
+        STATE_REFUSED: Slot._State.ValueType  # 3
+        STATE_MISSED: Slot._State.ValueType  # 4
+        """No run was started."""
+
+    class State(_State, metaclass=_StateEnumTypeWrapper): ...
+    STATE_UNSPECIFIED: Slot.State.ValueType  # 0
+    """The slot has yet to open."""
+    STATE_RUNNING: Slot.State.ValueType  # 1
+    STATE_COMMITTED: Slot.State.ValueType  # 2
+    STATE_REFUSED: Slot.State.ValueType  # 3
+    STATE_MISSED: Slot.State.ValueType  # 4
+    """No run was started."""
+
+    KIND_FIELD_NUMBER: _builtins.int
+    OPENS_FIELD_NUMBER: _builtins.int
+    CLOSES_FIELD_NUMBER: _builtins.int
+    STATE_FIELD_NUMBER: _builtins.int
+    RUN_FIELD_NUMBER: _builtins.int
+    VERSION_FIELD_NUMBER: _builtins.int
+    REASON_FIELD_NUMBER: _builtins.int
+    kind: Global___Slot.Kind.ValueType
+    state: Global___Slot.State.ValueType
+    run: _builtins.str
+    version: _builtins.int
+    """The version that the run committed or, if it was refused, the one that was kept."""
+    reason: _builtins.str
+    """Why the slot was refused or missed."""
+    @_builtins.property
+    def opens(self) -> _timestamp_pb2.Timestamp: ...
+    @_builtins.property
+    def closes(self) -> _timestamp_pb2.Timestamp:
+        """The run's deadline."""
+
+    def __init__(
+        self,
+        *,
+        kind: Global___Slot.Kind.ValueType = ...,
+        opens: _timestamp_pb2.Timestamp | None = ...,
+        closes: _timestamp_pb2.Timestamp | None = ...,
+        state: Global___Slot.State.ValueType = ...,
+        run: _builtins.str = ...,
+        version: _builtins.int = ...,
+        reason: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["closes", b"closes", "opens", b"opens"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["closes", b"closes", "kind", b"kind", "opens", b"opens", "reason", b"reason", "run", b"run", "state", b"state", "version", b"version"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Slot: _TypeAlias = Slot  # noqa: Y015
 
 @_typing.final
 class LoadGridRequest(_message.Message):
@@ -370,6 +527,7 @@ class SubmitRunRequest(_message.Message):
     SCENARIO_FIELD_NUMBER: _builtins.int
     FROM_PERIOD_FIELD_NUMBER: _builtins.int
     WHAT_IF_FIELD_NUMBER: _builtins.int
+    START_FIELD_NUMBER: _builtins.int
     key: _builtins.str
     scenario: _builtins.str
     from_period: _builtins.int
@@ -377,6 +535,12 @@ class SubmitRunRequest(_message.Message):
     @_builtins.property
     def deadline(self) -> _duration_pb2.Duration:
         """Counted from submission."""
+
+    @_builtins.property
+    def start(self) -> _timestamp_pb2.Timestamp:
+        """When period 0 begins: by default as in the latest version, or else as in the grid. A later
+        time rolls the horizon on.
+        """
 
     def __init__(
         self,
@@ -386,10 +550,11 @@ class SubmitRunRequest(_message.Message):
         scenario: _builtins.str = ...,
         from_period: _builtins.int = ...,
         what_if: _builtins.bool = ...,
+        start: _timestamp_pb2.Timestamp | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "from_period", b"from_period", "key", b"key", "scenario", b"scenario", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "from_period", b"from_period", "key", b"key", "scenario", b"scenario", "start", b"start", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -576,6 +741,99 @@ class GetScheduleResponse(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___GetScheduleResponse: _TypeAlias = GetScheduleResponse  # noqa: Y015
+
+@_typing.final
+class SetTimetableRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TIMETABLE_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def timetable(self) -> Global___Timetable:
+        """Unset to stop."""
+
+    def __init__(
+        self,
+        *,
+        timetable: Global___Timetable | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["timetable", b"timetable"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["timetable", b"timetable"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___SetTimetableRequest: _TypeAlias = SetTimetableRequest  # noqa: Y015
+
+@_typing.final
+class SetTimetableResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___SetTimetableResponse: _TypeAlias = SetTimetableResponse  # noqa: Y015
+
+@_typing.final
+class GetTimetableRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    LIMIT_FIELD_NUMBER: _builtins.int
+    DATE_FIELD_NUMBER: _builtins.int
+    limit: _builtins.int
+    """The newest this many slots, or 100."""
+    date: _builtins.str
+    """If set, the slots that opened on this date of UTC instead, such as 2030-01-31."""
+    def __init__(
+        self,
+        *,
+        limit: _builtins.int = ...,
+        date: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["date", b"date", "limit", b"limit"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetTimetableRequest: _TypeAlias = GetTimetableRequest  # noqa: Y015
+
+@_typing.final
+class GetTimetableResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TIMETABLE_FIELD_NUMBER: _builtins.int
+    NEXT_FIELD_NUMBER: _builtins.int
+    SLOTS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def timetable(self) -> Global___Timetable:
+        """Both are unset if there is no timetable."""
+
+    @_builtins.property
+    def next(self) -> Global___Slot: ...
+    @_builtins.property
+    def slots(self) -> _containers.RepeatedCompositeFieldContainer[Global___Slot]:
+        """Newest first."""
+
+    def __init__(
+        self,
+        *,
+        timetable: Global___Timetable | None = ...,
+        next: Global___Slot | None = ...,
+        slots: _abc.Iterable[Global___Slot] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["next", b"next", "timetable", b"timetable"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["next", b"next", "slots", b"slots", "timetable", b"timetable"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetTimetableResponse: _TypeAlias = GetTimetableResponse  # noqa: Y015
 
 @_typing.final
 class GetStatusRequest(_message.Message):

@@ -65,6 +65,16 @@ class CoordinatorServiceStub:
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.GetScheduleRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetScheduleResponse.FromString,
                 _registered_method=True)
+        self.SetTimetable = channel.unary_unary(
+                '/tieline.v1.CoordinatorService/SetTimetable',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.SetTimetableRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.SetTimetableResponse.FromString,
+                _registered_method=True)
+        self.GetTimetable = channel.unary_unary(
+                '/tieline.v1.CoordinatorService/GetTimetable',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.GetTimetableRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetTimetableResponse.FromString,
+                _registered_method=True)
         self.GetStatus = channel.unary_unary(
                 '/tieline.v1.CoordinatorService/GetStatus',
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.GetStatusRequest.SerializeToString,
@@ -117,6 +127,20 @@ class CoordinatorServiceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def SetTimetable(self, request, context):
+        """SetTimetable replaces the timetable, from its next slot on.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def GetTimetable(self, request, context):
+        """GetTimetable reads the timetable, its next slot, and what became of the earlier ones.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def GetStatus(self, request, context):
         """GetStatus succeeds once this replica has caught up and its group has a leader.
         """
@@ -156,6 +180,16 @@ def add_CoordinatorServiceServicer_to_server(servicer, server):
                     servicer.GetSchedule,
                     request_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetScheduleRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_coordinator__pb2.GetScheduleResponse.SerializeToString,
+            ),
+            'SetTimetable': grpc.unary_unary_rpc_method_handler(
+                    servicer.SetTimetable,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.SetTimetableRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.SetTimetableResponse.SerializeToString,
+            ),
+            'GetTimetable': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetTimetable,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetTimetableRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.GetTimetableResponse.SerializeToString,
             ),
             'GetStatus': grpc.unary_unary_rpc_method_handler(
                     servicer.GetStatus,
@@ -326,6 +360,60 @@ class CoordinatorService:
             '/tieline.v1.CoordinatorService/GetSchedule',
             tieline_dot_v1_dot_coordinator__pb2.GetScheduleRequest.SerializeToString,
             tieline_dot_v1_dot_coordinator__pb2.GetScheduleResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def SetTimetable(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.CoordinatorService/SetTimetable',
+            tieline_dot_v1_dot_coordinator__pb2.SetTimetableRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.SetTimetableResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def GetTimetable(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.CoordinatorService/GetTimetable',
+            tieline_dot_v1_dot_coordinator__pb2.GetTimetableRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.GetTimetableResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -44,6 +44,10 @@ class CoordinatorServiceStub:
     """CancelRun refuses a run, unless it already has an outcome."""
     GetSchedule: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetScheduleRequest, _coordinator_pb2.GetScheduleResponse]
     """GetSchedule is a linearizable read of one whole version."""
+    SetTimetable: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.SetTimetableRequest, _coordinator_pb2.SetTimetableResponse]
+    """SetTimetable replaces the timetable, from its next slot on."""
+    GetTimetable: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetTimetableRequest, _coordinator_pb2.GetTimetableResponse]
+    """GetTimetable reads the timetable, its next slot, and what became of the earlier ones."""
     GetStatus: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]
     """GetStatus succeeds once this replica has caught up and its group has a leader."""
 
@@ -63,6 +67,10 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
     """CancelRun refuses a run, unless it already has an outcome."""
     GetSchedule: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetScheduleRequest, _coordinator_pb2.GetScheduleResponse]  # type: ignore[assignment]
     """GetSchedule is a linearizable read of one whole version."""
+    SetTimetable: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.SetTimetableRequest, _coordinator_pb2.SetTimetableResponse]  # type: ignore[assignment]
+    """SetTimetable replaces the timetable, from its next slot on."""
+    GetTimetable: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetTimetableRequest, _coordinator_pb2.GetTimetableResponse]  # type: ignore[assignment]
+    """GetTimetable reads the timetable, its next slot, and what became of the earlier ones."""
     GetStatus: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]  # type: ignore[assignment]
     """GetStatus succeeds once this replica has caught up and its group has a leader."""
 
@@ -115,6 +123,22 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.GetScheduleResponse, _abc.Awaitable[_coordinator_pb2.GetScheduleResponse]]:
         """GetSchedule is a linearizable read of one whole version."""
+
+    @_abc_1.abstractmethod
+    def SetTimetable(
+        self,
+        request: _coordinator_pb2.SetTimetableRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.SetTimetableResponse, _abc.Awaitable[_coordinator_pb2.SetTimetableResponse]]:
+        """SetTimetable replaces the timetable, from its next slot on."""
+
+    @_abc_1.abstractmethod
+    def GetTimetable(
+        self,
+        request: _coordinator_pb2.GetTimetableRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.GetTimetableResponse, _abc.Awaitable[_coordinator_pb2.GetTimetableResponse]]:
+        """GetTimetable reads the timetable, its next slot, and what became of the earlier ones."""
 
     @_abc_1.abstractmethod
     def GetStatus(

@@ -22,19 +22,25 @@ class LoadAreaRequest(_message.Message):
 
     SCENARIO_FIELD_NUMBER: _builtins.int
     JSON_FIELD_NUMBER: _builtins.int
+    REPLACES_FIELD_NUMBER: _builtins.int
     scenario: _builtins.str
     """The scenario whose JSON Merge Patch this is, or empty for the area's file itself."""
     json: _builtins.bytes
     """The file as it stands. With a scenario, empty means that the area has no patch for it."""
+    replaces: _builtins.int
+    """Unless 0, the revision of the area's file that this one was made from. If another has been
+    loaded since, the call fails and changes nothing.
+    """
     def __init__(
         self,
         *,
         scenario: _builtins.str = ...,
         json: _builtins.bytes = ...,
+        replaces: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["json", b"json", "scenario", b"scenario"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["json", b"json", "replaces", b"replaces", "scenario", b"scenario"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -42,6 +48,26 @@ Global___LoadAreaRequest: _TypeAlias = LoadAreaRequest  # noqa: Y015
 
 @_typing.final
 class LoadAreaResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    REVISION_FIELD_NUMBER: _builtins.int
+    revision: _builtins.int
+    """Counts the files that the area has loaded. A patch is not one."""
+    def __init__(
+        self,
+        *,
+        revision: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["revision", b"revision"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___LoadAreaResponse: _TypeAlias = LoadAreaResponse  # noqa: Y015
+
+@_typing.final
+class GetAreaRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     def __init__(
@@ -53,7 +79,30 @@ class LoadAreaResponse(_message.Message):
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
-Global___LoadAreaResponse: _TypeAlias = LoadAreaResponse  # noqa: Y015
+Global___GetAreaRequest: _TypeAlias = GetAreaRequest  # noqa: Y015
+
+@_typing.final
+class GetAreaResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    REVISION_FIELD_NUMBER: _builtins.int
+    JSON_FIELD_NUMBER: _builtins.int
+    revision: _builtins.int
+    json: _builtins.bytes
+    """Empty if no file has been loaded."""
+    def __init__(
+        self,
+        *,
+        revision: _builtins.int = ...,
+        json: _builtins.bytes = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["json", b"json", "revision", b"revision"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetAreaResponse: _TypeAlias = GetAreaResponse  # noqa: Y015
 
 @_typing.final
 class GetPlanRequest(_message.Message):

@@ -41,6 +41,11 @@ class GatewayServiceStub:
                 request_serializer=tieline_dot_v1_dot_gateway__pb2.LoadAreaRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_gateway__pb2.LoadAreaResponse.FromString,
                 _registered_method=True)
+        self.GetArea = channel.unary_unary(
+                '/tieline.v1.GatewayService/GetArea',
+                request_serializer=tieline_dot_v1_dot_gateway__pb2.GetAreaRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_gateway__pb2.GetAreaResponse.FromString,
+                _registered_method=True)
         self.GetSchedule = channel.unary_unary(
                 '/tieline.v1.GatewayService/GetSchedule',
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.GetScheduleRequest.SerializeToString,
@@ -69,6 +74,13 @@ class GatewayServiceServicer:
 
     def LoadArea(self, request, context):
         """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def GetArea(self, request, context):
+        """GetArea reads the area's file as it was last loaded.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -109,6 +121,11 @@ def add_GatewayServiceServicer_to_server(servicer, server):
                     servicer.LoadArea,
                     request_deserializer=tieline_dot_v1_dot_gateway__pb2.LoadAreaRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_gateway__pb2.LoadAreaResponse.SerializeToString,
+            ),
+            'GetArea': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetArea,
+                    request_deserializer=tieline_dot_v1_dot_gateway__pb2.GetAreaRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_gateway__pb2.GetAreaResponse.SerializeToString,
             ),
             'GetSchedule': grpc.unary_unary_rpc_method_handler(
                     servicer.GetSchedule,
@@ -159,6 +176,33 @@ class GatewayService:
             '/tieline.v1.GatewayService/LoadArea',
             tieline_dot_v1_dot_gateway__pb2.LoadAreaRequest.SerializeToString,
             tieline_dot_v1_dot_gateway__pb2.LoadAreaResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def GetArea(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.GatewayService/GetArea',
+            tieline_dot_v1_dot_gateway__pb2.GetAreaRequest.SerializeToString,
+            tieline_dot_v1_dot_gateway__pb2.GetAreaResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -36,6 +36,8 @@ class GatewayServiceStub:
     def __new__(cls, channel: _aio.Channel) -> GatewayServiceAsyncStub: ...
     LoadArea: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.LoadAreaRequest, _gateway_pb2.LoadAreaResponse]
     """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with."""
+    GetArea: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetAreaRequest, _gateway_pb2.GetAreaResponse]
+    """GetArea reads the area's file as it was last loaded."""
     GetSchedule: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetScheduleRequest, _coordinator_pb2.GetScheduleResponse]
     """GetSchedule is a linearizable read of one version's flows on the area's own ties."""
     GetPlan: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetPlanRequest, _gateway_pb2.GetPlanResponse]
@@ -52,6 +54,8 @@ class GatewayServiceAsyncStub(GatewayServiceStub):
     def __init__(self, channel: _aio.Channel) -> None: ...
     LoadArea: _aio.UnaryUnaryMultiCallable[_gateway_pb2.LoadAreaRequest, _gateway_pb2.LoadAreaResponse]  # type: ignore[assignment]
     """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with."""
+    GetArea: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetAreaRequest, _gateway_pb2.GetAreaResponse]  # type: ignore[assignment]
+    """GetArea reads the area's file as it was last loaded."""
     GetSchedule: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetScheduleRequest, _coordinator_pb2.GetScheduleResponse]  # type: ignore[assignment]
     """GetSchedule is a linearizable read of one version's flows on the area's own ties."""
     GetPlan: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetPlanRequest, _gateway_pb2.GetPlanResponse]  # type: ignore[assignment]
@@ -71,6 +75,14 @@ class GatewayServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_gateway_pb2.LoadAreaResponse, _abc.Awaitable[_gateway_pb2.LoadAreaResponse]]:
         """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with."""
+
+    @_abc_1.abstractmethod
+    def GetArea(
+        self,
+        request: _gateway_pb2.GetAreaRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_gateway_pb2.GetAreaResponse, _abc.Awaitable[_gateway_pb2.GetAreaResponse]]:
+        """GetArea reads the area's file as it was last loaded."""
 
     @_abc_1.abstractmethod
     def GetSchedule(

@@ -445,8 +445,11 @@ type Brief struct {
 	FromPeriod  uint32 `protobuf:"varint,4,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
 	BaseVersion uint64 `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	// The area's own ties, sorted by name.
-	Ties          []*Tie `protobuf:"bytes,6,rep,name=ties,proto3" json:"ties,omitempty"`
-	WhatIf        bool   `protobuf:"varint,7,opt,name=what_if,json=whatIf,proto3" json:"what_if,omitempty"`
+	Ties   []*Tie `protobuf:"bytes,6,rep,name=ties,proto3" json:"ties,omitempty"`
+	WhatIf bool   `protobuf:"varint,7,opt,name=what_if,json=whatIf,proto3" json:"what_if,omitempty"`
+	// When period 0 begins, or 0 in a study without times.
+	StartUnixMs   int64 `protobuf:"varint,8,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	PeriodMs      int64 `protobuf:"varint,9,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +531,20 @@ func (x *Brief) GetWhatIf() bool {
 		return x.WhatIf
 	}
 	return false
+}
+
+func (x *Brief) GetStartUnixMs() int64 {
+	if x != nil {
+		return x.StartUnixMs
+	}
+	return 0
+}
+
+func (x *Brief) GetPeriodMs() int64 {
+	if x != nil {
+		return x.PeriodMs
+	}
+	return 0
 }
 
 // Task asks an area for exactly one solver call.
@@ -801,7 +818,10 @@ type PlanKey struct {
 	// A digest of the agreed flows on all ties.
 	Digest uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The version that the plans would follow.
-	BaseVersion   uint64 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	BaseVersion uint64 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// The horizon that the flows are for, as in the Brief.
+	StartUnixMs   int64 `protobuf:"varint,5,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	PeriodMs      int64 `protobuf:"varint,6,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +880,20 @@ func (x *PlanKey) GetDigest() uint64 {
 func (x *PlanKey) GetBaseVersion() uint64 {
 	if x != nil {
 		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *PlanKey) GetStartUnixMs() int64 {
+	if x != nil {
+		return x.StartUnixMs
+	}
+	return 0
+}
+
+func (x *PlanKey) GetPeriodMs() int64 {
+	if x != nil {
+		return x.PeriodMs
 	}
 	return 0
 }
@@ -1858,7 +1892,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\v_flow_t0_mw\"(\n" +
 	"\x04Flow\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x0e\n" +
-	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\xd1\x01\n" +
+	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\x92\x02\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -1867,7 +1901,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"fromPeriod\x12!\n" +
 	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\x12#\n" +
 	"\x04ties\x18\x06 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\x17\n" +
-	"\awhat_if\x18\a \x01(\bR\x06whatIf\"\xbf\x04\n" +
+	"\awhat_if\x18\a \x01(\bR\x06whatIf\x12\"\n" +
+	"\rstart_unix_ms\x18\b \x01(\x03R\vstartUnixMs\x12\x1b\n" +
+	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\"\xbf\x04\n" +
 	"\x04Task\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.tieline.v1.Task.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -1920,12 +1956,14 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x14STATUS_SOLVER_FAILED\x10\x03\x12\x15\n" +
 	"\x11STATUS_STATE_LOST\x10\x04\x12\x18\n" +
 	"\x14STATUS_NOT_CONFIRMED\x10\x05\x12\x15\n" +
-	"\x11STATUS_INFEASIBLE\x10\x06\"l\n" +
+	"\x11STATUS_INFEASIBLE\x10\x06\"\xad\x01\n" +
 	"\aPlanKey\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12!\n" +
-	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\"\x85\x02\n" +
+	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x12\"\n" +
+	"\rstart_unix_ms\x18\x05 \x01(\x03R\vstartUnixMs\x12\x1b\n" +
+	"\tperiod_ms\x18\x06 \x01(\x03R\bperiodMs\"\x85\x02\n" +
 	"\vInstruction\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +

@@ -151,6 +151,8 @@ const (
 	Run_REFUSAL_AREA_FAILED Run_Refusal = 5
 	// The coordinator met an error of its own, or was restored from a backup.
 	Run_REFUSAL_COORDINATOR_FAILED Run_Refusal = 6
+	// Another run moved the horizon on, past the one that this run was for.
+	Run_REFUSAL_HORIZON_MOVED Run_Refusal = 7
 )
 
 // Enum value maps for Run_Refusal.
@@ -163,6 +165,7 @@ var (
 		4: "REFUSAL_BAD_INPUT",
 		5: "REFUSAL_AREA_FAILED",
 		6: "REFUSAL_COORDINATOR_FAILED",
+		7: "REFUSAL_HORIZON_MOVED",
 	}
 	Run_Refusal_value = map[string]int32{
 		"REFUSAL_UNSPECIFIED":        0,
@@ -172,6 +175,7 @@ var (
 		"REFUSAL_BAD_INPUT":          4,
 		"REFUSAL_AREA_FAILED":        5,
 		"REFUSAL_COORDINATOR_FAILED": 6,
+		"REFUSAL_HORIZON_MOVED":      7,
 	}
 )
 
@@ -202,6 +206,112 @@ func (Run_Refusal) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{3, 1}
 }
 
+type Slot_Kind int32
+
+const (
+	Slot_KIND_UNSPECIFIED Slot_Kind = 0
+	Slot_KIND_DAY_AHEAD   Slot_Kind = 1
+	Slot_KIND_INTRADAY    Slot_Kind = 2
+)
+
+// Enum value maps for Slot_Kind.
+var (
+	Slot_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_DAY_AHEAD",
+		2: "KIND_INTRADAY",
+	}
+	Slot_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_DAY_AHEAD":   1,
+		"KIND_INTRADAY":    2,
+	}
+)
+
+func (x Slot_Kind) Enum() *Slot_Kind {
+	p := new(Slot_Kind)
+	*p = x
+	return p
+}
+
+func (x Slot_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Slot_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_v1_coordinator_proto_enumTypes[3].Descriptor()
+}
+
+func (Slot_Kind) Type() protoreflect.EnumType {
+	return &file_tieline_v1_coordinator_proto_enumTypes[3]
+}
+
+func (x Slot_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Slot_Kind.Descriptor instead.
+func (Slot_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5, 0}
+}
+
+type Slot_State int32
+
+const (
+	// The slot has yet to open.
+	Slot_STATE_UNSPECIFIED Slot_State = 0
+	Slot_STATE_RUNNING     Slot_State = 1
+	Slot_STATE_COMMITTED   Slot_State = 2
+	Slot_STATE_REFUSED     Slot_State = 3
+	// No run was started.
+	Slot_STATE_MISSED Slot_State = 4
+)
+
+// Enum value maps for Slot_State.
+var (
+	Slot_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "STATE_RUNNING",
+		2: "STATE_COMMITTED",
+		3: "STATE_REFUSED",
+		4: "STATE_MISSED",
+	}
+	Slot_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"STATE_RUNNING":     1,
+		"STATE_COMMITTED":   2,
+		"STATE_REFUSED":     3,
+		"STATE_MISSED":      4,
+	}
+)
+
+func (x Slot_State) Enum() *Slot_State {
+	p := new(Slot_State)
+	*p = x
+	return p
+}
+
+func (x Slot_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Slot_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_v1_coordinator_proto_enumTypes[4].Descriptor()
+}
+
+func (Slot_State) Type() protoreflect.EnumType {
+	return &file_tieline_v1_coordinator_proto_enumTypes[4]
+}
+
+func (x Slot_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Slot_State.Descriptor instead.
+func (Slot_State) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5, 1}
+}
+
 // Grid is grid.json, with every series written out.
 type Grid struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -209,7 +319,9 @@ type Grid struct {
 	PeriodMinutes float64                `protobuf:"fixed64,2,opt,name=period_minutes,json=periodMinutes,proto3" json:"period_minutes,omitempty"`
 	Areas         []string               `protobuf:"bytes,3,rep,name=areas,proto3" json:"areas,omitempty"`
 	// Sorted by name.
-	Ties          []*Tie `protobuf:"bytes,4,rep,name=ties,proto3" json:"ties,omitempty"`
+	Ties []*Tie `protobuf:"bytes,4,rep,name=ties,proto3" json:"ties,omitempty"`
+	// When the series begin. Before and after them, their first and last numbers hold.
+	Start         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,11 +384,21 @@ func (x *Grid) GetTies() []*Tie {
 	return nil
 }
 
+func (x *Grid) GetStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
 // Schedule is one version's flows. Version 0, with no flows, stands for "none yet".
 type Schedule struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Flows         []*Flow                `protobuf:"bytes,2,rep,name=flows,proto3" json:"flows,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Flows   []*Flow                `protobuf:"bytes,2,rep,name=flows,proto3" json:"flows,omitempty"`
+	// When period 0 begins. Unset in a study without times.
+	Start         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	PeriodMinutes float64                `protobuf:"fixed64,4,opt,name=period_minutes,json=periodMinutes,proto3" json:"period_minutes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +445,20 @@ func (x *Schedule) GetFlows() []*Flow {
 		return x.Flows
 	}
 	return nil
+}
+
+func (x *Schedule) GetStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Schedule) GetPeriodMinutes() float64 {
+	if x != nil {
+		return x.PeriodMinutes
+	}
+	return 0
 }
 
 // Progress is where an unfinished run stands.
@@ -444,7 +580,12 @@ type Run struct {
 	// The schedule costs at most this much more than the central optimum, in currency.
 	GapBound float64 `protobuf:"fixed64,13,opt,name=gap_bound,json=gapBound,proto3" json:"gap_bound,omitempty"`
 	// The agreed flows of a committed or evaluated run. ListRuns leaves them out.
-	Flows         []*Flow `protobuf:"bytes,14,rep,name=flows,proto3" json:"flows,omitempty"`
+	Flows []*Flow `protobuf:"bytes,14,rep,name=flows,proto3" json:"flows,omitempty"`
+	// When period 0 begins. Unset in a study without times.
+	Start         *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=start,proto3" json:"start,omitempty"`
+	PeriodMinutes float64                `protobuf:"fixed64,16,opt,name=period_minutes,json=periodMinutes,proto3" json:"period_minutes,omitempty"`
+	// The slot that started the run, as it was then. Unset if a dispatcher did.
+	Slot          *Slot `protobuf:"bytes,17,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +718,195 @@ func (x *Run) GetFlows() []*Flow {
 	return nil
 }
 
+func (x *Run) GetStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Run) GetPeriodMinutes() float64 {
+	if x != nil {
+		return x.PeriodMinutes
+	}
+	return 0
+}
+
+func (x *Run) GetSlot() *Slot {
+	if x != nil {
+		return x.Slot
+	}
+	return nil
+}
+
+// Timetable says when the service starts runs by itself. Days are those of UTC.
+type Timetable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time of day by which the day-ahead run must be done, and how long before that it starts.
+	DayAheadCloses *durationpb.Duration `protobuf:"bytes,1,opt,name=day_ahead_closes,json=dayAheadCloses,proto3" json:"day_ahead_closes,omitempty"`
+	DayAheadTakes  *durationpb.Duration `protobuf:"bytes,2,opt,name=day_ahead_takes,json=dayAheadTakes,proto3" json:"day_ahead_takes,omitempty"`
+	// Intraday runs start this often, and each must be done when the next starts. Unset for none.
+	IntradayEvery *durationpb.Duration `protobuf:"bytes,3,opt,name=intraday_every,json=intradayEvery,proto3" json:"intraday_every,omitempty"`
+	// 24 hours if unset. A rehearsal on a compressed clock has shorter days, and shorter periods.
+	Day           *durationpb.Duration `protobuf:"bytes,4,opt,name=day,proto3" json:"day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timetable) Reset() {
+	*x = Timetable{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timetable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timetable) ProtoMessage() {}
+
+func (x *Timetable) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timetable.ProtoReflect.Descriptor instead.
+func (*Timetable) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Timetable) GetDayAheadCloses() *durationpb.Duration {
+	if x != nil {
+		return x.DayAheadCloses
+	}
+	return nil
+}
+
+func (x *Timetable) GetDayAheadTakes() *durationpb.Duration {
+	if x != nil {
+		return x.DayAheadTakes
+	}
+	return nil
+}
+
+func (x *Timetable) GetIntradayEvery() *durationpb.Duration {
+	if x != nil {
+		return x.IntradayEvery
+	}
+	return nil
+}
+
+func (x *Timetable) GetDay() *durationpb.Duration {
+	if x != nil {
+		return x.Day
+	}
+	return nil
+}
+
+// Slot is one run's place in the timetable, and what became of it.
+type Slot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Slot_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=tieline.v1.Slot_Kind" json:"kind,omitempty"`
+	Opens *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=opens,proto3" json:"opens,omitempty"`
+	// The run's deadline.
+	Closes *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=closes,proto3" json:"closes,omitempty"`
+	State  Slot_State             `protobuf:"varint,4,opt,name=state,proto3,enum=tieline.v1.Slot_State" json:"state,omitempty"`
+	Run    string                 `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
+	// The version that the run committed or, if it was refused, the one that was kept.
+	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	// Why the slot was refused or missed.
+	Reason        string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slot) Reset() {
+	*x = Slot{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slot) ProtoMessage() {}
+
+func (x *Slot) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slot.ProtoReflect.Descriptor instead.
+func (*Slot) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Slot) GetKind() Slot_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Slot_KIND_UNSPECIFIED
+}
+
+func (x *Slot) GetOpens() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Opens
+	}
+	return nil
+}
+
+func (x *Slot) GetCloses() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Closes
+	}
+	return nil
+}
+
+func (x *Slot) GetState() Slot_State {
+	if x != nil {
+		return x.State
+	}
+	return Slot_STATE_UNSPECIFIED
+}
+
+func (x *Slot) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Slot) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Slot) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type LoadGridRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The scenario whose patched grid this is, or empty for grid.json itself.
@@ -588,7 +918,7 @@ type LoadGridRequest struct {
 
 func (x *LoadGridRequest) Reset() {
 	*x = LoadGridRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +930,7 @@ func (x *LoadGridRequest) String() string {
 func (*LoadGridRequest) ProtoMessage() {}
 
 func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +943,7 @@ func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridRequest.ProtoReflect.Descriptor instead.
 func (*LoadGridRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LoadGridRequest) GetScenario() string {
@@ -638,7 +968,7 @@ type LoadGridResponse struct {
 
 func (x *LoadGridResponse) Reset() {
 	*x = LoadGridResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +980,7 @@ func (x *LoadGridResponse) String() string {
 func (*LoadGridResponse) ProtoMessage() {}
 
 func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,24 +993,27 @@ func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridResponse.ProtoReflect.Descriptor instead.
 func (*LoadGridResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 type SubmitRunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Counted from submission.
-	Deadline      *durationpb.Duration `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	Scenario      string               `protobuf:"bytes,3,opt,name=scenario,proto3" json:"scenario,omitempty"`
-	FromPeriod    uint32               `protobuf:"varint,4,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
-	WhatIf        bool                 `protobuf:"varint,5,opt,name=what_if,json=whatIf,proto3" json:"what_if,omitempty"`
+	Deadline   *durationpb.Duration `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Scenario   string               `protobuf:"bytes,3,opt,name=scenario,proto3" json:"scenario,omitempty"`
+	FromPeriod uint32               `protobuf:"varint,4,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
+	WhatIf     bool                 `protobuf:"varint,5,opt,name=what_if,json=whatIf,proto3" json:"what_if,omitempty"`
+	// When period 0 begins: by default as in the latest version, or else as in the grid. A later
+	// time rolls the horizon on.
+	Start         *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRunRequest) Reset() {
 	*x = SubmitRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +1025,7 @@ func (x *SubmitRunRequest) String() string {
 func (*SubmitRunRequest) ProtoMessage() {}
 
 func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +1038,7 @@ func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SubmitRunRequest) GetKey() string {
@@ -743,6 +1076,13 @@ func (x *SubmitRunRequest) GetWhatIf() bool {
 	return false
 }
 
+func (x *SubmitRunRequest) GetStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
 type SubmitRunResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Run           *Run                   `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -752,7 +1092,7 @@ type SubmitRunResponse struct {
 
 func (x *SubmitRunResponse) Reset() {
 	*x = SubmitRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +1104,7 @@ func (x *SubmitRunResponse) String() string {
 func (*SubmitRunResponse) ProtoMessage() {}
 
 func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +1117,7 @@ func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunResponse.ProtoReflect.Descriptor instead.
 func (*SubmitRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubmitRunResponse) GetRun() *Run {
@@ -797,7 +1137,7 @@ type GetRunRequest struct {
 
 func (x *GetRunRequest) Reset() {
 	*x = GetRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +1149,7 @@ func (x *GetRunRequest) String() string {
 func (*GetRunRequest) ProtoMessage() {}
 
 func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +1162,7 @@ func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunRequest.ProtoReflect.Descriptor instead.
 func (*GetRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRunRequest) GetRun() string {
@@ -848,7 +1188,7 @@ type GetRunResponse struct {
 
 func (x *GetRunResponse) Reset() {
 	*x = GetRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1200,7 @@ func (x *GetRunResponse) String() string {
 func (*GetRunResponse) ProtoMessage() {}
 
 func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1213,7 @@ func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunResponse.ProtoReflect.Descriptor instead.
 func (*GetRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetRunResponse) GetRun() *Run {
@@ -893,7 +1233,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1245,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1258,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRunsRequest) GetLimit() uint32 {
@@ -937,7 +1277,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1289,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1302,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -981,7 +1321,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1333,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1346,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -1025,7 +1365,7 @@ type CancelRunResponse struct {
 
 func (x *CancelRunResponse) Reset() {
 	*x = CancelRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1377,7 @@ func (x *CancelRunResponse) String() string {
 func (*CancelRunResponse) ProtoMessage() {}
 
 func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1390,7 @@ func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunResponse.ProtoReflect.Descriptor instead.
 func (*CancelRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CancelRunResponse) GetRun() *Run {
@@ -1070,7 +1410,7 @@ type GetScheduleRequest struct {
 
 func (x *GetScheduleRequest) Reset() {
 	*x = GetScheduleRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1422,7 @@ func (x *GetScheduleRequest) String() string {
 func (*GetScheduleRequest) ProtoMessage() {}
 
 func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1435,7 @@ func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*GetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetScheduleRequest) GetVersion() uint64 {
@@ -1114,7 +1454,7 @@ type GetScheduleResponse struct {
 
 func (x *GetScheduleResponse) Reset() {
 	*x = GetScheduleResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1466,7 @@ func (x *GetScheduleResponse) String() string {
 func (*GetScheduleResponse) ProtoMessage() {}
 
 func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,12 +1479,209 @@ func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleResponse.ProtoReflect.Descriptor instead.
 func (*GetScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetScheduleResponse) GetSchedule() *Schedule {
 	if x != nil {
 		return x.Schedule
+	}
+	return nil
+}
+
+type SetTimetableRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset to stop.
+	Timetable     *Timetable `protobuf:"bytes,1,opt,name=timetable,proto3" json:"timetable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTimetableRequest) Reset() {
+	*x = SetTimetableRequest{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTimetableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTimetableRequest) ProtoMessage() {}
+
+func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTimetableRequest.ProtoReflect.Descriptor instead.
+func (*SetTimetableRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SetTimetableRequest) GetTimetable() *Timetable {
+	if x != nil {
+		return x.Timetable
+	}
+	return nil
+}
+
+type SetTimetableResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTimetableResponse) Reset() {
+	*x = SetTimetableResponse{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTimetableResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTimetableResponse) ProtoMessage() {}
+
+func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTimetableResponse.ProtoReflect.Descriptor instead.
+func (*SetTimetableResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
+}
+
+type GetTimetableRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest this many slots, or 100.
+	Limit uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, the slots that opened on this date of UTC instead, such as 2030-01-31.
+	Date          string `protobuf:"bytes,2,opt,name=date,proto3" json:"date,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTimetableRequest) Reset() {
+	*x = GetTimetableRequest{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTimetableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTimetableRequest) ProtoMessage() {}
+
+func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTimetableRequest.ProtoReflect.Descriptor instead.
+func (*GetTimetableRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GetTimetableRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *GetTimetableRequest) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
+type GetTimetableResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are unset if there is no timetable.
+	Timetable *Timetable `protobuf:"bytes,1,opt,name=timetable,proto3" json:"timetable,omitempty"`
+	Next      *Slot      `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// Newest first.
+	Slots         []*Slot `protobuf:"bytes,3,rep,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTimetableResponse) Reset() {
+	*x = GetTimetableResponse{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTimetableResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTimetableResponse) ProtoMessage() {}
+
+func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTimetableResponse.ProtoReflect.Descriptor instead.
+func (*GetTimetableResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GetTimetableResponse) GetTimetable() *Timetable {
+	if x != nil {
+		return x.Timetable
+	}
+	return nil
+}
+
+func (x *GetTimetableResponse) GetNext() *Slot {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *GetTimetableResponse) GetSlots() []*Slot {
+	if x != nil {
+		return x.Slots
 	}
 	return nil
 }
@@ -1157,7 +1694,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1706,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1719,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 type GetStatusResponse struct {
@@ -1201,7 +1738,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1750,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1763,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStatusResponse) GetNode() string {
@@ -1278,7 +1815,7 @@ type Progress_Sample struct {
 
 func (x *Progress_Sample) Reset() {
 	*x = Progress_Sample{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1827,7 @@ func (x *Progress_Sample) String() string {
 func (*Progress_Sample) ProtoMessage() {}
 
 func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,15 +1876,18 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\"\x82\x01\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\"\xb4\x01\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
 	"\x05areas\x18\x03 \x03(\tR\x05areas\x12#\n" +
-	"\x04ties\x18\x04 \x03(\v2\x0f.tieline.v1.TieR\x04ties\"L\n" +
+	"\x04ties\x18\x04 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x120\n" +
+	"\x05start\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\"\xa5\x01\n" +
 	"\bSchedule\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
-	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\"\xf3\x04\n" +
+	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
+	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
+	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\"\xf3\x04\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +
@@ -1374,7 +1914,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\fSTAGE_COMMIT\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
-	"\rSTAGE_PUBLISH\x10\x06\"\xf4\x06\n" +
+	"\rSTAGE_PUBLISH\x10\x06\"\x8e\b\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.tieline.v1.SubmitRunRequestR\arequest\x128\n" +
@@ -1390,12 +1930,15 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\aversion\x18\v \x01(\x04R\aversion\x12%\n" +
 	"\x0elatest_version\x18\f \x01(\x04R\rlatestVersion\x12\x1b\n" +
 	"\tgap_bound\x18\r \x01(\x01R\bgapBound\x12&\n" +
-	"\x05flows\x18\x0e \x03(\v2\x10.tieline.v1.FlowR\x05flows\"e\n" +
+	"\x05flows\x18\x0e \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
+	"\x05start\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
+	"\x0eperiod_minutes\x18\x10 \x01(\x01R\rperiodMinutes\x12$\n" +
+	"\x04slot\x18\x11 \x01(\v2\x10.tieline.v1.SlotR\x04slot\"e\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x15\n" +
 	"\x11OUTCOME_EVALUATED\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_REFUSED\x10\x03\"\xb9\x01\n" +
+	"\x0fOUTCOME_REFUSED\x10\x03\"\xd4\x01\n" +
 	"\aRefusal\x12\x17\n" +
 	"\x13REFUSAL_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REFUSAL_DEADLINE\x10\x01\x12\x18\n" +
@@ -1403,18 +1946,43 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x11REFUSAL_CANCELLED\x10\x03\x12\x15\n" +
 	"\x11REFUSAL_BAD_INPUT\x10\x04\x12\x17\n" +
 	"\x13REFUSAL_AREA_FAILED\x10\x05\x12\x1e\n" +
-	"\x1aREFUSAL_COORDINATOR_FAILED\x10\x06\"S\n" +
+	"\x1aREFUSAL_COORDINATOR_FAILED\x10\x06\x12\x19\n" +
+	"\x15REFUSAL_HORIZON_MOVED\x10\a\"\x82\x02\n" +
+	"\tTimetable\x12C\n" +
+	"\x10day_ahead_closes\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x0edayAheadCloses\x12A\n" +
+	"\x0fday_ahead_takes\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rdayAheadTakes\x12@\n" +
+	"\x0eintraday_every\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\rintradayEvery\x12+\n" +
+	"\x03day\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03day\"\xbb\x03\n" +
+	"\x04Slot\x12)\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x15.tieline.v1.Slot.KindR\x04kind\x120\n" +
+	"\x05opens\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05opens\x122\n" +
+	"\x06closes\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06closes\x12,\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x16.tieline.v1.Slot.StateR\x05state\x12\x10\n" +
+	"\x03run\x18\x05 \x01(\tR\x03run\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\"C\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eKIND_DAY_AHEAD\x10\x01\x12\x11\n" +
+	"\rKIND_INTRADAY\x10\x02\"k\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rSTATE_RUNNING\x10\x01\x12\x13\n" +
+	"\x0fSTATE_COMMITTED\x10\x02\x12\x11\n" +
+	"\rSTATE_REFUSED\x10\x03\x12\x10\n" +
+	"\fSTATE_MISSED\x10\x04\"S\n" +
 	"\x0fLoadGridRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12$\n" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\"\x12\n" +
-	"\x10LoadGridResponse\"\xb1\x01\n" +
+	"\x10LoadGridResponse\"\xe3\x01\n" +
 	"\x10SubmitRunRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1a\n" +
 	"\bscenario\x18\x03 \x01(\tR\bscenario\x12\x1f\n" +
 	"\vfrom_period\x18\x04 \x01(\rR\n" +
 	"fromPeriod\x12\x17\n" +
-	"\awhat_if\x18\x05 \x01(\bR\x06whatIf\"6\n" +
+	"\awhat_if\x18\x05 \x01(\bR\x06whatIf\x120\n" +
+	"\x05start\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\"6\n" +
 	"\x11SubmitRunResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\"P\n" +
 	"\rGetRunRequest\x12\x10\n" +
@@ -1433,21 +2001,33 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x12GetScheduleRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"G\n" +
 	"\x13GetScheduleResponse\x120\n" +
-	"\bschedule\x18\x01 \x01(\v2\x14.tieline.v1.ScheduleR\bschedule\"\x12\n" +
+	"\bschedule\x18\x01 \x01(\v2\x14.tieline.v1.ScheduleR\bschedule\"J\n" +
+	"\x13SetTimetableRequest\x123\n" +
+	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\"\x16\n" +
+	"\x14SetTimetableResponse\"?\n" +
+	"\x13GetTimetableRequest\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04date\x18\x02 \x01(\tR\x04date\"\x99\x01\n" +
+	"\x14GetTimetableResponse\x123\n" +
+	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x12$\n" +
+	"\x04next\x18\x02 \x01(\v2\x10.tieline.v1.SlotR\x04next\x12&\n" +
+	"\x05slots\x18\x03 \x03(\v2\x10.tieline.v1.SlotR\x05slots\"\x12\n" +
 	"\x10GetStatusRequest\"\x98\x01\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fattending_areas\x18\x04 \x03(\tR\x0eattendingAreas\x12\x18\n" +
-	"\aworkers\x18\x05 \x03(\tR\aworkers2\x91\x04\n" +
+	"\aworkers\x18\x05 \x03(\tR\aworkers2\xb7\x05\n" +
 	"\x12CoordinatorService\x12E\n" +
 	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12H\n" +
 	"\tSubmitRun\x12\x1c.tieline.v1.SubmitRunRequest\x1a\x1d.tieline.v1.SubmitRunResponse\x12?\n" +
 	"\x06GetRun\x12\x19.tieline.v1.GetRunRequest\x1a\x1a.tieline.v1.GetRunResponse\x12E\n" +
 	"\bListRuns\x12\x1b.tieline.v1.ListRunsRequest\x1a\x1c.tieline.v1.ListRunsResponse\x12H\n" +
 	"\tCancelRun\x12\x1c.tieline.v1.CancelRunRequest\x1a\x1d.tieline.v1.CancelRunResponse\x12N\n" +
-	"\vGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12H\n" +
+	"\vGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12Q\n" +
+	"\fSetTimetable\x12\x1f.tieline.v1.SetTimetableRequest\x1a .tieline.v1.SetTimetableResponse\x12Q\n" +
+	"\fGetTimetable\x12\x1f.tieline.v1.GetTimetableRequest\x1a .tieline.v1.GetTimetableResponse\x12H\n" +
 	"\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseB\x96\x01\n" +
 	"\x0ecom.tieline.v1B\x10CoordinatorProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
 	"Tieline.V1\xca\x02\n" +
@@ -1465,79 +2045,108 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_coordinator_proto_rawDescData
 }
 
-var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Progress_Stage)(0),           // 0: tieline.v1.Progress.Stage
 	(Run_Outcome)(0),              // 1: tieline.v1.Run.Outcome
 	(Run_Refusal)(0),              // 2: tieline.v1.Run.Refusal
-	(*Grid)(nil),                  // 3: tieline.v1.Grid
-	(*Schedule)(nil),              // 4: tieline.v1.Schedule
-	(*Progress)(nil),              // 5: tieline.v1.Progress
-	(*Run)(nil),                   // 6: tieline.v1.Run
-	(*LoadGridRequest)(nil),       // 7: tieline.v1.LoadGridRequest
-	(*LoadGridResponse)(nil),      // 8: tieline.v1.LoadGridResponse
-	(*SubmitRunRequest)(nil),      // 9: tieline.v1.SubmitRunRequest
-	(*SubmitRunResponse)(nil),     // 10: tieline.v1.SubmitRunResponse
-	(*GetRunRequest)(nil),         // 11: tieline.v1.GetRunRequest
-	(*GetRunResponse)(nil),        // 12: tieline.v1.GetRunResponse
-	(*ListRunsRequest)(nil),       // 13: tieline.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),      // 14: tieline.v1.ListRunsResponse
-	(*CancelRunRequest)(nil),      // 15: tieline.v1.CancelRunRequest
-	(*CancelRunResponse)(nil),     // 16: tieline.v1.CancelRunResponse
-	(*GetScheduleRequest)(nil),    // 17: tieline.v1.GetScheduleRequest
-	(*GetScheduleResponse)(nil),   // 18: tieline.v1.GetScheduleResponse
-	(*GetStatusRequest)(nil),      // 19: tieline.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 20: tieline.v1.GetStatusResponse
-	nil,                           // 21: tieline.v1.Progress.SolvesEntry
-	(*Progress_Sample)(nil),       // 22: tieline.v1.Progress.Sample
-	(*Tie)(nil),                   // 23: tieline.v1.Tie
-	(*Flow)(nil),                  // 24: tieline.v1.Flow
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
+	(Slot_Kind)(0),                // 3: tieline.v1.Slot.Kind
+	(Slot_State)(0),               // 4: tieline.v1.Slot.State
+	(*Grid)(nil),                  // 5: tieline.v1.Grid
+	(*Schedule)(nil),              // 6: tieline.v1.Schedule
+	(*Progress)(nil),              // 7: tieline.v1.Progress
+	(*Run)(nil),                   // 8: tieline.v1.Run
+	(*Timetable)(nil),             // 9: tieline.v1.Timetable
+	(*Slot)(nil),                  // 10: tieline.v1.Slot
+	(*LoadGridRequest)(nil),       // 11: tieline.v1.LoadGridRequest
+	(*LoadGridResponse)(nil),      // 12: tieline.v1.LoadGridResponse
+	(*SubmitRunRequest)(nil),      // 13: tieline.v1.SubmitRunRequest
+	(*SubmitRunResponse)(nil),     // 14: tieline.v1.SubmitRunResponse
+	(*GetRunRequest)(nil),         // 15: tieline.v1.GetRunRequest
+	(*GetRunResponse)(nil),        // 16: tieline.v1.GetRunResponse
+	(*ListRunsRequest)(nil),       // 17: tieline.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),      // 18: tieline.v1.ListRunsResponse
+	(*CancelRunRequest)(nil),      // 19: tieline.v1.CancelRunRequest
+	(*CancelRunResponse)(nil),     // 20: tieline.v1.CancelRunResponse
+	(*GetScheduleRequest)(nil),    // 21: tieline.v1.GetScheduleRequest
+	(*GetScheduleResponse)(nil),   // 22: tieline.v1.GetScheduleResponse
+	(*SetTimetableRequest)(nil),   // 23: tieline.v1.SetTimetableRequest
+	(*SetTimetableResponse)(nil),  // 24: tieline.v1.SetTimetableResponse
+	(*GetTimetableRequest)(nil),   // 25: tieline.v1.GetTimetableRequest
+	(*GetTimetableResponse)(nil),  // 26: tieline.v1.GetTimetableResponse
+	(*GetStatusRequest)(nil),      // 27: tieline.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 28: tieline.v1.GetStatusResponse
+	nil,                           // 29: tieline.v1.Progress.SolvesEntry
+	(*Progress_Sample)(nil),       // 30: tieline.v1.Progress.Sample
+	(*Tie)(nil),                   // 31: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
+	(*Flow)(nil),                  // 33: tieline.v1.Flow
+	(*durationpb.Duration)(nil),   // 34: google.protobuf.Duration
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	23, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	24, // 1: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	0,  // 2: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	21, // 3: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	22, // 4: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
-	9,  // 5: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	25, // 6: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	25, // 7: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	25, // 8: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
-	5,  // 9: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
-	1,  // 10: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
-	2,  // 11: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	24, // 12: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	3,  // 13: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	26, // 14: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	6,  // 15: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	26, // 16: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	6,  // 17: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	6,  // 18: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	6,  // 19: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	4,  // 20: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	0,  // 21: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	7,  // 22: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	9,  // 23: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	11, // 24: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	13, // 25: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	15, // 26: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	17, // 27: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	19, // 28: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	8,  // 29: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	10, // 30: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	12, // 31: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	14, // 32: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	16, // 33: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	18, // 34: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	20, // 35: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	29, // [29:36] is the sub-list for method output_type
-	22, // [22:29] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	31, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	32, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	33, // 2: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	32, // 3: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	0,  // 4: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
+	29, // 5: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	30, // 6: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	13, // 7: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
+	32, // 8: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	32, // 9: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	32, // 10: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	7,  // 11: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
+	1,  // 12: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
+	2,  // 13: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
+	33, // 14: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	32, // 15: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	10, // 16: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
+	34, // 17: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	34, // 18: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	34, // 19: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	34, // 20: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	3,  // 21: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
+	32, // 22: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	32, // 23: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	4,  // 24: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
+	5,  // 25: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
+	34, // 26: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	32, // 27: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	8,  // 28: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	34, // 29: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	8,  // 30: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	8,  // 31: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	8,  // 32: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	6,  // 33: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	9,  // 34: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	9,  // 35: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	10, // 36: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	10, // 37: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	0,  // 38: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	11, // 39: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	13, // 40: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	15, // 41: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	17, // 42: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	19, // 43: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	21, // 44: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	23, // 45: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	25, // 46: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	27, // 47: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	12, // 48: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	14, // 49: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	16, // 50: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	18, // 51: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	20, // 52: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	22, // 53: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	24, // 54: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	26, // 55: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	28, // 56: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	48, // [48:57] is the sub-list for method output_type
+	39, // [39:48] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -1551,8 +2160,8 @@ func file_tieline_v1_coordinator_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   20,
+			NumEnums:      5,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

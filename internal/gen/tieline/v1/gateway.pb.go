@@ -28,7 +28,10 @@ type LoadAreaRequest struct {
 	// The scenario whose JSON Merge Patch this is, or empty for the area's file itself.
 	Scenario string `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
 	// The file as it stands. With a scenario, empty means that the area has no patch for it.
-	Json          []byte `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
+	Json []byte `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
+	// Unless 0, the revision of the area's file that this one was made from. If another has been
+	// loaded since, the call fails and changes nothing.
+	Replaces      uint64 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,8 +80,17 @@ func (x *LoadAreaRequest) GetJson() []byte {
 	return nil
 }
 
+func (x *LoadAreaRequest) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
 type LoadAreaResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the files that the area has loaded. A patch is not one.
+	Revision      uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +125,102 @@ func (*LoadAreaResponse) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *LoadAreaResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type GetAreaRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAreaRequest) Reset() {
+	*x = GetAreaRequest{}
+	mi := &file_tieline_v1_gateway_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAreaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAreaRequest) ProtoMessage() {}
+
+func (x *GetAreaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_gateway_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAreaRequest.ProtoReflect.Descriptor instead.
+func (*GetAreaRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{2}
+}
+
+type GetAreaResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Empty if no file has been loaded.
+	Json          []byte `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAreaResponse) Reset() {
+	*x = GetAreaResponse{}
+	mi := &file_tieline_v1_gateway_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAreaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAreaResponse) ProtoMessage() {}
+
+func (x *GetAreaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_gateway_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAreaResponse.ProtoReflect.Descriptor instead.
+func (*GetAreaResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetAreaResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *GetAreaResponse) GetJson() []byte {
+	if x != nil {
+		return x.Json
+	}
+	return nil
+}
+
 type GetPlanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Of:
@@ -126,7 +234,7 @@ type GetPlanRequest struct {
 
 func (x *GetPlanRequest) Reset() {
 	*x = GetPlanRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[2]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -138,7 +246,7 @@ func (x *GetPlanRequest) String() string {
 func (*GetPlanRequest) ProtoMessage() {}
 
 func (x *GetPlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[2]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -151,7 +259,7 @@ func (x *GetPlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPlanRequest.ProtoReflect.Descriptor instead.
 func (*GetPlanRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{2}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetPlanRequest) GetOf() isGetPlanRequest_Of {
@@ -208,7 +316,7 @@ type GetPlanResponse struct {
 
 func (x *GetPlanResponse) Reset() {
 	*x = GetPlanResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[3]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +328,7 @@ func (x *GetPlanResponse) String() string {
 func (*GetPlanResponse) ProtoMessage() {}
 
 func (x *GetPlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[3]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +341,7 @@ func (x *GetPlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPlanResponse.ProtoReflect.Descriptor instead.
 func (*GetPlanResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{3}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetPlanResponse) GetVersion() uint64 {
@@ -259,7 +367,7 @@ type GetFailureRequest struct {
 
 func (x *GetFailureRequest) Reset() {
 	*x = GetFailureRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[4]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +379,7 @@ func (x *GetFailureRequest) String() string {
 func (*GetFailureRequest) ProtoMessage() {}
 
 func (x *GetFailureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[4]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +392,7 @@ func (x *GetFailureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFailureRequest.ProtoReflect.Descriptor instead.
 func (*GetFailureRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{4}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetFailureRequest) GetRun() string {
@@ -303,7 +411,7 @@ type GetFailureResponse struct {
 
 func (x *GetFailureResponse) Reset() {
 	*x = GetFailureResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[5]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +423,7 @@ func (x *GetFailureResponse) String() string {
 func (*GetFailureResponse) ProtoMessage() {}
 
 func (x *GetFailureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[5]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +436,7 @@ func (x *GetFailureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFailureResponse.ProtoReflect.Descriptor instead.
 func (*GetFailureResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{5}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetFailureResponse) GetText() string {
@@ -343,11 +451,17 @@ var File_tieline_v1_gateway_proto protoreflect.FileDescriptor
 const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18tieline/v1/gateway.proto\x12\n" +
-	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\"A\n" +
+	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\"]\n" +
 	"\x0fLoadAreaRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12\x12\n" +
-	"\x04json\x18\x02 \x01(\fR\x04json\"\x12\n" +
-	"\x10LoadAreaResponse\"T\n" +
+	"\x04json\x18\x02 \x01(\fR\x04json\x12\x1a\n" +
+	"\breplaces\x18\x03 \x01(\x04R\breplaces\".\n" +
+	"\x10LoadAreaResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"\x10\n" +
+	"\x0eGetAreaRequest\"A\n" +
+	"\x0fGetAreaResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
+	"\x04json\x18\x02 \x01(\fR\x04json\"T\n" +
 	"\x0eGetPlanRequest\x12\x1a\n" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x12 \n" +
 	"\vwhat_if_run\x18\x02 \x01(\tH\x00R\twhatIfRunB\x04\n" +
@@ -358,9 +472,10 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x11GetFailureRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"(\n" +
 	"\x12GetFailureResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text2\x82\x03\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text2\xc6\x03\n" +
 	"\x0eGatewayService\x12E\n" +
-	"\bLoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12N\n" +
+	"\bLoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12B\n" +
+	"\aGetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12N\n" +
 	"\vGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12B\n" +
 	"\aGetPlan\x12\x1a.tieline.v1.GetPlanRequest\x1a\x1b.tieline.v1.GetPlanResponse\x12K\n" +
 	"\n" +
@@ -382,35 +497,39 @@ func file_tieline_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_gateway_proto_rawDescData
 }
 
-var file_tieline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tieline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*LoadAreaRequest)(nil),     // 0: tieline.v1.LoadAreaRequest
 	(*LoadAreaResponse)(nil),    // 1: tieline.v1.LoadAreaResponse
-	(*GetPlanRequest)(nil),      // 2: tieline.v1.GetPlanRequest
-	(*GetPlanResponse)(nil),     // 3: tieline.v1.GetPlanResponse
-	(*GetFailureRequest)(nil),   // 4: tieline.v1.GetFailureRequest
-	(*GetFailureResponse)(nil),  // 5: tieline.v1.GetFailureResponse
-	(*GetScheduleRequest)(nil),  // 6: tieline.v1.GetScheduleRequest
-	(*GetStatusRequest)(nil),    // 7: tieline.v1.GetStatusRequest
-	(*GetScheduleResponse)(nil), // 8: tieline.v1.GetScheduleResponse
-	(*GetStatusResponse)(nil),   // 9: tieline.v1.GetStatusResponse
+	(*GetAreaRequest)(nil),      // 2: tieline.v1.GetAreaRequest
+	(*GetAreaResponse)(nil),     // 3: tieline.v1.GetAreaResponse
+	(*GetPlanRequest)(nil),      // 4: tieline.v1.GetPlanRequest
+	(*GetPlanResponse)(nil),     // 5: tieline.v1.GetPlanResponse
+	(*GetFailureRequest)(nil),   // 6: tieline.v1.GetFailureRequest
+	(*GetFailureResponse)(nil),  // 7: tieline.v1.GetFailureResponse
+	(*GetScheduleRequest)(nil),  // 8: tieline.v1.GetScheduleRequest
+	(*GetStatusRequest)(nil),    // 9: tieline.v1.GetStatusRequest
+	(*GetScheduleResponse)(nil), // 10: tieline.v1.GetScheduleResponse
+	(*GetStatusResponse)(nil),   // 11: tieline.v1.GetStatusResponse
 }
 var file_tieline_v1_gateway_proto_depIdxs = []int32{
-	0, // 0: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
-	6, // 1: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	2, // 2: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
-	4, // 3: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
-	7, // 4: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	1, // 5: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
-	8, // 6: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	3, // 7: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
-	5, // 8: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
-	9, // 9: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	5, // [5:10] is the sub-list for method output_type
-	0, // [0:5] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0,  // 0: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
+	2,  // 1: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
+	8,  // 2: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	4,  // 3: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
+	6,  // 4: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
+	9,  // 5: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	1,  // 6: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
+	3,  // 7: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
+	10, // 8: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	5,  // 9: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
+	7,  // 10: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
+	11, // 11: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	6,  // [6:12] is the sub-list for method output_type
+	0,  // [0:6] is the sub-list for method input_type
+	0,  // [0:0] is the sub-list for extension type_name
+	0,  // [0:0] is the sub-list for extension extendee
+	0,  // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_gateway_proto_init() }
@@ -419,7 +538,7 @@ func file_tieline_v1_gateway_proto_init() {
 		return
 	}
 	file_tieline_v1_coordinator_proto_init()
-	file_tieline_v1_gateway_proto_msgTypes[2].OneofWrappers = []any{
+	file_tieline_v1_gateway_proto_msgTypes[4].OneofWrappers = []any{
 		(*GetPlanRequest_Version)(nil),
 		(*GetPlanRequest_WhatIfRun)(nil),
 	}
@@ -429,7 +548,7 @@ func file_tieline_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_gateway_proto_rawDesc), len(file_tieline_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

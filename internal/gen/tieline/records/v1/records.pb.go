@@ -177,6 +177,105 @@ func (x *Run) GetKey() *v1.PlanKey {
 	return nil
 }
 
+// Timetable is the timetable in force, if there is one, and how far it has been followed.
+type Timetable struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timetable *v1.Timetable          `protobuf:"bytes,1,opt,name=timetable,proto3" json:"timetable,omitempty"`
+	// Every slot that opens by this time has been recorded, or was due before the timetable was set.
+	Followed      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=followed,proto3" json:"followed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timetable) Reset() {
+	*x = Timetable{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timetable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timetable) ProtoMessage() {}
+
+func (x *Timetable) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timetable.ProtoReflect.Descriptor instead.
+func (*Timetable) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Timetable) GetTimetable() *v1.Timetable {
+	if x != nil {
+		return x.Timetable
+	}
+	return nil
+}
+
+func (x *Timetable) GetFollowed() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Followed
+	}
+	return nil
+}
+
+// Archived is what a group stored for one version, by key.
+type Archived struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Values        map[string][]byte      `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archived) Reset() {
+	*x = Archived{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archived) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archived) ProtoMessage() {}
+
+func (x *Archived) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archived.ProtoReflect.Descriptor instead.
+func (*Archived) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Archived) GetValues() map[string][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 // Basis is what a later run needs from a version, besides its flows.
 type Basis struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -189,7 +288,7 @@ type Basis struct {
 
 func (x *Basis) Reset() {
 	*x = Basis{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[3]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +300,7 @@ func (x *Basis) String() string {
 func (*Basis) ProtoMessage() {}
 
 func (x *Basis) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[3]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +313,7 @@ func (x *Basis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Basis.ProtoReflect.Descriptor instead.
 func (*Basis) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{3}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Basis) GetGrid() *v1.Grid {
@@ -252,7 +351,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[4]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +363,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[4]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +376,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Proposal) GetKey() *v1.PlanKey {
@@ -328,7 +427,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +439,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +452,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Checkpoint) GetBaseVersion() uint64 {
@@ -389,7 +488,7 @@ type Login struct {
 
 func (x *Login) Reset() {
 	*x = Login{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +500,7 @@ func (x *Login) String() string {
 func (*Login) ProtoMessage() {}
 
 func (x *Login) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +513,7 @@ func (x *Login) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Login.ProtoReflect.Descriptor instead.
 func (*Login) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Login) GetCertificatesDer() [][]byte {
@@ -442,7 +541,7 @@ type Inputs struct {
 
 func (x *Inputs) Reset() {
 	*x = Inputs{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +553,7 @@ func (x *Inputs) String() string {
 func (*Inputs) ProtoMessage() {}
 
 func (x *Inputs) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +566,7 @@ func (x *Inputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inputs.ProtoReflect.Descriptor instead.
 func (*Inputs) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Inputs) GetAreaGzip() []byte {
@@ -500,7 +599,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +611,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +624,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetJob() string {
@@ -581,7 +680,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +692,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +705,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Prepared) GetHolding() *v1.Holding {
@@ -635,7 +734,15 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x05names\x18\x02 \x03(\tR\x05names\"O\n" +
 	"\x03Run\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x12%\n" +
-	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\"w\n" +
+	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\"x\n" +
+	"\tTimetable\x123\n" +
+	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
+	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\x87\x01\n" +
+	"\bArchived\x12@\n" +
+	"\x06values\x18\x01 \x03(\v2(.tieline.records.v1.Archived.ValuesEntryR\x06values\x1a9\n" +
+	"\vValuesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"w\n" +
 	"\x05Basis\x12$\n" +
 	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12\x1d\n" +
 	"\n" +
@@ -683,46 +790,53 @@ func file_tieline_records_v1_records_proto_rawDescGZIP() []byte {
 	return file_tieline_records_v1_records_proto_rawDescData
 }
 
-var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*Counter)(nil),               // 0: tieline.records.v1.Counter
 	(*Presence)(nil),              // 1: tieline.records.v1.Presence
 	(*Run)(nil),                   // 2: tieline.records.v1.Run
-	(*Basis)(nil),                 // 3: tieline.records.v1.Basis
-	(*Proposal)(nil),              // 4: tieline.records.v1.Proposal
-	(*Checkpoint)(nil),            // 5: tieline.records.v1.Checkpoint
-	(*Login)(nil),                 // 6: tieline.records.v1.Login
-	(*Inputs)(nil),                // 7: tieline.records.v1.Inputs
-	(*Result)(nil),                // 8: tieline.records.v1.Result
-	(*Prepared)(nil),              // 9: tieline.records.v1.Prepared
-	(*v1.Run)(nil),                // 10: tieline.v1.Run
-	(*v1.PlanKey)(nil),            // 11: tieline.v1.PlanKey
-	(*v1.Grid)(nil),               // 12: tieline.v1.Grid
-	(*v1.Price)(nil),              // 13: tieline.v1.Price
-	(*v1.Flow)(nil),               // 14: tieline.v1.Flow
-	(*v1.Progress)(nil),           // 15: tieline.v1.Progress
+	(*Timetable)(nil),             // 3: tieline.records.v1.Timetable
+	(*Archived)(nil),              // 4: tieline.records.v1.Archived
+	(*Basis)(nil),                 // 5: tieline.records.v1.Basis
+	(*Proposal)(nil),              // 6: tieline.records.v1.Proposal
+	(*Checkpoint)(nil),            // 7: tieline.records.v1.Checkpoint
+	(*Login)(nil),                 // 8: tieline.records.v1.Login
+	(*Inputs)(nil),                // 9: tieline.records.v1.Inputs
+	(*Result)(nil),                // 10: tieline.records.v1.Result
+	(*Prepared)(nil),              // 11: tieline.records.v1.Prepared
+	nil,                           // 12: tieline.records.v1.Archived.ValuesEntry
+	(*v1.Run)(nil),                // 13: tieline.v1.Run
+	(*v1.PlanKey)(nil),            // 14: tieline.v1.PlanKey
+	(*v1.Timetable)(nil),          // 15: tieline.v1.Timetable
 	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*v1.Answer)(nil),             // 17: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 18: tieline.v1.Holding
+	(*v1.Grid)(nil),               // 17: tieline.v1.Grid
+	(*v1.Price)(nil),              // 18: tieline.v1.Price
+	(*v1.Flow)(nil),               // 19: tieline.v1.Flow
+	(*v1.Progress)(nil),           // 20: tieline.v1.Progress
+	(*v1.Answer)(nil),             // 21: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 22: tieline.v1.Holding
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
-	10, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
-	11, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	12, // 2: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	13, // 3: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	11, // 4: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	14, // 5: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
-	3,  // 6: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	15, // 7: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	15, // 8: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	16, // 9: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	17, // 10: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	18, // 11: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
+	14, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
+	15, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	16, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	12, // 4: tieline.records.v1.Archived.values:type_name -> tieline.records.v1.Archived.ValuesEntry
+	17, // 5: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	18, // 6: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	14, // 7: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	19, // 8: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	5,  // 9: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
+	20, // 10: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	20, // 11: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	16, // 12: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	21, // 13: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	22, // 14: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
@@ -736,7 +850,7 @@ func file_tieline_records_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_records_v1_records_proto_rawDesc), len(file_tieline_records_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,6 +53,12 @@ const (
 	// CoordinatorServiceGetScheduleProcedure is the fully-qualified name of the CoordinatorService's
 	// GetSchedule RPC.
 	CoordinatorServiceGetScheduleProcedure = "/tieline.v1.CoordinatorService/GetSchedule"
+	// CoordinatorServiceSetTimetableProcedure is the fully-qualified name of the CoordinatorService's
+	// SetTimetable RPC.
+	CoordinatorServiceSetTimetableProcedure = "/tieline.v1.CoordinatorService/SetTimetable"
+	// CoordinatorServiceGetTimetableProcedure is the fully-qualified name of the CoordinatorService's
+	// GetTimetable RPC.
+	CoordinatorServiceGetTimetableProcedure = "/tieline.v1.CoordinatorService/GetTimetable"
 	// CoordinatorServiceGetStatusProcedure is the fully-qualified name of the CoordinatorService's
 	// GetStatus RPC.
 	CoordinatorServiceGetStatusProcedure = "/tieline.v1.CoordinatorService/GetStatus"
@@ -71,6 +77,10 @@ type CoordinatorServiceClient interface {
 	CancelRun(context.Context, *v1.CancelRunRequest) (*v1.CancelRunResponse, error)
 	// GetSchedule is a linearizable read of one whole version.
 	GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error)
+	// SetTimetable replaces the timetable, from its next slot on.
+	SetTimetable(context.Context, *v1.SetTimetableRequest) (*v1.SetTimetableResponse, error)
+	// GetTimetable reads the timetable, its next slot, and what became of the earlier ones.
+	GetTimetable(context.Context, *v1.GetTimetableRequest) (*v1.GetTimetableResponse, error)
 	// GetStatus succeeds once this replica has caught up and its group has a leader.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 }
@@ -122,6 +132,18 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("GetSchedule")),
 			connect.WithClientOptions(opts...),
 		),
+		setTimetable: connect.NewClient[v1.SetTimetableRequest, v1.SetTimetableResponse](
+			httpClient,
+			baseURL+CoordinatorServiceSetTimetableProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("SetTimetable")),
+			connect.WithClientOptions(opts...),
+		),
+		getTimetable: connect.NewClient[v1.GetTimetableRequest, v1.GetTimetableResponse](
+			httpClient,
+			baseURL+CoordinatorServiceGetTimetableProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("GetTimetable")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[v1.GetStatusRequest, v1.GetStatusResponse](
 			httpClient,
 			baseURL+CoordinatorServiceGetStatusProcedure,
@@ -133,13 +155,15 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 
 // coordinatorServiceClient implements CoordinatorServiceClient.
 type coordinatorServiceClient struct {
-	loadGrid    *connect.Client[v1.LoadGridRequest, v1.LoadGridResponse]
-	submitRun   *connect.Client[v1.SubmitRunRequest, v1.SubmitRunResponse]
-	getRun      *connect.Client[v1.GetRunRequest, v1.GetRunResponse]
-	listRuns    *connect.Client[v1.ListRunsRequest, v1.ListRunsResponse]
-	cancelRun   *connect.Client[v1.CancelRunRequest, v1.CancelRunResponse]
-	getSchedule *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
-	getStatus   *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	loadGrid     *connect.Client[v1.LoadGridRequest, v1.LoadGridResponse]
+	submitRun    *connect.Client[v1.SubmitRunRequest, v1.SubmitRunResponse]
+	getRun       *connect.Client[v1.GetRunRequest, v1.GetRunResponse]
+	listRuns     *connect.Client[v1.ListRunsRequest, v1.ListRunsResponse]
+	cancelRun    *connect.Client[v1.CancelRunRequest, v1.CancelRunResponse]
+	getSchedule  *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
+	setTimetable *connect.Client[v1.SetTimetableRequest, v1.SetTimetableResponse]
+	getTimetable *connect.Client[v1.GetTimetableRequest, v1.GetTimetableResponse]
+	getStatus    *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 }
 
 // LoadGrid calls tieline.v1.CoordinatorService.LoadGrid.
@@ -196,6 +220,24 @@ func (c *coordinatorServiceClient) GetSchedule(ctx context.Context, req *v1.GetS
 	return nil, err
 }
 
+// SetTimetable calls tieline.v1.CoordinatorService.SetTimetable.
+func (c *coordinatorServiceClient) SetTimetable(ctx context.Context, req *v1.SetTimetableRequest) (*v1.SetTimetableResponse, error) {
+	response, err := c.setTimetable.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetTimetable calls tieline.v1.CoordinatorService.GetTimetable.
+func (c *coordinatorServiceClient) GetTimetable(ctx context.Context, req *v1.GetTimetableRequest) (*v1.GetTimetableResponse, error) {
+	response, err := c.getTimetable.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetStatus calls tieline.v1.CoordinatorService.GetStatus.
 func (c *coordinatorServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -218,6 +260,10 @@ type CoordinatorServiceHandler interface {
 	CancelRun(context.Context, *v1.CancelRunRequest) (*v1.CancelRunResponse, error)
 	// GetSchedule is a linearizable read of one whole version.
 	GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error)
+	// SetTimetable replaces the timetable, from its next slot on.
+	SetTimetable(context.Context, *v1.SetTimetableRequest) (*v1.SetTimetableResponse, error)
+	// GetTimetable reads the timetable, its next slot, and what became of the earlier ones.
+	GetTimetable(context.Context, *v1.GetTimetableRequest) (*v1.GetTimetableResponse, error)
 	// GetStatus succeeds once this replica has caught up and its group has a leader.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 }
@@ -265,6 +311,18 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		connect.WithSchema(coordinatorServiceMethods.ByName("GetSchedule")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorServiceSetTimetableHandler := connect.NewUnaryHandlerSimple(
+		CoordinatorServiceSetTimetableProcedure,
+		svc.SetTimetable,
+		connect.WithSchema(coordinatorServiceMethods.ByName("SetTimetable")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceGetTimetableHandler := connect.NewUnaryHandlerSimple(
+		CoordinatorServiceGetTimetableProcedure,
+		svc.GetTimetable,
+		connect.WithSchema(coordinatorServiceMethods.ByName("GetTimetable")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coordinatorServiceGetStatusHandler := connect.NewUnaryHandlerSimple(
 		CoordinatorServiceGetStatusProcedure,
 		svc.GetStatus,
@@ -285,6 +343,10 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceCancelRunHandler.ServeHTTP(w, r)
 		case CoordinatorServiceGetScheduleProcedure:
 			coordinatorServiceGetScheduleHandler.ServeHTTP(w, r)
+		case CoordinatorServiceSetTimetableProcedure:
+			coordinatorServiceSetTimetableHandler.ServeHTTP(w, r)
+		case CoordinatorServiceGetTimetableProcedure:
+			coordinatorServiceGetTimetableHandler.ServeHTTP(w, r)
 		case CoordinatorServiceGetStatusProcedure:
 			coordinatorServiceGetStatusHandler.ServeHTTP(w, r)
 		default:
@@ -318,6 +380,14 @@ func (UnimplementedCoordinatorServiceHandler) CancelRun(context.Context, *v1.Can
 
 func (UnimplementedCoordinatorServiceHandler) GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.GetSchedule is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) SetTimetable(context.Context, *v1.SetTimetableRequest) (*v1.SetTimetableResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.SetTimetable is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) GetTimetable(context.Context, *v1.GetTimetableRequest) (*v1.GetTimetableResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.GetTimetable is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {

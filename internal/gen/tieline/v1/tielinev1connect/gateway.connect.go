@@ -37,6 +37,8 @@ const (
 const (
 	// GatewayServiceLoadAreaProcedure is the fully-qualified name of the GatewayService's LoadArea RPC.
 	GatewayServiceLoadAreaProcedure = "/tieline.v1.GatewayService/LoadArea"
+	// GatewayServiceGetAreaProcedure is the fully-qualified name of the GatewayService's GetArea RPC.
+	GatewayServiceGetAreaProcedure = "/tieline.v1.GatewayService/GetArea"
 	// GatewayServiceGetScheduleProcedure is the fully-qualified name of the GatewayService's
 	// GetSchedule RPC.
 	GatewayServiceGetScheduleProcedure = "/tieline.v1.GatewayService/GetSchedule"
@@ -54,6 +56,8 @@ const (
 type GatewayServiceClient interface {
 	// LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with.
 	LoadArea(context.Context, *v1.LoadAreaRequest) (*v1.LoadAreaResponse, error)
+	// GetArea reads the area's file as it was last loaded.
+	GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error)
 	// GetSchedule is a linearizable read of one version's flows on the area's own ties.
 	GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error)
 	// GetPlan reads the area's plan for a version or for an evaluated what-if.
@@ -79,6 +83,12 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+GatewayServiceLoadAreaProcedure,
 			connect.WithSchema(gatewayServiceMethods.ByName("LoadArea")),
+			connect.WithClientOptions(opts...),
+		),
+		getArea: connect.NewClient[v1.GetAreaRequest, v1.GetAreaResponse](
+			httpClient,
+			baseURL+GatewayServiceGetAreaProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("GetArea")),
 			connect.WithClientOptions(opts...),
 		),
 		getSchedule: connect.NewClient[v1.GetScheduleRequest, v1.GetScheduleResponse](
@@ -111,6 +121,7 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 // gatewayServiceClient implements GatewayServiceClient.
 type gatewayServiceClient struct {
 	loadArea    *connect.Client[v1.LoadAreaRequest, v1.LoadAreaResponse]
+	getArea     *connect.Client[v1.GetAreaRequest, v1.GetAreaResponse]
 	getSchedule *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
 	getPlan     *connect.Client[v1.GetPlanRequest, v1.GetPlanResponse]
 	getFailure  *connect.Client[v1.GetFailureRequest, v1.GetFailureResponse]
@@ -120,6 +131,15 @@ type gatewayServiceClient struct {
 // LoadArea calls tieline.v1.GatewayService.LoadArea.
 func (c *gatewayServiceClient) LoadArea(ctx context.Context, req *v1.LoadAreaRequest) (*v1.LoadAreaResponse, error) {
 	response, err := c.loadArea.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetArea calls tieline.v1.GatewayService.GetArea.
+func (c *gatewayServiceClient) GetArea(ctx context.Context, req *v1.GetAreaRequest) (*v1.GetAreaResponse, error) {
+	response, err := c.getArea.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -166,6 +186,8 @@ func (c *gatewayServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusR
 type GatewayServiceHandler interface {
 	// LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with.
 	LoadArea(context.Context, *v1.LoadAreaRequest) (*v1.LoadAreaResponse, error)
+	// GetArea reads the area's file as it was last loaded.
+	GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error)
 	// GetSchedule is a linearizable read of one version's flows on the area's own ties.
 	GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error)
 	// GetPlan reads the area's plan for a version or for an evaluated what-if.
@@ -187,6 +209,12 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		GatewayServiceLoadAreaProcedure,
 		svc.LoadArea,
 		connect.WithSchema(gatewayServiceMethods.ByName("LoadArea")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayServiceGetAreaHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceGetAreaProcedure,
+		svc.GetArea,
+		connect.WithSchema(gatewayServiceMethods.ByName("GetArea")),
 		connect.WithHandlerOptions(opts...),
 	)
 	gatewayServiceGetScheduleHandler := connect.NewUnaryHandlerSimple(
@@ -217,6 +245,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		switch r.URL.Path {
 		case GatewayServiceLoadAreaProcedure:
 			gatewayServiceLoadAreaHandler.ServeHTTP(w, r)
+		case GatewayServiceGetAreaProcedure:
+			gatewayServiceGetAreaHandler.ServeHTTP(w, r)
 		case GatewayServiceGetScheduleProcedure:
 			gatewayServiceGetScheduleHandler.ServeHTTP(w, r)
 		case GatewayServiceGetPlanProcedure:
@@ -236,6 +266,10 @@ type UnimplementedGatewayServiceHandler struct{}
 
 func (UnimplementedGatewayServiceHandler) LoadArea(context.Context, *v1.LoadAreaRequest) (*v1.LoadAreaResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.LoadArea is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.GetArea is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error) {

@@ -1,0 +1,194 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/input"
+	"tieline/internal/publish"
+	"tieline/internal/timetable"
+)
+
+const (
+	// timetableInterval is how soon the leader notices a new timetable. It knows when a slot opens.
+	timetableInterval = 500 * time.Millisecond
+	// slotsPerWrite bounds the write that follows a long outage.
+	slotsPerWrite = 500
+	slotsListed   = 100
+	maxSlots      = 10_000
+
+	missedForOutage  = "the coordinator was unavailable for as long as the slot was open"
+	missedForRestore = "the coordinator was restored from a backup that is older than the slot, so it may have had a run"
+)
+
+// SetTimetable replaces the timetable for the slots that have yet to open. Nil stops it.
+func (d Desk) SetTimetable(ctx context.Context, message *pb.Timetable) error {
+	if message != nil {
+		grid, err := d.gridFor(ctx, &pb.SubmitRunRequest{})
+		if err != nil {
+			return err
+		}
+		if err := timetable.From(message).Check(publish.HorizonOf(grid, nil)); err != nil {
+			return input.Errorf("timetable: %w", err)
+		}
+	}
+	for {
+		now := d.Now()
+		read, err := d.Ledger.Timetable(ctx)
+		if err != nil || proto.Equal(read.GetTimetable(), message) {
+			return err
+		}
+		if next := nextSlot(read); next != nil && !next.Opens.AsTime().After(now) {
+			_, err = d.FollowTimetable(ctx) // The old timetable's slots must not go unrecorded.
+		} else if set, failed := d.Ledger.SetTimetable(ctx, read, message, now); set {
+			return nil
+		} else {
+			err = failed
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Timetable reads the timetable and its slots.
+func (d Desk) Timetable(ctx context.Context, request *pb.GetTimetableRequest) (*pb.GetTimetableResponse, error) {
+	limit := slotsListed
+	if request.Date != "" {
+		if _, err := time.Parse(time.DateOnly, request.Date); err != nil {
+			return nil, input.Errorf("date: must be like 2030-01-31, not %.20q", request.Date)
+		}
+		limit = maxSlots
+	}
+	if request.Limit != 0 {
+		limit = int(min(request.Limit, maxSlots))
+	}
+	read, err := d.Ledger.Timetable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	slots, err := d.Ledger.Slots(ctx, request.Date, limit)
+	return &pb.GetTimetableResponse{Timetable: read.GetTimetable(), Next: nextSlot(read), Slots: slots}, err
+}
+
+func nextSlot(read *records.Timetable) *pb.Slot {
+	if read.GetTimetable() == nil {
+		return nil
+	}
+	return timetable.From(read.Timetable).Next(read.Followed.AsTime())
+}
+
+// opened returns the first few slots that have opened by a time and are not yet recorded, as missed.
+func opened(read *records.Timetable, by time.Time, reason string) (slots []*pb.Slot) {
+	for next := nextSlot(read); next != nil && !next.Opens.AsTime().After(by) && len(slots) < slotsPerWrite; {
+		next.State, next.Reason = pb.Slot_STATE_MISSED, reason
+		slots = append(slots, next)
+		next = timetable.From(read.Timetable).Next(next.Opens.AsTime())
+	}
+	return slots
+}
+
+// FollowTimetable starts the run of the slot that is open, and records the slots that closed without
+// one. It returns the slots that this call recorded, and when the next one opens.
+func (d Desk) FollowTimetable(ctx context.Context) (followed Followed, err error) {
+	read, err := d.Ledger.Timetable(ctx)
+	if err != nil || read.GetTimetable() == nil {
+		return followed, err
+	}
+	now := d.Now()
+	slots := opened(read, now, missedForOutage)
+	if len(slots) == 0 {
+		return Followed{Next: nextSlot(read).Opens.AsTime()}, nil
+	}
+	var run *pb.Run
+	var grid *pb.Grid
+	last := slots[len(slots)-1]
+	if now.Add(publish.SkewAllowance).Before(last.Closes.AsTime()) {
+		switch run, grid, err = d.draftSlot(ctx, timetable.From(read.Timetable), last, now); {
+		case errors.As(err, &input.Error{}):
+			last.Reason = err.Error()
+		case err != nil:
+			return followed, err
+		default:
+			last.State, last.Reason, last.Run, run.Slot = pb.Slot_STATE_RUNNING, "", run.Id, last
+		}
+	}
+	recorded, err := d.Ledger.Follow(ctx, read, slots, run, grid)
+	if recorded {
+		followed = Followed{Slots: slots, Next: timetable.From(read.Timetable).Next(last.Opens.AsTime()).Opens.AsTime()}
+	}
+	return followed, err
+}
+
+// Followed is what FollowTimetable has done. Next is zero if it is not known.
+type Followed struct {
+	Slots []*pb.Slot
+	Next  time.Time
+}
+
+func (d Desk) draftSlot(ctx context.Context, t timetable.Timetable, slot *pb.Slot, now time.Time) (*pb.Run, *pb.Grid, error) {
+	request := &pb.SubmitRunRequest{Deadline: durationpb.New(slot.Closes.AsTime().Sub(now))}
+	grid, err := d.gridFor(ctx, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	latest, err := d.Ledger.Schedule(ctx, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	horizon := publish.HorizonOf(grid, latest.Start)
+	if err := t.Check(horizon); err != nil { // Until the first run, the grid's periods can change.
+		return nil, nil, input.Errorf("timetable: %w", err)
+	}
+	start, from := t.Plan(slot, horizon)
+	request.Start, request.FromPeriod = timestamppb.New(start), uint32(from)
+	return d.draft(ctx, request, now)
+}
+
+// followTimetable keeps the leader's appointment with the next slot.
+func (l *Leader) followTimetable() {
+	if !l.nextSlot.IsZero() && !l.Host.Now().Before(l.nextSlot) {
+		l.nextSlot = time.Time{}
+		l.following.Hasten()
+	}
+	l.following.Start(l.Host, timetableInterval, func(ctx context.Context) func() {
+		followed, err := Desk{Ledger: l.Ledger, Now: l.Host.Now, Random: l.Random}.FollowTimetable(ctx)
+		if err != nil {
+			l.Log.Warn("cannot follow the timetable", "error", err)
+			return l.following.Hasten
+		}
+		return func() {
+			l.nextSlot = followed.Next
+			for _, slot := range followed.Slots {
+				if slot.State == pb.Slot_STATE_MISSED {
+					l.Log.Error("missed a slot", "opens", slot.Opens.AsTime(), "reason", slot.Reason)
+				} else {
+					l.Log.Info("started a slot", "opens", slot.Opens.AsTime(), "kind", slot.Kind, "run", slot.Run)
+					l.Refresh()
+				}
+			}
+		}
+	})
+}
+
+// passSlots records as missed the slots that a backup knows nothing of. The lost coordinator may have
+// started any of them, even the one that is still open.
+func passSlots(ctx context.Context, ledger publish.Ledger, now time.Time) error {
+	for {
+		read, err := ledger.Timetable(ctx)
+		slots := opened(read, now, missedForRestore)
+		if err != nil || len(slots) == 0 {
+			return err
+		}
+		if _, err := ledger.Follow(ctx, read, slots, nil, nil); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package publish
+
+import (
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// Horizon places a grid's periods in time. Start is zero in a study without times.
+type Horizon struct {
+	Start   time.Time
+	Period  time.Duration
+	Periods int
+}
+
+// HorizonOf returns a grid's horizon when it begins at `start`, which may be nil.
+func HorizonOf(grid *pb.Grid, start *timestamppb.Timestamp) Horizon {
+	periodMS := math.Round(grid.GetPeriodMinutes() * float64(time.Minute/time.Millisecond))
+	h := Horizon{Period: time.Duration(periodMS) * time.Millisecond, Periods: int(grid.GetPeriods())}
+	if start != nil {
+		h.Start = start.AsTime()
+	}
+	return h
+}
+
+// Timed reports whether the horizon has a place in time.
+func (h Horizon) Timed() bool { return !h.Start.IsZero() }
+
+// StartUnixMS is the start as it crosses the border.
+func (h Horizon) StartUnixMS() int64 {
+	if !h.Timed() {
+		return 0
+	}
+	return h.Start.UnixMilli()
+}
+
+// PeriodAt numbers the first period that begins at a time or later. It may lie outside the horizon.
+func (h Horizon) PeriodAt(t time.Time) int {
+	after := t.Sub(h.Start)
+	if after%h.Period > 0 {
+		return int(after/h.Period) + 1
+	}
+	return int(after / h.Period)
+}
+
+// StartOf returns when the flows with a key begin, or nil if they have no time.
+func StartOf(key *pb.PlanKey) *timestamppb.Timestamp {
+	if key.GetStartUnixMs() == 0 {
+		return nil
+	}
+	return timestamppb.New(time.UnixMilli(key.StartUnixMs))
+}
+
+// Shift counts the periods by which a horizon begins later than the version's. It reports whether
+// the version leads into that horizon, with no gap.
+func (b Base) Shift(h Horizon) (shift int, leadsIn bool) {
+	start := StartOf(b.Version.GetKey())
+	if start == nil || !h.Timed() {
+		return 0, start == nil && !h.Timed()
+	}
+	shift = -h.PeriodAt(start.AsTime())
+	return shift, 0 <= shift && shift <= h.Periods
+}
+
+// FlowsIn returns the version's flows from the start of a horizon, for as far as they reach.
+func (b Base) FlowsIn(h Horizon) (flows []*pb.Flow) {
+	if shift, leadsIn := b.Shift(h); leadsIn {
+		for _, flow := range b.Version.Flows {
+			flows = append(flows, &pb.Flow{Tie: flow.Tie, Mw: flow.Mw[shift:]})
+		}
+	}
+	return flows
+}
+
+// PricesIn is FlowsIn for the version's border prices.
+func (b Base) PricesIn(h Horizon) (prices []*pb.Price) {
+	if shift, leadsIn := b.Shift(h); leadsIn {
+		for _, price := range b.Basis.GetPrices() {
+			prices = append(prices, &pb.Price{Tie: price.Tie, PerMwh: price.PerMwh[shift:]})
+		}
+	}
+	return prices
+}
