@@ -4,7 +4,8 @@ import json
 from typing import Any
 
 import pytest
-from tieline.area.responder import Responder, round_up
+from tieline.area.replies import round_up
+from tieline.area.responder import Responder
 from tieline.v1.border_pb2 import Answer, Brief, Task, Tie
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
 

@@ -5,6 +5,7 @@ from typing import Any
 
 import pytest
 from tieline.area.audit import audit
+from tieline.area.inputs import AreaInputs
 from tieline.central import relax_central
 from tieline.generate import Fleet, Networks, Settings, generate
 from tieline.study import InputError, load_study, scenario_names
@@ -41,7 +42,8 @@ def test_every_scenario_has_a_valid_witness(tmp_path: Path, changes: dict[str, A
         if settings.periods > 1:  # the scenario leaves the first periods alone
             assert audit(study, witness, settings.event_period, generated.witness()).valid
     fewest, most = settings.generators
-    assert all(fewest <= len(area.thermal_generators) <= most for area in study.areas.values())
+    files = (AreaInputs.from_study(study, area).file for area in study.areas)
+    assert all(fewest <= len(file.thermal_generators) <= most for file in files)
 
 
 def test_the_seed_decides_everything(tmp_path: Path) -> None:

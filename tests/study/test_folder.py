@@ -149,7 +149,7 @@ def test_the_grid_and_a_brief_spell_out_every_series(tmp_path: Path) -> None:
     assert (added.name, added.kind, list(added.ramp_mw)) == ("aa", added.KIND_HVDC, [2, 2, 2])
     assert (list(old.reverse_limit_mw), old.HasField("flow_t0_mw")) == ([50, 60, 70], False)
     assert study.brief("b", 2) == border_pb2.Brief(
-        scenario="s", periods=3, from_period=2, ties=[added, old]
+        scenario="s", periods=3, period_ms=3_600_000, from_period=2, ties=[added, old]
     )
     assert (scenario_names(tmp_path), study.patch_json["b"]) == (["s"], b"")
     with pytest.raises(InputError, match="from_period 3 is outside 0 to 2"):
@@ -158,7 +158,8 @@ def test_the_grid_and_a_brief_spell_out_every_series(tmp_path: Path) -> None:
 
 def test_a_worker_names_files_as_a_study_does() -> None:
     brief, area = border_pb2.Brief(periods=3, scenario="s"), json.dumps(documents()[AREA]).encode()
-    assert parse_area("a", brief, area, b'{"demand": 7}').demand.tolist() == [7, 7, 7]
+    patched = AreaInputs("a", parse_area("a", brief, area, b'{"demand": 7}'), brief)
+    assert patched.file.demand.tolist() == [7, 7, 7]
     with pytest.raises(InputError, match=r"^scenarios/s/areas/a\.json: demand: "):
         parse_area("a", brief, area, b'{"demand": [7]}')
 
@@ -177,9 +178,8 @@ def test_every_pglib_instance_is_an_area() -> None:
     assert len(instances) >= 56
     brief = border_pb2.Brief(periods=48)
     for instance in instances:
-        file = parse_area("a", brief, instance.read_bytes())
-        problem = build_problem(AreaInputs("a", file, brief))
-        assert len(problem.units) == len(file.thermal_generators) > 0
+        inputs = AreaInputs("a", parse_area("a", brief, instance.read_bytes()), brief)
+        assert len(build_problem(inputs).units) == len(inputs.file.thermal_generators) > 0
 
 
 def test_reading_and_checking_load_no_solver() -> None:

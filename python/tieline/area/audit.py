@@ -60,7 +60,7 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
         costs[area] = verdict.cost
         if verdict.cost is not None:
             plans[area] = plan
-            phantom_mw += _unmade_mw(inputs, plan)
+            phantom_mw += 0 if inputs.own else _unmade_mw(inputs, plan)
 
     schedule = _check_schedule(findings, study, result, base)
     mismatch_mw, unsent_mw = _check_agreement(findings, study, schedule, plans)

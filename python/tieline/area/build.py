@@ -52,7 +52,7 @@ def build_problem(inputs: AreaInputs) -> AreaProblem:
         for line in (network.lines.values() if network else ())
     )
     ties = (
-        _tie_end(inputs, tie, bus[network.tie_bus[tie.name]] if network else 0)
+        tie_end(inputs, tie, bus[network.tie_bus[tie.name]] if network else 0)
         for tie in inputs.brief.ties
     )
     return AreaProblem(
@@ -79,7 +79,7 @@ def _load_share(network: Network | None) -> Floats:
     return shares
 
 
-def _tie_end(inputs: AreaInputs, tie: border_pb2.Tie, bus: int) -> TieEnd:
+def tie_end(inputs: AreaInputs, tie: border_pb2.Tie, bus: int = 0) -> TieEnd:
     start = inputs.brief.from_period
     exporting = tie.from_area == inputs.name
     forward, reverse = np.array(tie.limit_mw), np.array(tie.reverse_limit_mw)

@@ -3,9 +3,10 @@
 from dataclasses import dataclass
 from typing import Self
 
+from tieline.adapter import Solver
 from tieline.area.paperwork import paperwork
 from tieline.area.plan import Plan
-from tieline.study import AreaFile, InputError, Study, parse_area
+from tieline.study import AreaFile, InputError, OwnFile, Study, parse_area
 from tieline.v1 import border_pb2, worker_pb2
 
 
@@ -14,7 +15,7 @@ class AreaInputs:
     """What an area's problem is built from, and what its plan is checked against."""
 
     name: str
-    file: AreaFile  # with the scenario's patch applied
+    content: AreaFile | OwnFile  # of the area's file, with the scenario's patch applied
     brief: border_pb2.Brief
     base: Plan | None = None  # the plan of the version that the run starts from
 
@@ -43,6 +44,25 @@ class AreaInputs:
         cls, study: Study, name: str, from_period: int = 0, base: Plan | None = None
     ) -> Self:
         return cls(name, study.areas[name], study.brief(name, from_period), base)
+
+    @property
+    def file(self) -> AreaFile:
+        """The file, for whatever knows the pglib-uc model and no other."""
+        if isinstance(self.content, OwnFile):
+            reason = "the area brings its own solver, and this needs a pglib-uc file"
+            raise InputError(f"areas/{self.name}.json", "solver", reason)
+        return self.content
+
+    @property
+    def own(self) -> bool:
+        """Whether the area brings its own model and solver."""
+        return isinstance(self.content, OwnFile)
+
+    def own_solver(self) -> Solver:
+        assert isinstance(self.content, OwnFile)
+        start = self.brief.from_period
+        past = {name: series[:start] for name, series in self.past.series.items() if start}
+        return self.content.open(self.brief, past)
 
     @property
     def past(self) -> Plan:

@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Self
 
 import numpy as np
@@ -35,6 +35,7 @@ class Plan:
     flows_mw: Mapping[str, Floats]  # with the sign of grid.json
     thermal: Mapping[str, UnitPlan]
     renewable_mw: Mapping[str, Floats]
+    series: Mapping[str, Floats] = field(default_factory=dict)  # from an area's own solver
 
     @paperwork
     def to_json(self) -> bytes:
@@ -52,6 +53,8 @@ class Plan:
             },
             "renewable": {name: mw.tolist() for name, mw in self.renewable_mw.items()},
         }
+        if self.series:
+            document["series"] = {name: row.tolist() for name, row in self.series.items()}
         return json.dumps(document, allow_nan=False, separators=(",", ":")).encode()
 
     @staticmethod
@@ -65,7 +68,7 @@ class Plan:
                 on = unit.on == 1
                 forbid(~on & (unit.on != 0), "is neither 0 nor 1", "thermal", name, "on")
                 thermal[name] = UnitPlan(on, unit.mw, unit.reserve_mw)
-            return Plan(read.area, read.flows, thermal, read.renewable)
+            return Plan(read.area, read.flows, thermal, read.renewable, read.series)
 
         return parse(validate, Source(f"dispatch/{area}.json", plan_json))
 
@@ -81,3 +84,4 @@ class _Dispatch(Model):
     flows: dict[str, Series] = Field(default_factory=dict)
     thermal: dict[str, _UnitDispatch] = Field(default_factory=dict)
     renewable: dict[str, Series] = Field(default_factory=dict)
+    series: dict[str, Series] = Field(default_factory=dict)

@@ -2,16 +2,17 @@
 
 import traceback
 from dataclasses import replace
-from decimal import ROUND_CEILING, Context
 from functools import cached_property
 
 import numpy as np
 
+from tieline.adapter.responder import OwnResponder
 from tieline.area.assemble import assemble_plan
 from tieline.area.build import build_problem
 from tieline.area.dive import SHORT_MW, Diver
 from tieline.area.inputs import AreaInputs
 from tieline.area.problem import AreaProblem, InfeasibleAreaError
+from tieline.area.replies import round_up, solved
 from tieline.area.revision import polish, recommit, recommit_exactly
 from tieline.area.rounding import Rounder
 from tieline.area.standing import standing_plan
@@ -31,19 +32,20 @@ class Responder:
 
     def __init__(self, inputs: GetInputsResponse, solver: str = "default") -> None:
         self._message = inputs
-        self._make_solver = choose_solver(solver)
+        self._solver_name = solver
 
     def answer(self, job: Job) -> FinishJobRequest:
         """Do the job. An error becomes a bare status; its text goes only to the gateway."""
         try:
-            reply = self._dispatch(job)
+            reply = self._own.answer(job) if self._inputs.own else self._dispatch(job)
         except InputError as error:
             reply = _failure(Answer.STATUS_BAD_INPUT, str(error))
         except InfeasibleAreaError as error:
             reply = _failure(Answer.STATUS_INFEASIBLE, str(error))
         except Exception:  # an operator's own solver may raise anything
             reply = _failure(Answer.STATUS_SOLVER_FAILED, traceback.format_exc())
-            vars(self).pop("_solver", None)  # its warm state may be what failed
+            for warm in ("_solver", "_own"):  # its warm state may be what failed
+                vars(self).pop(warm, None)
         reply.job = job.id
         return reply
 
@@ -57,11 +59,15 @@ class Responder:
 
     @cached_property
     def _terms(self) -> TermsReader:
-        return TermsReader(self._problem)
+        return TermsReader.of(self._problem)
 
     @cached_property
     def _solver(self) -> Relaxation:
-        return self._make_solver(self._problem)
+        return choose_solver(self._solver_name)(self._problem)
+
+    @cached_property
+    def _own(self) -> OwnResponder:
+        return OwnResponder(self._inputs)
 
     def _dispatch(self, job: Job) -> FinishJobRequest:
         state = State.from_bytes(job.state) if job.state else State.fresh(self._problem)
@@ -84,7 +90,7 @@ class Responder:
 
     def _bound(self, task: Task, state: State) -> FinishJobRequest:
         state = self._bounded(task, state)
-        return _solved(state, Answer(residual=round_up(state.residual())))
+        return solved(state, Answer(residual=round_up(state.residual())))
 
     def _bounded(self, task: Task, state: State) -> State:
         multipliers = self._terms.table(task.multipliers)
@@ -94,9 +100,11 @@ class Responder:
     def _reach(self, task: Task, state: State) -> FinishJobRequest:
         direction = self._terms.table(task.multipliers)
         # A MW of shortfall counts for more than any MW of export, so it is a last resort.
-        least = self._make_solver(_without_costs(self._problem)).bound(direction, 100)
+        least = choose_solver(self._solver_name)(_without_costs(self._problem)).bound(
+            direction, 100
+        )
         excess_mw = least - float(np.vdot(direction, self._terms.table(task.targets_mw)))
-        return _solved(state, Answer(excess_mw=excess_mw))
+        return solved(state, Answer(excess_mw=excess_mw))
 
     def _commit(self, task: Task, state: State) -> FinishJobRequest:
         diver = Diver(self._solver, self._problem, self._terms.read(task), task.variation)
@@ -143,7 +151,7 @@ class Responder:
         if state.bound == -np.inf:
             state = self._bounded(task, state)
         targets_mw = self._terms.table(task.targets_mw)
-        reply = _solved(state, Answer(exports_mw=task.targets_mw, multipliers=task.multipliers))
+        reply = solved(state, Answer(exports_mw=task.targets_mw, multipliers=task.multipliers))
         if standing := standing_plan(self._inputs, targets_mw):
             cost, exports_mw = standing
             kept = replace(state, cost=cost, exports_mw=targets_mw)
@@ -173,12 +181,7 @@ class Responder:
             whole=whole,
             short=short.tolist() if short.any() else [],
         )
-        return _solved(state, answer)
-
-
-def round_up(residual: float) -> float:
-    """Round up to two digits, which keeps the gap bound valid and hides the exact costs."""
-    return float(Context(2, ROUND_CEILING).create_decimal(max(residual, 0.0)))
+        return solved(state, answer)
 
 
 def _without_costs(problem: AreaProblem) -> AreaProblem:
@@ -191,11 +194,6 @@ def _without_costs(problem: AreaProblem) -> AreaProblem:
         for unit in problem.units
     )
     return replace(problem, units=units)
-
-
-def _solved(state: State, answer: Answer) -> FinishJobRequest:
-    answer.status = Answer.STATUS_SOLVED
-    return FinishJobRequest(answer=answer, state=state.to_bytes())
 
 
 def _failure(status: Answer.Status.ValueType, text: str) -> FinishJobRequest:

@@ -29,8 +29,11 @@ class State:
 
     @classmethod
     def fresh(cls, problem: AreaProblem) -> Self:
-        by_unit = len(problem.units), problem.periods
-        by_tie = len(problem.ties), problem.periods
+        return cls.blank(len(problem.units), len(problem.ties), problem.periods)
+
+    @classmethod
+    def blank(cls, units: int, ties: int, periods: int) -> Self:
+        by_unit, by_tie = (units, periods), (ties, periods)
         return cls(
             fixings=np.full(by_unit, FREE, np.int8),
             on=np.zeros(by_unit, bool),

@@ -2,10 +2,11 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import Self
 
 import numpy as np
 
-from tieline.area.problem import AreaProblem, Unit
+from tieline.area.problem import AreaProblem, TieEnd, Unit
 from tieline.arrays import Floats
 from tieline.solvers.money import typical_price
 from tieline.solvers.relaxation import Solution, Terms
@@ -22,13 +23,17 @@ PREMIUM_IN_TYPICAL_PRICES = 1
 class TermsReader:
     """Reads the tasks of one area."""
 
-    def __init__(self, problem: AreaProblem) -> None:
-        self._shape = len(problem.ties), problem.periods
-        self._own_price = typical_price(problem.units)
-        self._dearest_price = max(map(_dearest_price, problem.units), default=0.0)
-        self._capacity_mw = sum(
-            max(tie.maximum_mw.max(), -tie.minimum_mw.min()) for tie in problem.ties
-        )
+    def __init__(
+        self, ties: Sequence[TieEnd], periods: int, own_price: float | None, dearest_price: float
+    ) -> None:
+        self._shape = len(ties), periods
+        self._own_price, self._dearest_price = own_price, dearest_price
+        self._capacity_mw = sum(max(tie.maximum_mw.max(), -tie.minimum_mw.min()) for tie in ties)
+
+    @classmethod
+    def of(cls, problem: AreaProblem) -> Self:
+        dearest_price = max(map(_dearest_price, problem.units), default=0.0)
+        return cls(problem.ties, problem.periods, typical_price(problem.units), dearest_price)
 
     def table(self, values: Sequence[float]) -> Floats:
         return np.array(values, dtype=float).reshape(self._shape)

@@ -17,8 +17,8 @@ from tieline.cluster.layout import Cluster, Node, Settings
 _LOOPBACK = "127.0.0.1"
 
 
-def found(folder: Path, settings: Settings, areas: list[str]) -> Cluster:
-    """Writes all that the nodes need, and starts none of them."""
+def found(folder: Path, settings: Settings, areas: list[str], solvers: dict[str, str]) -> Cluster:
+    """Writes all that the nodes need, and starts none of them. `solvers` are areas' own."""
     cluster = Cluster(folder.resolve(), settings, areas, _own_address())
     # The settings take their real name last, so an interrupted founding is known by this one.
     unfinished = folder / "settings.json.unfinished"
@@ -30,7 +30,7 @@ def found(folder: Path, settings: Settings, areas: list[str]) -> Cluster:
     files.write_json(unfinished, {"up": asdict(settings), "areas": areas, "host": cluster.host})
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda area: _issue_certificates(cluster, area), [None, *areas]))
-        list(pool.map(lambda node: _prepare(cluster, node), cluster.nodes))
+        list(pool.map(lambda node: _prepare(cluster, node, solvers), cluster.nodes))
     for access in (cluster.access(), *map(cluster.access_of, [None, *areas])):
         access.write()
     unfinished.rename(folder / "settings.json")
@@ -58,10 +58,10 @@ def _issue_certificates(cluster: Cluster, area: str | None) -> None:
             authority.issue(node.folder / "node", node.role, node.name, hosts)
 
 
-def _prepare(cluster: Cluster, node: Node) -> None:
+def _prepare(cluster: Cluster, node: Node, solvers: dict[str, str]) -> None:
     node.data_dir.mkdir(mode=0o700)
     if node.role == "worker":
-        files.write_json(node.config, _worker_config(cluster, node))
+        files.write_json(node.config, _worker_config(cluster, node, solvers))
         return
     files.write_json(node.config, _replica_config(cluster, node))
     command = [str(processes.program("tielined")), "init", str(node.config)]
@@ -94,7 +94,7 @@ def _replica_config(cluster: Cluster, node: Node) -> dict[str, object]:
     return config
 
 
-def _worker_config(cluster: Cluster, node: Node) -> dict[str, object]:
+def _worker_config(cluster: Cluster, node: Node, solvers: dict[str, str]) -> dict[str, object]:
     floors_s = cluster.settings.solve_floor_s
     return {
         "gateways": [replica.api for replica in cluster.replicas(node.area)],
@@ -104,7 +104,7 @@ def _worker_config(cluster: Cluster, node: Node) -> dict[str, object]:
             "ca": _authority_path(cluster, node, node.area),
         },
         "monitor": _monitor_config(cluster, node),
-        "solver": cluster.settings.solver,
+        "solver": solvers.get(node.area or "", cluster.settings.solver),
         "solve_floor_s": floors_s.get(node.area or "", floors_s.get("", 0.0)),
     }
 

@@ -33,7 +33,7 @@ def up(folder: Path, settings: Settings) -> Cluster:
     folder.mkdir(parents=True, exist_ok=True)
     with files.locked(folder / ".nodes.lock"):
         if revision and not (folder / "settings.json").exists():
-            cluster = found(folder, settings, revision.study.grid.areas)
+            cluster = found(folder, settings, revision.study.grid.areas, revision.study.own_solvers)
         else:
             cluster = _reopen(folder, settings)
             revision = loading.changed_study(cluster)

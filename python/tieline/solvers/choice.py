@@ -2,9 +2,12 @@
 
 from collections.abc import Callable
 from pkgutil import resolve_name
+from typing import Any
 
+from tieline.adapter import Solver
 from tieline.area.problem import AreaProblem
 from tieline.solvers.relaxation import Relaxation
+from tieline.study.own_file import SHIPPED
 
 SolverFactory = Callable[[AreaProblem], Relaxation]
 
@@ -16,13 +19,26 @@ BUILT_IN = {
 
 
 def choose_solver(name: str) -> SolverFactory:
-    """Find a built-in solver by its name, or an operator's own as `package.module:Class`."""
-    factory: SolverFactory = resolve_name(BUILT_IN.get(name, name))
+    """Find a solver of pglib-uc files, built in or as `package.module:Class`.
+
+    A worker that was set up for a file in the operator's own format uses the default for these.
+    """
+    factory: SolverFactory = _find("default" if _own(name) else name)
     return factory
 
 
 def load_solver(name: str) -> None:
     """Pay now what the first call would: the imports, and loading the compiled code."""
-    choose_solver(name)
-    if BUILT_IN.get(name) == BUILT_IN["columns"]:
+    if own := _own(name):
+        own.warm_up()
+    elif BUILT_IN.get(name) == BUILT_IN["columns"]:
         resolve_name("tieline.solvers.columns:fill_cache")()
+
+
+def _own(name: str) -> type[Solver] | None:
+    found = _find(name)
+    return found if isinstance(found, type) and issubclass(found, Solver) else None
+
+
+def _find(name: str) -> Any:
+    return resolve_name((BUILT_IN | SHIPPED).get(name, name))

@@ -1,6 +1,5 @@
 """An area's private file: a pglib-uc instance, with an optional network."""
 
-from collections.abc import Iterable
 from typing import Any, Self
 
 from pydantic import Field, ValidationInfo, field_validator, model_validator
@@ -9,6 +8,7 @@ from tieline.study.documents import Source, parse
 from tieline.study.errors import FieldError
 from tieline.study.fields import Amount, Count, Flag, Model, Name, Number, Series, forbid
 from tieline.study.network import Network
+from tieline.study.own_file import OwnFile
 from tieline.v1 import border_pb2
 
 
@@ -91,21 +91,25 @@ class AreaFile(Model):
 
 def parse_area(
     name: str, brief: border_pb2.Brief, area_json: bytes, patch_json: bytes = b""
-) -> AreaFile:
+) -> AreaFile | OwnFile:
     """Read an area's file, and its patch for the brief's scenario unless that is empty."""
     file = f"areas/{name}.json"
     patch = Source(f"scenarios/{brief.scenario}/{file}", patch_json) if patch_json else None
-    return parse_area_sources(brief.periods, brief.ties, Source(file, area_json), patch)
+    return parse_area_sources(brief, Source(file, area_json), patch)
 
 
 def parse_area_sources(
-    periods: int, ties: Iterable[border_pb2.Tie], source: Source, patch: Source | None
-) -> AreaFile:
+    brief: border_pb2.Brief, source: Source, patch: Source | None
+) -> AreaFile | OwnFile:
     """Read an area's file and patch, and check them against the horizon and the area's ties."""
-    tie_names = [tie.name for tie in ties]
+    tie_names = [tie.name for tie in brief.ties]
 
-    def validate(document: dict[str, Any]) -> AreaFile:
-        area = AreaFile.model_validate(document, context={"periods": periods})
+    def validate(document: dict[str, Any]) -> AreaFile | OwnFile:
+        if "solver" in document:
+            own = OwnFile(document)
+            own.open(brief, past={})
+            return own
+        area = AreaFile.model_validate(document, context={"periods": brief.periods})
         if area.network is not None:
             area.network.check_placed("generator_bus", area.thermal_generators)
             area.network.check_placed("generator_bus", area.renewable_generators)

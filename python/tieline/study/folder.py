@@ -8,6 +8,7 @@ from tieline.study.documents import Source
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import check_file_name
 from tieline.study.grid_file import GridFile, parse_grid
+from tieline.study.own_file import OwnFile
 from tieline.v1 import border_pb2
 
 
@@ -17,20 +18,30 @@ class Study:
 
     scenario: str  # empty for none
     grid: GridFile
-    areas: dict[str, AreaFile]
+    areas: dict[str, AreaFile | OwnFile]
     # The bytes that were checked, by area, as its gateway takes them. No patch is an empty one.
     area_json: dict[str, bytes]
     patch_json: dict[str, bytes]
 
+    @property
+    def own_solvers(self) -> dict[str, str]:
+        """The solver of each area that brings its own."""
+        return {name: file.solver for name, file in self.areas.items() if isinstance(file, OwnFile)}
+
     def brief(self, area: str, from_period: int = 0) -> border_pb2.Brief:
         """What the coordinator would tell an area about a run, less the run's own identifiers."""
         self.grid.check_period(from_period)
-        return border_pb2.Brief(
-            scenario=self.scenario,
-            periods=self.grid.periods,
-            from_period=from_period,
-            ties=self.grid.ties_of(area),
-        )
+        return _brief(self.grid, area, self.scenario, from_period)
+
+
+def _brief(grid: GridFile, area: str, scenario: str = "", from_period: int = 0) -> border_pb2.Brief:
+    return border_pb2.Brief(
+        scenario=scenario,
+        periods=grid.periods,
+        period_ms=round(grid.period_minutes * 60_000),
+        from_period=from_period,
+        ties=grid.ties_of(area),
+    )
 
 
 def scenario_names(folder: Path) -> list[str]:
@@ -46,7 +57,7 @@ def load_study(folder: Path, scenario: str | None = None) -> Study:
     for name in grid.areas:
         file = f"areas/{name}.json"
         source, patch = Source.read(folder / file), patches.pop(file, None)
-        areas[name] = parse_area_sources(grid.periods, grid.ties_of(name), source, patch)
+        areas[name] = parse_area_sources(_brief(grid, name), source, patch)
         area_json[name] = source.content
         patch_json[name] = patch.content if patch else b""
     for stray in patches.values():

@@ -11,6 +11,7 @@ from tieline.area.paperwork import paperwork
 from tieline.area.plan import Plan
 from tieline.area.validator.cost import plan_cost
 from tieline.area.validator.findings import Findings, Violation
+from tieline.area.validator.own import check_own
 from tieline.area.validator.shape import check_past, check_shape
 from tieline.area.validator.system import check_system
 from tieline.area.validator.units import check_units
@@ -38,6 +39,9 @@ def validate(inputs: AreaInputs, plan: Plan) -> Verdict:
     if findings.violations:
         return Verdict(tuple(findings.violations), None)
     check_past(findings, inputs, plan)
+    if inputs.own:
+        cost = check_own(findings, inputs, plan)
+        return Verdict(tuple(findings.violations), cost)
     check_units(findings, inputs, plan)
     check_system(findings, inputs, plan)
     return Verdict(tuple(findings.violations), plan_cost(inputs, plan))

@@ -14,7 +14,7 @@ def check_shape(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
     """The other checks may be made only if this one finds nothing."""
     if plan.area != inputs.name:
         findings.add("format", "", f"the plan is for {plan.area!r}")
-    rows, current, periods = _rows(plan), _current_items(inputs), inputs.brief.periods
+    rows, current, periods = _rows(plan), _current_items(inputs, plan), inputs.brief.periods
     earlier = _rows(inputs.past) if inputs.brief.from_period > 0 else {}
     for item in sorted(current - rows.keys()):
         findings.add("missing", item, "is missing")
@@ -30,7 +30,7 @@ def check_past(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
     start = inputs.brief.from_period
     if start == 0:
         return
-    now, before, current = _rows(plan), _rows(inputs.past), _current_items(inputs)
+    now, before, current = _rows(plan), _rows(inputs.past), _current_items(inputs, plan)
     idle = (np.zeros(inputs.brief.periods),)
     for item in now | before:
         new, old = np.array(now.get(item, idle)), np.array(before.get(item, idle))
@@ -41,9 +41,11 @@ def check_past(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
             findings.forbid("unknown", [item], (new != 0).any(axis=0), "is used but is gone")
 
 
-def _current_items(inputs: AreaInputs) -> set[str]:
-    return {
-        *(f"flows/{tie.name}" for tie in inputs.brief.ties),
+def _current_items(inputs: AreaInputs, plan: Plan) -> set[str]:
+    flows = {f"flows/{tie.name}" for tie in inputs.brief.ties}
+    if inputs.own:  # only its solver knows which series a plan should have
+        return flows | {f"series/{name}" for name in plan.series}
+    return flows | {
         *(f"thermal/{name}" for name in inputs.file.thermal_generators),
         *(f"renewable/{name}" for name in inputs.file.renewable_generators),
     }
@@ -54,4 +56,5 @@ def _rows(plan: Plan) -> dict[str, Rows]:
         **{f"flows/{name}": (mw,) for name, mw in plan.flows_mw.items()},
         **{f"thermal/{n}": (u.on, u.output_mw, u.reserve_mw) for n, u in plan.thermal.items()},
         **{f"renewable/{name}": (mw,) for name, mw in plan.renewable_mw.items()},
+        **{f"series/{name}": (row,) for name, row in plan.series.items()},
     }

@@ -1,0 +1,5 @@
+"""An area that brings its own model and solver. docs/solvers.md is the guide."""
+
+from tieline.adapter.interface import Area, Charge, Dispatch, Request, Solution, Solver
+
+__all__ = ["Area", "Charge", "Dispatch", "Request", "Solution", "Solver"]

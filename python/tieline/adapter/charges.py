@@ -1,0 +1,80 @@
+"""The coordinator's terms and the ties' limits, as rows that any linear solver can take.
+
+The squares of `Terms` are interpolated between breakpoints that double away from the target, as
+they are for the built-in solvers.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from tieline.adapter.interface import Charge
+from tieline.area.problem import TieEnd
+from tieline.arrays import Floats
+from tieline.solvers.penalty import FIRST_BREAKPOINT_MW
+from tieline.solvers.relaxation import Terms
+
+
+def charges_for(ties: Sequence[TieEnd], terms: Terms) -> list[Charge]:
+    """Each tie's charge in each period; then those on net export; then the ramps."""
+    if not ties:
+        return []
+    low_mw = np.array([tie.minimum_mw for tie in ties])
+    high_mw = np.array([tie.maximum_mw for tie in ties])
+    targets_mw = terms.targets_mw.clip(low_mw, high_mw)
+    charges: list[Charge] = []
+    for row, tie in enumerate(ties):
+        ranges = low_mw[row], targets_mw[row], high_mw[row]
+        prices = terms.multipliers[row], terms.tie_weights[row], terms.pin_price
+        charges += _on_sum([tie.name], *ranges, *prices)
+    ranges = low_mw.sum(axis=0), targets_mw.sum(axis=0), high_mw.sum(axis=0)
+    charges += _on_sum([tie.name for tie in ties], *ranges, 0, terms.net_weights, 0)
+    return charges + [charge for tie in ties for charge in _ramps(tie)]
+
+
+def _on_sum(
+    names: list[str],
+    low_mw: Floats,
+    target_mw: Floats,
+    high_mw: Floats,
+    price: ArrayLike,
+    weight: Floats,
+    pin_price: ArrayLike,
+) -> Iterator[Charge]:
+    """Charge price * d + weight * d**2 / 2 + pin_price * abs(d) for d = the sum - target_mw."""
+    doublings = np.ceil(np.log2(max((high_mw - low_mw).max() / FIRST_BREAKPOINT_MW, 1)))
+    breakpoints_mw = np.append(0, FIRST_BREAKPOINT_MW * 2 ** np.arange(doublings + 1))[:, None]
+    slopes = weight * (breakpoints_mw[:-1] + breakpoints_mw[1:]) / 2 + pin_price
+    above_mw = np.diff(np.minimum(breakpoints_mw, high_mw - target_mw), axis=0)
+    below_mw = np.diff(np.minimum(breakpoints_mw, target_mw - low_mw), axis=0)
+    zero = np.zeros_like(slopes)
+    blocks = np.hstack([[zero, above_mw, price + slopes], [-below_mw, zero, price - slopes]])
+    for period, rows in enumerate(blocks.T.tolist()):
+        exports = [(name, period, 1) for name in names]
+        yield Charge(exports, float(target_mw[period]), list(map(tuple, rows)))
+
+
+def _ramps(tie: TieEnd) -> Iterator[Charge]:
+    for period, ramp_mw in enumerate([] if tie.ramp_mw is None else tie.ramp_mw.tolist()):
+        free = [(-ramp_mw, ramp_mw, 0.0)]
+        if period:
+            yield Charge([(tie.name, period, 1), (tie.name, period - 1, -1)], 0.0, free)
+        elif tie.initial_mw is not None:
+            yield Charge([(tie.name, 0, 1)], tie.initial_mw, free)
+
+
+def deviation_mw(charge: Charge, exports_mw: dict[str, Floats]) -> float:
+    """What the charge's blocks must add up to."""
+    return sum(sign * exports_mw[tie][t] for tie, t, sign in charge.exports) - charge.target_mw
+
+
+def amount_due(charges: Iterable[Charge], exports_mw: dict[str, Floats]) -> float:
+    """The least that the blocks can cost at these exports."""
+    due = 0.0
+    for charge in charges:
+        left_mw = deviation_mw(charge, exports_mw)
+        for low_mw, high_mw, price in charge.blocks:  # nearest the target first, on either side
+            taken_mw = min(max(left_mw, low_mw), high_mw)
+            due, left_mw = due + price * taken_mw, left_mw - taken_mw
+    return float(due)

@@ -1,0 +1,121 @@
+"""An operator's solver, with arrays in and out and its answers checked for shape."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from tieline.adapter.charges import amount_due, charges_for
+from tieline.adapter.interface import Request
+from tieline.area.assemble import DECIMALS
+from tieline.area.build import tie_end
+from tieline.area.inputs import AreaInputs
+from tieline.area.plan import Plan
+from tieline.area.terms import TermsReader
+from tieline.arrays import Floats
+from tieline.solvers.relaxation import FREE, Fixings, Terms
+
+# How dear an area's last MW is taken to be. It bounds what the area pays to meet a target.
+DEAREST_IN_TYPICAL_PRICES = 1000
+
+
+class NoSolutionError(Exception):
+    """The solver says that the request has none."""
+
+
+class MalformedSolutionError(Exception):
+    """A solution lacks something, or has the wrong shape."""
+
+
+@dataclass(frozen=True)
+class Answer:
+    """A solution, in tables."""
+
+    exports_mw: Floats  # [tie, period]
+    on: Floats  # [decision, period]
+    plan: dict[str, Floats]
+    cost: float
+    objective: float  # with the charges
+    gap: float
+    duals: Floats | None
+
+    @property
+    def bound(self) -> float:
+        return self.objective - self.gap
+
+
+class OwnModel:
+    """One run's model of an area that brings its own solver."""
+
+    def __init__(self, inputs: AreaInputs) -> None:
+        self.inputs = inputs
+        self.solver = inputs.own_solver()
+        self.periods = inputs.brief.periods - inputs.brief.from_period
+        self.ties = [tie_end(inputs, tie) for tie in inputs.brief.ties]
+        price = self.solver.typical_price
+        self.terms = TermsReader(self.ties, self.periods, price, DEAREST_IN_TYPICAL_PRICES * price)
+
+    def nothing_fixed(self) -> Fixings:
+        return np.full((len(self.solver.decisions), self.periods), FREE, np.int8)
+
+    def solve(self, terms: Terms, fixings: Fixings, *, whole: bool = False) -> Answer:
+        decisions, ties = list(self.solver.decisions), [tie.name for tie in self.ties]
+        fixed = [
+            (decisions[row], period, int(fixings[row, period]))
+            for row, period in np.argwhere(fixings != FREE).tolist()
+        ]
+        charges = charges_for(self.ties, terms)
+        solution = self.solver.solve(Request(charges, fixed, whole and len(fixed) < fixings.size))
+        if solution is None:
+            raise NoSolutionError
+        if not (np.isfinite(solution.cost) and 0 <= solution.gap < np.inf):
+            raise MalformedSolutionError("cost and gap must be finite, and gap not negative")
+        exports_mw = self._table("exports_mw", solution.exports_mw, ties)
+        series = self._table("plan", solution.plan, list(solution.plan))
+        return Answer(
+            exports_mw=exports_mw,
+            on=self._table("plan", solution.plan, decisions),
+            plan=dict(zip(solution.plan, series, strict=True)),
+            cost=float(solution.cost),
+            objective=solution.cost + amount_due(charges, dict(zip(ties, exports_mw, strict=True))),
+            gap=float(solution.gap),
+            duals=None if solution.duals is None else np.asarray(solution.duals, float),
+        )
+
+    def plan(self, answer: Answer) -> Plan:
+        """Join the base plan's past, bit for bit, to an answer."""
+        name, brief, past = self.inputs.name, self.inputs.brief, self.inputs.past
+        flows_mw = {
+            tie.name: exports_mw if tie.from_area == name else -exports_mw
+            for tie, exports_mw in zip(brief.ties, answer.exports_mw, strict=True)
+        }
+        series = answer.plan | dict(zip(self.solver.decisions, answer.on.round(), strict=True))
+        return Plan(
+            name, self._join(past.flows_mw, flows_mw), {}, {}, self._join(past.series, series)
+        )
+
+    def _join(self, before: Mapping[str, Floats], after: dict[str, Floats]) -> dict[str, Floats]:
+        """What only one of the two has is zero in the other."""
+        start = self.inputs.brief.from_period
+        retired = [name for name, series in before.items() if series[:start].any()]
+        joined = {name: np.zeros(start + self.periods) for name in (*after, *retired)}
+        for name in joined.keys() & before.keys():
+            joined[name][:start] = before[name][:start]
+        for name, series in after.items():
+            joined[name][start:] = series.round(DECIMALS) + 0.0
+        return joined
+
+    def _table(self, field: str, series: Mapping[str, ArrayLike], names: list[str]) -> Floats:
+        table = np.empty((len(names), self.periods))
+        for row, name in zip(table, names, strict=True):
+            if name not in series:
+                raise MalformedSolutionError(f"{field} lacks {name!r}")
+            values = np.asarray(series[name], dtype=float)
+            if values.shape != row.shape or not np.isfinite(values).all():
+                raise MalformedSolutionError(
+                    f"{field}[{name!r}] must have a finite number for each of the "
+                    f"{self.periods} open periods, and has {np.isfinite(values).sum()}"
+                )
+            row[:] = values
+        return table

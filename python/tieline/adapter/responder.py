@@ -1,0 +1,184 @@
+"""A run's tasks, answered with a solver that is a black box.
+
+Every fixing is taken from one of the solver's own whole solutions, and targets are only ever
+priced, never imposed. So each request has a solution if the first has, and the solver needs no
+notion of shortfall. journal/own-solver.md has the measurements.
+"""
+
+import os
+from dataclasses import replace
+
+import numpy as np
+
+from tieline.adapter import model
+from tieline.adapter.model import NoSolutionError, OwnModel
+from tieline.area.inputs import AreaInputs
+from tieline.area.problem import InfeasibleAreaError
+from tieline.area.replies import round_up, solved
+from tieline.area.standing import standing_plan
+from tieline.area.state import State
+from tieline.area.stretch import fractional
+from tieline.area.validator import validate
+from tieline.arrays import Floats
+from tieline.solvers.penalty import prices_only
+from tieline.solvers.relaxation import FREE, Fixings, Terms
+from tieline.v1.border_pb2 import Answer, Task
+from tieline.v1.worker_pb2 import FinishJobRequest, Job
+
+TRIAL = os.environ.get("TIELINE_TRIAL", "dive").split(",")
+
+
+class OwnResponder:
+    """Answers the tasks of one run for an area that brings its own solver."""
+
+    def __init__(self, inputs: AreaInputs) -> None:
+        self._inputs = inputs
+        self._model = OwnModel(inputs)
+        self._terms = self._model.terms
+
+    def answer(self, job: Job) -> FinishJobRequest:
+        shape = len(self._model.solver.decisions), len(self._model.ties), self._model.periods
+        state = State.from_bytes(job.state) if job.state else State.blank(*shape)
+        calls = {
+            Task.KIND_PRICE: self._price,
+            Task.KIND_BOUND: self._bound,
+            Task.KIND_REACH: self._reach,
+            Task.KIND_COMMIT: self._commit,
+            Task.KIND_ROUND: self._commit,
+            Task.KIND_RECOMMIT: self._recommit,
+            Task.KIND_SETTLE: self._settle,
+            Task.KIND_CONFIRM: self._confirm,
+            Task.KIND_KEEP: self._keep,
+        }
+        return calls[job.task.kind](job.task, state)
+
+    def _price(self, task: Task, state: State) -> FinishJobRequest:
+        terms, state = self._terms.read(task), replace(state, fixings=self._model.nothing_fixed())
+        if "whole" in TRIAL:
+            return self._offer(terms, state, self._unfixed(terms, whole=True))
+        return self._offer(terms, state, self._unfixed(terms))
+
+    def _bound(self, task: Task, state: State) -> FinishJobRequest:
+        """The stopping test compares a relaxed answer with the relaxation's own bound."""
+        multipliers = self._terms.table(task.multipliers)
+        relaxed = self._lowest(multipliers, whole="whole" in TRIAL)
+        bound = (
+            relaxed if "lpbound" in TRIAL else max(relaxed, self._lowest(multipliers, whole=True))
+        )
+        state = replace(state, bound=bound, bound_multipliers=multipliers)
+        return solved(state, Answer(residual=round_up(state.value() - relaxed)))
+
+    def _lowest(self, multipliers: Floats, *, whole: bool) -> float:
+        """A proven lower bound on cost + multipliers * exports."""
+        answer = self._unfixed(prices_only(multipliers, 0), whole=whole)
+        return answer.cost + float(np.vdot(multipliers, answer.exports_mw)) - answer.gap
+
+    def _reach(self, task: Task, state: State) -> FinishJobRequest:
+        """A black box cannot be told to forget its costs, so they are drowned instead."""
+        direction, price = self._terms.table(task.multipliers), self._terms.shortfall_price(task)
+        answer = self._unfixed(prices_only(price * direction, 0))
+        beyond_mw = answer.exports_mw - self._terms.table(task.targets_mw)
+        excess_mw = float(np.vdot(direction, beyond_mw)) - answer.gap / price
+        return solved(state, Answer(excess_mw=excess_mw))
+
+    def _commit(self, task: Task, state: State) -> FinishJobRequest:
+        terms, fixings = self._terms.read(task), state.fixings.copy()
+        fixings[:, np.flatnonzero(task.release)] = FREE
+        if task.polish or "every" in TRIAL:
+            fixings = self._decide(terms, self._model.nothing_fixed())
+        elif "early" in TRIAL or "late" in TRIAL:
+            if "early" in TRIAL or task.commit_share >= 1:
+                fixings = self._decide(terms, fixings)
+        elif (doubt := _doubt(self._model.solve(terms, fixings).on)).any():
+            whole = self._decide(terms, fixings)
+            rows = np.argsort(-doubt)[: int(np.ceil(task.commit_share * np.count_nonzero(doubt)))]
+            fixings[rows] = whole[rows]
+            if task.commit_share >= 1:
+                fixings = whole
+        return self._offer(
+            terms, replace(state, fixings=fixings), self._model.solve(terms, fixings)
+        )
+
+    def _decide(self, terms: Terms, fixings: Fixings) -> Fixings:
+        """Every decision of the best whole solution under these fixings."""
+        if (fixings == FREE).all():
+            return self._unfixed(terms, whole=True).on.round().astype(np.int8)
+        return self._model.solve(terms, fixings, whole=True).on.round().astype(np.int8)
+
+    def _recommit(self, task: Task, state: State) -> FinishJobRequest:
+        terms, fixings = self._terms.pinned(task), state.on.astype(np.int8)
+        fixings[:, np.flatnonzero(task.release)] = FREE
+        reply = self._offer(terms, state, self._model.solve(terms, self._decide(terms, fixings)))
+        after = State.from_bytes(reply.state)
+        reply.answer.recommitted = bool((after.on != state.on).any())
+        reply.answer.residual = round_up(after.value() - state.value())
+        return reply
+
+    def _settle(self, task: Task, state: State) -> FinishJobRequest:
+        terms = self._terms.read(task)
+        return self._offer(terms, state, self._model.solve(terms, state.on.astype(np.int8)))
+
+    def _confirm(self, task: Task, state: State) -> FinishJobRequest:
+        terms = self._terms.pinned(task)
+        answer = self._model.solve(terms, state.on.astype(np.int8))
+        plan, reply = self._model.plan(answer), self._offer(terms, state, answer)
+        verdict = validate(self._inputs, plan)
+        if verdict.violations or verdict.cost is None:
+            reply.answer.status = Answer.STATUS_NOT_CONFIRMED
+            reply.failure = "\n".join(map(str, verdict.violations))
+        else:
+            confirmed = replace(state, cost=verdict.cost, exports_mw=answer.exports_mw)
+            reply.answer.residual = round_up(confirmed.residual())
+            reply.plan_json = plan.to_json()
+        return reply
+
+    def _keep(self, task: Task, state: State) -> FinishJobRequest:
+        if state.bound == -np.inf:
+            multipliers = self._terms.table(task.multipliers)
+            bound = self._lowest(multipliers, whole=True)
+            state = replace(state, bound=bound, bound_multipliers=multipliers)
+        targets_mw = self._terms.table(task.targets_mw)
+        reply = solved(state, Answer(exports_mw=task.targets_mw, multipliers=task.multipliers))
+        if standing := standing_plan(self._inputs, targets_mw):
+            cost, exports_mw = standing
+            kept = replace(state, cost=cost, exports_mw=targets_mw)
+            reply.answer.exports_mw[:] = exports_mw.ravel().tolist()
+            reply.answer.residual = round_up(kept.residual())
+            reply.plan_json = self._inputs.past.to_json()
+        else:
+            reply.answer.status = Answer.STATUS_NOT_CONFIRMED
+        return reply
+
+    def _unfixed(self, terms: Terms, *, whole: bool = False) -> model.Answer:
+        try:
+            return self._model.solve(terms, self._model.nothing_fixed(), whole=whole)
+        except NoSolutionError:
+            raise InfeasibleAreaError("its solver finds no plan at any flows") from None
+
+    def _offer(self, terms: Terms, state: State, answer: model.Answer) -> FinishJobRequest:
+        whole = not fractional(answer.on).any()
+        state = replace(state, cost=answer.cost, exports_mw=answer.exports_mw)
+        if whole:
+            state = replace(state, on=answer.on > 0.5)
+        multipliers = _multipliers(terms, answer)
+        exports_mw = answer.exports_mw.ravel().tolist()
+        return solved(
+            state,
+            Answer(exports_mw=exports_mw, multipliers=multipliers.ravel().tolist(), whole=whole),
+        )
+
+
+def _doubt(on: Floats) -> Floats:
+    """How many periods' worth of each decision rounding would add or remove."""
+    return np.asarray((np.minimum(on, 1 - on) * fractional(on)).sum(axis=1))
+
+
+def _multipliers(terms: Terms, answer: model.Answer) -> Floats:
+    """Those at which the exports are the area's best answer: the slope of the terms there."""
+    ties, periods = answer.exports_mw.shape
+    if answer.duals is not None and "duals" in TRIAL and ties:
+        duals = answer.duals[: (ties + 1) * periods].reshape(ties + 1, periods)
+        return np.asarray(-(duals[:-1] + duals[-1]))
+    off_mw = answer.exports_mw - terms.targets_mw
+    slopes = terms.tie_weights * off_mw + terms.net_weights * off_mw.sum(axis=0)
+    return np.asarray(terms.multipliers + slopes)

@@ -1,0 +1,33 @@
+"""The check of a plan that comes from an operator's own solver.
+
+The ties and the past are checked here, and the area's own rules by the operator's `violations`.
+"""
+
+import numpy as np
+
+from tieline.adapter import Dispatch
+from tieline.area.inputs import AreaInputs
+from tieline.area.plan import Plan
+from tieline.area.validator.findings import Findings
+from tieline.area.validator.system import check_flow
+
+
+def check_own(findings: Findings, inputs: AreaInputs, plan: Plan) -> float | None:
+    """Return the plan's cost, unless it is not a plan for this file at all."""
+    solver, start = inputs.own_solver(), inputs.brief.from_period
+    exports_mw = {}
+    for tie in inputs.brief.ties:
+        flow_mw = plan.flows_mw[tie.name]
+        check_flow(findings, tie, flow_mw)
+        exports_mw[tie.name] = flow_mw[start:] * (1 if tie.from_area == inputs.name else -1)
+    dispatch = Dispatch(exports_mw, {name: row[start:] for name, row in plan.series.items()})
+    try:
+        for name in solver.decisions:
+            faulty = ~np.isin(plan.series[name], (0, 1))
+            findings.forbid("whole", [f"series/{name}"], faulty, "is neither 0 nor 1")
+        for text in solver.violations(dispatch):
+            findings.add("own", "", text)
+        return float(solver.cost(dispatch))
+    except KeyError as error:  # as when the file has gained a unit since the plan was made
+        findings.add("missing", f"series/{error.args[0]}", "is missing")
+        return None

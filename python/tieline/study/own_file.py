@@ -1,0 +1,61 @@
+"""An area's file in the operator's own format, which only the solver that it names can read."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pkgutil import resolve_name
+from typing import Any
+
+from pydantic import ValidationError
+
+from tieline.adapter import Area, Solver
+from tieline.arrays import Floats
+from tieline.study.errors import FieldError
+from tieline.v1 import border_pb2
+
+SHIPPED = {"pypsa": "tieline.adapter.pypsa:PypsaSolver"}
+
+
+@dataclass(frozen=True)
+class OwnFile:
+    """A file with a `solver` key. All its other keys are that solver's business."""
+
+    document: dict[str, Any]
+
+    @property
+    def solver(self) -> str:
+        return str(self.document["solver"])
+
+    def open(self, brief: border_pb2.Brief, past: Mapping[str, Floats]) -> Solver:
+        """Have the solver read the file for one run. It raises ValueError for a fault."""
+        area = Area(
+            file=self.document,
+            ties=[tie.name for tie in brief.ties],
+            periods=brief.periods - brief.from_period,
+            from_period=brief.from_period,
+            period_hours=brief.period_ms / 3_600_000,
+            past=past,
+        )
+        try:
+            solver = find_solver(self.solver)(area)
+        except (FieldError, ValidationError):
+            raise
+        except KeyError as error:
+            raise FieldError("is missing", *map(str, error.args[:1])) from None
+        except ValueError as error:
+            raise FieldError(str(error)) from None
+        if not getattr(solver, "typical_price", 0) > 0:
+            raise FieldError(f"{self.solver} must set typical_price above 0", "solver")
+        return solver
+
+
+def find_solver(name: str) -> type[Solver]:
+    """Import a solver's class. Nothing else that a file may name is ever called."""
+    try:
+        found = resolve_name(SHIPPED.get(name, name))
+    except (ImportError, AttributeError, ValueError) as error:
+        raise FieldError(f"{name!r} cannot be loaded: {error}", "solver") from None
+    if not (isinstance(found, type) and issubclass(found, Solver)):
+        raise FieldError(f"{name!r} is not a subclass of tieline.adapter.Solver", "solver")
+    if missing := sorted(found.__abstractmethods__):
+        raise FieldError(f"{name!r} lacks {', '.join(missing)}", "solver")
+    return found
