@@ -1,7 +1,5 @@
 package admm
 
-import "gonum.org/v1/gonum/mat"
-
 // A point pairs an area's exports with the multipliers that call for them.
 type point struct {
 	ExportsMW, Multipliers table
@@ -29,17 +27,7 @@ func (r *Run) clear() {
 	if len(r.Ties) == 0 {
 		return
 	}
-	flows := newTable(len(r.Ties), r.Periods)
-	x := make([]float64, len(r.Ties))
-	for t := range r.Periods {
-		for k := range x {
-			x[k] = r.FlowsMW[k][t]
-		}
-		r.market(t).solve(x)
-		for k := range x {
-			flows[k][t] = x[k]
-		}
-	}
+	flows := r.balance()
 	r.FlowsMW = flows
 	for _, a := range r.Areas {
 		targets := r.exportsOf(a, flows)
@@ -48,27 +36,4 @@ func (r *Run) clear() {
 		})}
 		a.followTargets()
 	}
-}
-
-// market builds the clearing problem of one period.
-func (r *Run) market(t int) boxQP {
-	n := len(r.Ties)
-	q := boxQP{mat.NewSymDense(n, nil), make([]float64, n), make([]float64, n), make([]float64, n)}
-	for k, tie := range r.Ties {
-		q.low[k], q.high[k] = tie.LowMW[t], tie.HighMW[t]
-	}
-	for _, a := range r.Areas {
-		for i, one := range a.Ends {
-			q.linear[one.Tie] -= one.Sign * a.Curve.Multipliers[i][t]
-			for j, other := range a.Ends {
-				weight := a.Penalty.weight(i, j, t)
-				q.linear[one.Tie] -= one.Sign * weight * a.Curve.ExportsMW[j][t]
-				if i <= j {
-					sum := q.hessian.At(one.Tie, other.Tie) + one.Sign*other.Sign*weight
-					q.hessian.SetSym(one.Tie, other.Tie, sum)
-				}
-			}
-		}
-	}
-	return q
 }
