@@ -27,7 +27,18 @@ func (r *Run) clear() {
 	if len(r.Ties) == 0 {
 		return
 	}
-	flows := r.balance()
+	flows, e := newTable(len(r.Ties), r.Periods), r.newExchange()
+	z := make([]float64, len(r.Ties))
+	for t := range r.Periods {
+		for k := range z {
+			z[k] = r.FlowsMW[k][t]
+		}
+		r.quote(e, t)
+		e.solve(z)
+		for k := range z {
+			flows[k][t] = z[k]
+		}
+	}
 	r.FlowsMW = flows
 	for _, a := range r.Areas {
 		targets := r.exportsOf(a, flows)
@@ -35,5 +46,39 @@ func (r *Run) clear() {
 			return a.Curve.Multipliers[i][t] - a.Penalty.slope(targets, a.Curve.ExportsMW, i, t)
 		})}
 		a.followTargets()
+	}
+}
+
+func (r *Run) newExchange() *exchange {
+	rows := newTable(4, len(r.Ties))
+	e := &exchange{
+		areas: make([][2]int, len(r.Ties)), net: make([]float64, len(r.Areas)),
+		linear: rows[0], split: rows[1], low: rows[2], high: rows[3],
+	}
+	for index, a := range r.Areas {
+		for _, end := range a.Ends {
+			if end.Sign > 0 {
+				e.areas[end.Tie][0] = index
+			} else {
+				e.areas[end.Tie][1] = index
+			}
+		}
+	}
+	e.network = newLaplacian(len(r.Areas), e.areas)
+	return e
+}
+
+// quote gives the exchange the limits and curves of one period.
+func (r *Run) quote(e *exchange, t int) {
+	for k, tie := range r.Ties {
+		e.linear[k], e.split[k], e.low[k], e.high[k] = 0, 0, tie.LowMW[t], tie.HighMW[t]
+	}
+	for index, a := range r.Areas {
+		net, split, netMW := a.Penalty.Net[t], a.Penalty.Split[t], a.Curve.ExportsMW.net(t)
+		e.net[index] = net
+		for i, end := range a.Ends {
+			e.linear[end.Tie] -= end.Sign * (a.Curve.Multipliers[i][t] + split*a.Curve.ExportsMW[i][t] + net*netMW)
+			e.split[end.Tie] += split
+		}
 	}
 }

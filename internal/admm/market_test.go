@@ -182,7 +182,7 @@ func (a *trader) trade(task *pb.Task, mostMW float64, answer *pb.Answer) {
 		for n := range size {
 			i, t := n/marketPeriods, n%marketPeriods
 			asked := multipliers[i][t] + weights.slope(x, targets, i, t)
-			x[i][t] = clamp(x[i][t]-(a.price+a.slope*x[i][t]+asked)/(a.slope+weights.weight(i, i, t)), -marketLimitMW, mostMW)
+			x[i][t] = clamp(x[i][t]-(a.price+a.slope*x[i][t]+asked)/(a.slope+weights.Net[t]+weights.Split[t]), -marketLimitMW, mostMW)
 			a.exportsMW[n], answer.Multipliers[n] = x[i][t], multipliers[i][t]+weights.slope(x, targets, i, t)
 		}
 	}

@@ -32,13 +32,6 @@ func openingWeight(typicalPrice, capacityMW float64) float64 {
 	return 0.5 * typicalPrice / max(capacityMW, 1)
 }
 
-func (p penalty) weight(i, j, t int) float64 {
-	if i == j {
-		return p.Net[t] + p.Split[t]
-	}
-	return p.Net[t]
-}
-
 // slope returns entry (i, t) of W(x − z).
 func (p penalty) slope(x, z table, i, t int) float64 {
 	return p.Split[t]*(x[i][t]-z[i][t]) + p.Net[t]*(x.net(t)-z.net(t))

@@ -39,6 +39,7 @@ func (r *Run) ask(taskFor func(*area) *pb.Task) {
 	if opened {
 		r.Round++
 		r.StageRounds++
+		r.ShownMismatchMW = r.mismatchMW()
 	}
 }
 

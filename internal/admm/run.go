@@ -27,6 +27,9 @@ type negotiation struct {
 	// TypicalPrice sets the money scale. It is zero until the first answers are in.
 	TypicalPrice float64
 	FlowsMW      table // the latest clearing
+	// ShownMismatchMW is as of the last round's end. To work it out after every answer would make
+	// a round's cost grow with areas × ties.
+	ShownMismatchMW float64
 
 	Base       inheritance
 	Pricing    pricing
@@ -240,6 +243,7 @@ func (r *Run) finish() {
 	for _, a := range r.Areas {
 		a.Open = nil
 	}
+	r.ShownMismatchMW = r.mismatchMW()
 	r.enter(stageDone)
 }
 
@@ -252,7 +256,7 @@ func (r *Run) Progress() *pb.Progress {
 	progress := &pb.Progress{
 		Stage:      publicStages[stage],
 		Round:      r.Round,
-		MismatchMw: r.mismatchMW(),
+		MismatchMw: r.ShownMismatchMW,
 		Solves:     map[string]uint32{},
 		Warm:       r.Base.Warm,
 	}
