@@ -23,6 +23,8 @@ import (
 const (
 	checkpointInterval       = 250 * time.Millisecond
 	whatIfCheckpointInterval = 2 * time.Second
+	// Larger checkpoints are written less often in proportion, since etcd holds its latest entries in memory.
+	usualCheckpointBytes = 256 << 10
 )
 
 // run is an undecided run in the leader's memory.
@@ -259,6 +261,7 @@ func (l *Leader) save(r *run) {
 		interval = whatIfCheckpointInterval
 	}
 	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier}
+	interval = max(interval, interval*time.Duration(len(checkpoint.Negotiation))/usualCheckpointBytes)
 	progress := r.progress
 	r.unsaved = false
 	r.saving.Start(l.Host, interval, func(ctx context.Context) func() {
