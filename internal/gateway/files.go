@@ -85,8 +85,8 @@ func ReadArea(ctx context.Context, s store.Store) (*pb.GetAreaResponse, error) {
 	return response, err
 }
 
-// ReadPlan reads an area's plan for a version or a what-if.
-func ReadPlan(ctx context.Context, area publish.Area, request *pb.GetPlanRequest) (*pb.GetPlanResponse, error) {
+// ReadPlan reads an area's plan for a version or a what-if, and if asked what it was made from.
+func ReadPlan(ctx context.Context, area publish.Area, name string, request *pb.GetPlanRequest) (*pb.GetPlanResponse, error) {
 	response := &pb.GetPlanResponse{}
 	var plan []byte
 	var err error
@@ -97,6 +97,13 @@ func ReadPlan(ctx context.Context, area publish.Area, request *pb.GetPlanRequest
 	}
 	if err == nil {
 		response.Json, err = decompress(plan)
+	}
+	if err != nil || !request.WithInputs {
+		return response, err
+	}
+	sources, err := area.Sources(ctx, response.Version, request.GetWhatIfRun())
+	if err == nil {
+		response.Inputs, err = unpack(ctx, area, name, sources.Brief, sources)
 	}
 	return response, err
 }

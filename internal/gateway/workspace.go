@@ -29,7 +29,6 @@ const (
 	failurePrefix = "failure/"
 )
 
-func inputsKey(run string) string    { return publish.Scratch(run) + "inputs" }
 func resultPrefix(run string) string { return publish.Scratch(run) + "result/" }
 
 func resultKey(run string, id uint64) string { return fmt.Sprintf("%s%016x", resultPrefix(run), id) }
@@ -48,13 +47,13 @@ func joinRun(ctx context.Context, s store.Store, brief *pb.Brief) ([]*records.Re
 	var results []*records.Result
 	err := store.Read(ctx, s,
 		store.Bytes(areaKey, &inputs.AreaGzip), store.Bytes(patchPrefix+brief.Scenario, &inputs.PatchGzip),
-		store.Has(inputsKey(brief.Run), &joined), store.All(store.Under(resultPrefix(brief.Run)), &results))
+		store.Has(publish.InputsKey(brief.Run), &joined), store.All(store.Under(resultPrefix(brief.Run)), &results))
 	if err != nil || joined {
 		return results, err
 	}
 	change := publish.Join(brief.Run)
-	change.If = append(change.If, store.Absent(inputsKey(brief.Run)))
-	change.Put = append(change.Put, store.Record(inputsKey(brief.Run), &inputs))
+	change.If = append(change.If, store.Absent(publish.InputsKey(brief.Run)))
+	change.Put = append(change.Put, store.Record(publish.InputsKey(brief.Run), &inputs))
 	if joined, err = s.Write(ctx, change); err == nil && !joined {
 		err = publish.ErrRunOver // Or else an earlier attempt has landed, and the next will see that.
 	}
@@ -64,12 +63,16 @@ func joinRun(ctx context.Context, s store.Store, brief *pb.Brief) ([]*records.Re
 // readInputs gathers what a worker builds the problem of a run from.
 func readInputs(ctx context.Context, area publish.Area, name string, brief *pb.Brief) (*pb.GetInputsResponse, error) {
 	var inputs *records.Inputs
-	if err := store.Read(ctx, area.Store, store.One(inputsKey(brief.Run), &inputs)); err != nil {
+	if err := store.Read(ctx, area.Store, store.One(publish.InputsKey(brief.Run), &inputs)); err != nil {
 		return nil, err
 	}
 	if inputs == nil {
 		return nil, fmt.Errorf("the inputs of run %q: %w", brief.Run, publish.ErrNotFound)
 	}
+	return unpack(ctx, area, name, brief, inputs)
+}
+
+func unpack(ctx context.Context, area publish.Area, name string, brief *pb.Brief, inputs *records.Inputs) (*pb.GetInputsResponse, error) {
 	var basePlan []byte
 	var err error
 	if brief.BaseVersion != 0 {

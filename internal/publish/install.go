@@ -77,7 +77,8 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 	}
 	var installed uint64
 	var plan []byte
-	err := store.Read(ctx, a.Store, store.Count(installedKey, &installed), store.Bytes(source, &plan))
+	var made sources
+	err := store.Read(ctx, a.Store, append(made.of(version.Key.GetRun()), store.Count(installedKey, &installed), store.Bytes(source, &plan))...)
 	if err != nil || installed+1 != version.Number {
 		return err
 	}
@@ -91,6 +92,7 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 	} else if plan != nil { // Only a restore of this area can have lost it.
 		change.Put = append(change.Put, store.Entry{Key: planKey(version.Number), Value: plan})
 	}
+	made.keepForVersion(&change, version.Number)
 	_, err = a.Store.Write(ctx, change)
 	return err
 }
@@ -99,11 +101,13 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 func (a Area) leave(ctx context.Context, ending *pb.Decisions_Ending) error {
 	run := ending.Run
 	var joined bool
-	var left, whatIfs []string
+	var left, whatIfs, sourced []string
+	var made sources
 	var plan *records.Prepared
 	queries := []store.Query{store.Has(joinedPrefix+run, &joined), store.Names(leftPrefix, &left)}
 	if ending.Evaluated != nil {
 		queries = append(queries, store.One(candidateKey(ending.Evaluated), &plan), store.Names(whatIfPrefix, &whatIfs))
+		queries = append(append(queries, made.of(run)...), store.Names(whatIfSourcesPrefix, &sourced))
 	}
 	if err := store.Read(ctx, a.Store, queries...); err != nil || !joined {
 		return err
@@ -115,6 +119,9 @@ func (a Area) leave(ctx context.Context, ending *pb.Decisions_Ending) error {
 	change.PutRecent(leftPrefix, left, RunsKept, run, nil)
 	if plan != nil {
 		change.PutRecent(whatIfPrefix, whatIfs, RunsKept, run, plan.PlanGzip)
+	}
+	if record := made.record(); record != nil {
+		change.PutRecent(whatIfSourcesPrefix, sourced, RunsKept, run, record)
 	}
 	_, err := a.Store.Write(ctx, change)
 	return err

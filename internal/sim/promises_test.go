@@ -251,7 +251,7 @@ func (p *promises) auditVersion(version uint64) {
 
 func (p *promises) auditPlan(g *group, request *pb.GetPlanRequest, agreed []*pb.Flow, mayBeLost bool) *toy.Plan {
 	var plan toy.Plan
-	response, err := gateway.ReadPlan(ctx, p.world.gateway(g), request)
+	response, err := gateway.ReadPlan(ctx, p.world.gateway(g), g.area, request)
 	if err != nil {
 		if !mayBeLost {
 			p.broken(allOrNone, "%s has no plan for %v: %v", g.area, request, err)

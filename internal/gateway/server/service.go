@@ -81,7 +81,7 @@ func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleReques
 }
 
 func (s *Service) GetPlan(ctx context.Context, request *pb.GetPlanRequest) (*pb.GetPlanResponse, error) {
-	return gateway.ReadPlan(ctx, s.area, request)
+	return gateway.ReadPlan(ctx, s.area, s.node.Area, request)
 }
 
 func (s *Service) GetFailure(ctx context.Context, request *pb.GetFailureRequest) (*pb.GetFailureResponse, error) {

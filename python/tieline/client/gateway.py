@@ -35,6 +35,13 @@ class Gateway(Replicas[GatewayServiceStub]):
     def what_if_plan(self, run_id: str) -> bytes:
         return self._plan(pb.GetPlanRequest(what_if_run=run_id))
 
+    def plan_with_inputs(self, version: int = 0, what_if_run: str = "") -> pb.GetPlanResponse:
+        """A plan, and the files and the brief that it was made from."""
+        request = pb.GetPlanRequest(version=version, with_inputs=True)
+        if what_if_run:
+            request.what_if_run = what_if_run
+        return self.call(lambda stub: stub.GetPlan, request, self._patience_s)
+
     def failure(self, run_id: str) -> str:
         """The text of the error that the area met in a run. The coordinator never sees it."""
         request = pb.GetFailureRequest(run=run_id)

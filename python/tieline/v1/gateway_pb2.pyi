@@ -5,6 +5,7 @@ A gateway's API for its own area's operator. None of this leaves the area."""
 
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
+from tieline.v1 import worker_pb2 as _worker_pb2
 import builtins as _builtins
 import sys
 import typing as _typing
@@ -110,18 +111,22 @@ class GetPlanRequest(_message.Message):
 
     VERSION_FIELD_NUMBER: _builtins.int
     WHAT_IF_RUN_FIELD_NUMBER: _builtins.int
+    WITH_INPUTS_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     """0 asks for the latest."""
     what_if_run: _builtins.str
+    with_inputs: _builtins.bool
+    """Also read what the plan was made from, which is kept for the last 200 of each kind."""
     def __init__(
         self,
         *,
         version: _builtins.int = ...,
         what_if_run: _builtins.str = ...,
+        with_inputs: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["of", b"of", "version", b"version", "what_if_run", b"what_if_run"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["of", b"of", "version", b"version", "what_if_run", b"what_if_run"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["of", b"of", "version", b"version", "what_if_run", b"what_if_run", "with_inputs", b"with_inputs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_of: _TypeAlias = _typing.Literal["version", "what_if_run"]  # noqa: Y015
     _WhichOneofArgType_of: _TypeAlias = _typing.Literal["of", b"of"]  # noqa: Y015
@@ -135,19 +140,23 @@ class GetPlanResponse(_message.Message):
 
     VERSION_FIELD_NUMBER: _builtins.int
     JSON_FIELD_NUMBER: _builtins.int
+    INPUTS_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     """0 for a what-if."""
     json: _builtins.bytes
     """The worker's dispatch document, which has no "version" key of its own."""
+    @_builtins.property
+    def inputs(self) -> _worker_pb2.GetInputsResponse: ...
     def __init__(
         self,
         *,
         version: _builtins.int = ...,
         json: _builtins.bytes = ...,
+        inputs: _worker_pb2.GetInputsResponse | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["inputs", b"inputs"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["json", b"json", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["inputs", b"inputs", "json", b"json", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

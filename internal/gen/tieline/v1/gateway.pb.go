@@ -227,7 +227,9 @@ type GetPlanRequest struct {
 	//
 	//	*GetPlanRequest_Version
 	//	*GetPlanRequest_WhatIfRun
-	Of            isGetPlanRequest_Of `protobuf_oneof:"of"`
+	Of isGetPlanRequest_Of `protobuf_oneof:"of"`
+	// Also read what the plan was made from, which is kept for the last 200 of each kind.
+	WithInputs    bool `protobuf:"varint,3,opt,name=with_inputs,json=withInputs,proto3" json:"with_inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +289,13 @@ func (x *GetPlanRequest) GetWhatIfRun() string {
 	return ""
 }
 
+func (x *GetPlanRequest) GetWithInputs() bool {
+	if x != nil {
+		return x.WithInputs
+	}
+	return false
+}
+
 type isGetPlanRequest_Of interface {
 	isGetPlanRequest_Of()
 }
@@ -309,7 +318,8 @@ type GetPlanResponse struct {
 	// 0 for a what-if.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The worker's dispatch document, which has no "version" key of its own.
-	Json          []byte `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
+	Json          []byte             `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
+	Inputs        *GetInputsResponse `protobuf:"bytes,3,opt,name=inputs,proto3" json:"inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +364,13 @@ func (x *GetPlanResponse) GetVersion() uint64 {
 func (x *GetPlanResponse) GetJson() []byte {
 	if x != nil {
 		return x.Json
+	}
+	return nil
+}
+
+func (x *GetPlanResponse) GetInputs() *GetInputsResponse {
+	if x != nil {
+		return x.Inputs
 	}
 	return nil
 }
@@ -451,7 +468,7 @@ var File_tieline_v1_gateway_proto protoreflect.FileDescriptor
 const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18tieline/v1/gateway.proto\x12\n" +
-	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\"]\n" +
+	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/worker.proto\"]\n" +
 	"\x0fLoadAreaRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x12\x1a\n" +
@@ -461,14 +478,17 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x0eGetAreaRequest\"A\n" +
 	"\x0fGetAreaResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
-	"\x04json\x18\x02 \x01(\fR\x04json\"T\n" +
+	"\x04json\x18\x02 \x01(\fR\x04json\"u\n" +
 	"\x0eGetPlanRequest\x12\x1a\n" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x12 \n" +
-	"\vwhat_if_run\x18\x02 \x01(\tH\x00R\twhatIfRunB\x04\n" +
-	"\x02of\"?\n" +
+	"\vwhat_if_run\x18\x02 \x01(\tH\x00R\twhatIfRun\x12\x1f\n" +
+	"\vwith_inputs\x18\x03 \x01(\bR\n" +
+	"withInputsB\x04\n" +
+	"\x02of\"v\n" +
 	"\x0fGetPlanResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04json\x18\x02 \x01(\fR\x04json\"%\n" +
+	"\x04json\x18\x02 \x01(\fR\x04json\x125\n" +
+	"\x06inputs\x18\x03 \x01(\v2\x1d.tieline.v1.GetInputsResponseR\x06inputs\"%\n" +
 	"\x11GetFailureRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"(\n" +
 	"\x12GetFailureResponse\x12\x12\n" +
@@ -507,29 +527,31 @@ var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*GetPlanResponse)(nil),     // 5: tieline.v1.GetPlanResponse
 	(*GetFailureRequest)(nil),   // 6: tieline.v1.GetFailureRequest
 	(*GetFailureResponse)(nil),  // 7: tieline.v1.GetFailureResponse
-	(*GetScheduleRequest)(nil),  // 8: tieline.v1.GetScheduleRequest
-	(*GetStatusRequest)(nil),    // 9: tieline.v1.GetStatusRequest
-	(*GetScheduleResponse)(nil), // 10: tieline.v1.GetScheduleResponse
-	(*GetStatusResponse)(nil),   // 11: tieline.v1.GetStatusResponse
+	(*GetInputsResponse)(nil),   // 8: tieline.v1.GetInputsResponse
+	(*GetScheduleRequest)(nil),  // 9: tieline.v1.GetScheduleRequest
+	(*GetStatusRequest)(nil),    // 10: tieline.v1.GetStatusRequest
+	(*GetScheduleResponse)(nil), // 11: tieline.v1.GetScheduleResponse
+	(*GetStatusResponse)(nil),   // 12: tieline.v1.GetStatusResponse
 }
 var file_tieline_v1_gateway_proto_depIdxs = []int32{
-	0,  // 0: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
-	2,  // 1: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
-	8,  // 2: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	4,  // 3: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
-	6,  // 4: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
-	9,  // 5: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	1,  // 6: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
-	3,  // 7: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
-	10, // 8: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	5,  // 9: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
-	7,  // 10: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
-	11, // 11: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	6,  // [6:12] is the sub-list for method output_type
-	0,  // [0:6] is the sub-list for method input_type
-	0,  // [0:0] is the sub-list for extension type_name
-	0,  // [0:0] is the sub-list for extension extendee
-	0,  // [0:0] is the sub-list for field type_name
+	8,  // 0: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
+	0,  // 1: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
+	2,  // 2: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
+	9,  // 3: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	4,  // 4: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
+	6,  // 5: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
+	10, // 6: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	1,  // 7: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
+	3,  // 8: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
+	11, // 9: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	5,  // 10: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
+	7,  // 11: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
+	12, // 12: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	7,  // [7:13] is the sub-list for method output_type
+	1,  // [1:7] is the sub-list for method input_type
+	1,  // [1:1] is the sub-list for extension type_name
+	1,  // [1:1] is the sub-list for extension extendee
+	0,  // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_gateway_proto_init() }
@@ -538,6 +560,7 @@ func file_tieline_v1_gateway_proto_init() {
 		return
 	}
 	file_tieline_v1_coordinator_proto_init()
+	file_tieline_v1_worker_proto_init()
 	file_tieline_v1_gateway_proto_msgTypes[4].OneofWrappers = []any{
 		(*GetPlanRequest_Version)(nil),
 		(*GetPlanRequest_WhatIfRun)(nil),

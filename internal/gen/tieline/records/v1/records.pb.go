@@ -532,9 +532,11 @@ func (x *Login) GetExpires() *timestamppb.Timestamp {
 
 // Inputs are the private files that a run started with, gzipped.
 type Inputs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AreaGzip      []byte                 `protobuf:"bytes,1,opt,name=area_gzip,json=areaGzip,proto3" json:"area_gzip,omitempty"`
-	PatchGzip     []byte                 `protobuf:"bytes,2,opt,name=patch_gzip,json=patchGzip,proto3" json:"patch_gzip,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AreaGzip  []byte                 `protobuf:"bytes,1,opt,name=area_gzip,json=areaGzip,proto3" json:"area_gzip,omitempty"`
+	PatchGzip []byte                 `protobuf:"bytes,2,opt,name=patch_gzip,json=patchGzip,proto3" json:"patch_gzip,omitempty"`
+	// Set once the run is over, and they are kept as the sources of its plan.
+	Brief         *v1.Brief `protobuf:"bytes,3,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +581,13 @@ func (x *Inputs) GetAreaGzip() []byte {
 func (x *Inputs) GetPatchGzip() []byte {
 	if x != nil {
 		return x.PatchGzip
+	}
+	return nil
+}
+
+func (x *Inputs) GetBrief() *v1.Brief {
+	if x != nil {
+		return x.Brief
 	}
 	return nil
 }
@@ -761,11 +770,12 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\aearlier\x18\x03 \x01(\v2\x14.tieline.v1.ProgressR\aearlier\"h\n" +
 	"\x05Login\x12)\n" +
 	"\x10certificates_der\x18\x01 \x03(\fR\x0fcertificatesDer\x124\n" +
-	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"D\n" +
+	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"m\n" +
 	"\x06Inputs\x12\x1b\n" +
 	"\tarea_gzip\x18\x01 \x01(\fR\bareaGzip\x12\x1d\n" +
 	"\n" +
-	"patch_gzip\x18\x02 \x01(\fR\tpatchGzip\"\xb0\x01\n" +
+	"patch_gzip\x18\x02 \x01(\fR\tpatchGzip\x12'\n" +
+	"\x05brief\x18\x03 \x01(\v2\x11.tieline.v1.BriefR\x05brief\"\xb0\x01\n" +
 	"\x06Result\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -813,8 +823,9 @@ var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*v1.Price)(nil),              // 18: tieline.v1.Price
 	(*v1.Flow)(nil),               // 19: tieline.v1.Flow
 	(*v1.Progress)(nil),           // 20: tieline.v1.Progress
-	(*v1.Answer)(nil),             // 21: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 22: tieline.v1.Holding
+	(*v1.Brief)(nil),              // 21: tieline.v1.Brief
+	(*v1.Answer)(nil),             // 22: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 23: tieline.v1.Holding
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
 	13, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
@@ -830,13 +841,14 @@ var file_tieline_records_v1_records_proto_depIdxs = []int32{
 	20, // 10: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
 	20, // 11: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
 	16, // 12: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	21, // 13: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	22, // 14: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	21, // 13: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	22, // 14: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	23, // 15: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }

@@ -1,0 +1,63 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/store"
+)
+
+// A plan's sources are the files and the brief that it was made from. An area keeps those of its
+// last RunsKept versions and what-ifs, so that it can price a plan after newer forecasts are in.
+
+const whatIfSourcesPrefix = "what-if-sources/"
+
+func sourcesKey(number uint64) string { return fmt.Sprintf("sources/%012d", number) }
+
+// InputsKey has an open run's own copy of the area's files.
+func InputsKey(run string) string { return Scratch(run) + "inputs" }
+
+// briefKey has the brief of the plan that an open run prepared last.
+func briefKey(run string) string { return Scratch(run) + "brief" }
+
+// sources gathers them from an open run, as part of a larger read.
+type sources struct {
+	inputs *records.Inputs
+	brief  *pb.Brief
+}
+
+func (s *sources) of(run string) []store.Query {
+	return []store.Query{store.One(InputsKey(run), &s.inputs), store.One(briefKey(run), &s.brief)}
+}
+
+// record returns nil if the area has lost them in a restore, or had no part in the run.
+func (s *sources) record() []byte {
+	if s.inputs == nil || s.brief == nil {
+		return nil
+	}
+	s.inputs.Brief = s.brief
+	return store.Record("", s.inputs).Value
+}
+
+func (s *sources) keepForVersion(change *store.Change, number uint64) {
+	if record := s.record(); record != nil {
+		change.Put = append(change.Put, store.Entry{Key: sourcesKey(number), Value: record})
+	}
+	if number > RunsKept {
+		change.Delete = append(change.Delete, store.Key(sourcesKey(number-RunsKept)))
+	}
+}
+
+// Sources reads those of an installed version, or if a run is named, of that evaluated what-if.
+func (a Area) Sources(ctx context.Context, number uint64, whatIfRun string) (inputs *records.Inputs, err error) {
+	key := sourcesKey(number)
+	if whatIfRun != "" {
+		key = whatIfSourcesPrefix + whatIfRun
+	}
+	if err = store.Read(ctx, a.Store, store.One(key, &inputs)); err == nil && inputs == nil {
+		err = fmt.Errorf("the files behind this plan (those of the last %d are kept): %w", RunsKept, ErrNotFound)
+	}
+	return inputs, err
+}
