@@ -77,7 +77,7 @@ proto: go ## Regenerate the Go and Python code from proto/
 	$(call generate,.)
 
 requirements: ## Pin the dependencies in pyproject.toml (needs uv)
-	uv pip compile pyproject.toml --extra dev --extra pglib --python-version 3.11 \
+	uv pip compile pyproject.toml --extra analysis --extra dev --extra pglib --python-version 3.11 \
 		--no-header --no-annotate --quiet --output-file requirements.txt
 
 clean: ## Remove all that was installed or built

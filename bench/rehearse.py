@@ -34,7 +34,7 @@ def parse_arguments() -> argparse.Namespace:
         metavar="SECONDS",
         help="when the floors of the named areas begin to apply",
     )
-    parser.add_argument("--plot", type=Path, metavar="PNG", help="needs the extra `plots`")
+    parser.add_argument("--plot", type=Path, metavar="PNG")
     return parser.parse_args()
 
 

@@ -5,7 +5,9 @@ intraday run the whole past, are already folded in. Numbers such as (15) are equ
 pglib-uc's MODEL.pdf.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+
+import numpy as np
 
 from tieline.arrays import Bools, Floats
 
@@ -98,3 +100,16 @@ class AreaProblem:
     units: tuple[Unit, ...]
     renewables: tuple[Renewable, ...]
     ties: tuple[TieEnd, ...]  # sorted by name
+
+
+def without_costs(problem: AreaProblem) -> AreaProblem:
+    """The same limits, for a question of what is possible."""
+    units = tuple(
+        replace(
+            unit,
+            curve_cost=np.zeros_like(unit.curve_cost),
+            startups=tuple(replace(startup, cost=0.0) for startup in unit.startups),
+        )
+        for unit in problem.units
+    )
+    return replace(problem, units=units)

@@ -11,7 +11,7 @@ from tieline.area.assemble import assemble_plan
 from tieline.area.build import build_problem
 from tieline.area.dive import SHORT_MW, Diver
 from tieline.area.inputs import AreaInputs
-from tieline.area.problem import AreaProblem, InfeasibleAreaError
+from tieline.area.problem import AreaProblem, InfeasibleAreaError, without_costs
 from tieline.area.replies import round_up, solved
 from tieline.area.revision import polish, recommit, recommit_exactly
 from tieline.area.rounding import Rounder
@@ -100,9 +100,7 @@ class Responder:
     def _reach(self, task: Task, state: State) -> FinishJobRequest:
         direction = self._terms.table(task.multipliers)
         # A MW of shortfall counts for more than any MW of export, so it is a last resort.
-        least = choose_solver(self._solver_name)(_without_costs(self._problem)).bound(
-            direction, 100
-        )
+        least = choose_solver(self._solver_name)(without_costs(self._problem)).bound(direction, 100)
         excess_mw = least - float(np.vdot(direction, self._terms.table(task.targets_mw)))
         return solved(state, Answer(excess_mw=excess_mw))
 
@@ -182,18 +180,6 @@ class Responder:
             short=short.tolist() if short.any() else [],
         )
         return solved(state, answer)
-
-
-def _without_costs(problem: AreaProblem) -> AreaProblem:
-    units = tuple(
-        replace(
-            unit,
-            curve_cost=np.zeros_like(unit.curve_cost),
-            startups=tuple(replace(startup, cost=0.0) for startup in unit.startups),
-        )
-        for unit in problem.units
-    )
-    return replace(problem, units=units)
 
 
 def _failure(status: Answer.Status.ValueType, text: str) -> FinishJobRequest:

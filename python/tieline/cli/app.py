@@ -1,8 +1,10 @@
 """The commands, in the order in which the help lists them."""
 
+from collections.abc import Callable
+
 import typer
 
-from tieline.cli import demo, nodes, runs, schedules, studies
+from tieline.cli import demo, nodes, runs, schedules, studies, views
 
 app = typer.Typer(
     help="Independent grid operators agree on one jointly cheapest schedule.",
@@ -12,10 +14,12 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 
-for panel, commands in {
-    "Runs and schedules": (runs.run, schedules.schedule, runs.runs, runs.cancel),
+PANELS: dict[str, tuple[Callable[..., None], ...]] = {
+    "Runs": (runs.run, runs.follow, runs.runs, runs.cancel),
+    "Schedules": (schedules.schedule, views.diff, views.export, views.report),
     "Clusters": (nodes.up, nodes.status, nodes.load, nodes.down, nodes.worker, demo.demo),
     "Studies": (studies.generate, studies.validate, studies.check, studies.central),
-}.items():
+}
+for panel, commands in PANELS.items():
     for command in commands:
         app.command(rich_help_panel=panel)(command)

@@ -1,15 +1,19 @@
 """`demo`."""
 
 import signal
+import sys
+from contextlib import redirect_stdout
 from datetime import timedelta
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from typer import Exit
 
-from tieline.cli.exits import Status
-from tieline.cli.outcome import summary_of
-from tieline.cli.runs import follow
+from tieline.cli import options
+from tieline.cli.exits import Status, tell
+from tieline.cli.outcome import report_of, summary_of
+from tieline.cli.runs import await_outcome
 from tieline.client import Coordinator, results
 from tieline.cluster import Settings
 
@@ -17,30 +21,34 @@ GENERATORS = (20, 40)
 DEADLINE = timedelta(minutes=15)
 
 
-def demo() -> None:
+def demo(as_json: options.Json = False) -> None:
     """Start a cluster, commit a schedule for twelve small areas, show it, and stop."""
     from tieline import generate
     from tieline.cli import screen, studies
     from tieline.cluster import lifecycle
 
+    commentary = sys.stderr if as_json else sys.stdout
+    say = partial(print, file=commentary, flush=True)
     # However we are told to stop, the cluster must stop too.
     for number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.default_int_handler)
     with TemporaryDirectory(prefix="tieline-demo-") as scratch:
         study, folder, out = (Path(scratch, name) for name in ("study", "cluster", "result"))
-        print(f"Generating twelve areas of {GENERATORS[0]} to {GENERATORS[1]} units.", flush=True)
+        say(f"Generating twelve areas of {GENERATORS[0]} to {GENERATORS[1]} units.")
         generate.generate(study, generate.Settings(generators=GENERATORS))
-        print("Starting 13 groups of three replicas, and a worker for each area.", flush=True)
+        say("Starting 13 groups of three replicas, and a worker for each area.")
         with (
             lifecycle.running(folder, Settings(str(study))) as cluster,
             Coordinator(cluster.endpoint()) as coordinator,
         ):
-            print("Agreeing on the flows of 30 ties in 48 periods.", flush=True)
-            run = follow(coordinator, coordinator.submit(DEADLINE))
-            if run.version:
+            say("Agreeing on the flows of 30 ties in 48 periods.")
+            run = await_outcome(coordinator, coordinator.submit(DEADLINE))
+            if run.version and not as_json:
                 screen.show_schedule(coordinator.schedule())
+            if run.version:
                 results.save_run(cluster.access(), run, out)
-        print(summary_of(run))
+        tell(summary_of(run), report_of(run), as_json=as_json)
         if not run.version:
             raise Exit(Status.REFUSED)
-        studies.check(study, out)
+        with redirect_stdout(commentary):
+            studies.check(study, out)

@@ -1,7 +1,8 @@
-"""Exit statuses, and the errors that lead to them."""
+"""How a command ends: its last words, its exit status, and the errors that lead to each."""
 
 import json
 import logging
+from collections.abc import Mapping
 from enum import IntEnum
 
 from tieline.client import BadRequestError, UnavailableError
@@ -26,6 +27,11 @@ def status_of(error: Exception) -> Status | None:
     from tieline.study import InputError
 
     return Status.BAD_INPUT if isinstance(error, InputError) else None
+
+
+def tell(text: str, facts: Mapping[str, object], *, as_json: bool) -> None:
+    """Prints a command's result, for a person or for a program."""
+    print(json.dumps(facts) if as_json else text)
 
 
 def report(error: Exception, *, as_json: bool) -> None:

@@ -7,8 +7,8 @@ from typing import Annotated
 from typer import Argument, Exit, Option
 
 from tieline.cli import options
-from tieline.cli.exits import Status
-from tieline.client import BadRequestError
+from tieline.cli.exits import Status, tell
+from tieline.client import Access, BadRequestError
 from tieline.cluster import Cluster, Settings, loading
 
 
@@ -24,6 +24,7 @@ def up(
     solver: Annotated[
         str, Option(metavar="NAME", help="columns, plain or MODULE:CLASS.")
     ] = "default",
+    as_json: options.Json = False,
 ) -> None:
     """Start a whole cluster on this machine, or those of its nodes that are down."""
     from tieline.cluster import lifecycle
@@ -33,56 +34,69 @@ def up(
     floors_s = options.solve_floors(solve_floor or [])
     settings = Settings(str(study.resolve()), replicas, workers, solver, floors_s)
     cluster = lifecycle.up(folder, settings)
-    print(f"{len(cluster.nodes)} nodes are running. {folder / 'cluster.json'} lists them.")
+    tell(
+        f"{len(cluster.nodes)} nodes are running. {folder / 'cluster.json'} lists them.",
+        {"nodes": len(cluster.nodes), "areas": cluster.areas},
+        as_json=as_json,
+    )
 
 
 def status(folder: options.Dir, as_json: options.Json = False) -> None:
-    """Show how every node is. The exit status is 4 if the cluster cannot take a run."""
-    from tieline.cluster import processes
-    from tieline.cluster.survey import survey
+    """Show the cluster's health. The exit status is 4 if it cannot take a run."""
+    from tieline.cli import health
 
-    cluster = Cluster.open(folder)
-    seen = survey(cluster, processes.find(cluster.nodes))
-    obstacles = [obstacle.text for obstacle in seen.obstacles()]
-    nodes = [
-        {
-            "name": node.name,
-            "role": node.role,
-            "area": node.area,
-            "pid": seen.pids.get(node.name),
-            "address": node.api,
-            "state": seen.trouble(node) or ("leader" if seen.leads(node) else "ready"),
-        }
-        for node in cluster.nodes
-    ]
+    if Cluster.is_in(folder):
+        seen = health.of_local(Cluster.open(folder))
+    else:
+        seen = health.from_afar(Access.open(folder))
     if as_json:
-        print(json.dumps({"nodes": nodes, "obstacles": obstacles}))
+        print(json.dumps({"nodes": seen.nodes, "obstacles": seen.obstacles}))
     else:
         from tieline.cli import screen
 
-        screen.show_table(nodes, ["name", "pid", "address", "state"])
-        print("\n".join(obstacles) or "The cluster can take a run.")
-    raise Exit(Status.UNAVAILABLE if obstacles else Status.DONE)
+        shown = ("name", "pid", "address", "state")
+        screen.show_table(seen.nodes, [key for key in shown if any(n[key] for n in seen.nodes)])
+        print("\n".join(seen.obstacles) or "The cluster can take a run.")
+    raise Exit(Status.UNAVAILABLE if seen.obstacles else Status.DONE)
 
 
-def load(folder: options.Dir) -> None:
-    """Load what has changed in the cluster's study. Runs under way keep what they began with."""
-    cluster = Cluster.open(folder)
-    if revision := loading.changed_study(cluster):
-        loading.load_revision(cluster, revision)
-    loading.load_scenarios(cluster)
-    print(f"The cluster is up to date with {cluster.settings.study}.")
+def load(
+    folder: options.Dir,
+    study: Annotated[
+        Path | None,
+        Argument(metavar="[STUDY]", help="The files to load. A local cluster knows its own."),
+    ] = None,
+    as_json: options.Json = False,
+) -> None:
+    """Load a study's files, as far as our keys reach. Runs under way keep what they began with."""
+    if Cluster.is_in(folder):
+        cluster = Cluster.open(folder)
+        if study and str(study.resolve()) != cluster.settings.study:
+            raise BadRequestError(f"{study}: this cluster's study is {cluster.settings.study}")
+        if revision := loading.changed_study(cluster):
+            loading.load_revision(cluster, revision)
+        loading.load_scenarios(cluster)
+        study, parts = Path(cluster.settings.study), ["grid", *cluster.areas]
+    elif study:
+        parts = loading.load_own_part(Access.open(folder), study)
+    else:
+        raise BadRequestError("STUDY: is needed, because --dir is not a local cluster")
+    text = f"Up to date with {study}, scenarios included: {', '.join(parts)}."
+    tell(text, {"study": str(study), "loaded": parts}, as_json=as_json)
 
 
-def down(folder: options.Dir) -> None:
+def down(folder: options.Dir, as_json: options.Json = False) -> None:
     """Stop every node. A later `up` brings the cluster back with all its versions."""
     from tieline.cluster import lifecycle
 
     lifecycle.down(Cluster.open(folder))
-    print("Every node has stopped.")
+    tell("Every node has stopped.", {"stopped": True}, as_json=as_json)
 
 
-def worker(config: Annotated[Path, Argument(help="The worker's configuration file.")]) -> None:
+def worker(
+    config: Annotated[Path, Argument(help="The worker's configuration file.")],
+    _: Annotated[bool, Option("--json", help="Print an error as JSON. The log always is.")] = False,
+) -> None:
     """Run one worker in the foreground."""
     from tieline.worker.config import WorkerConfig
     from tieline.worker.logs import log_as_json

@@ -25,6 +25,10 @@ Scenario = Annotated[str, Option(metavar="NAME", help="Apply this scenario's pat
 Out = Annotated[Path | None, Option(metavar="RESULT", help="Write the result folder here.")]
 Json = Annotated[bool, Option("--json", help="Print one JSON object.")]
 
+Area = Annotated[
+    str | None, Option(metavar="NAME", help="By default the one whose keys are in --dir.")
+]
+
 _UNITS_S = {"ms": 0.001, "s": 1, "m": 60, "h": 3600}
 _AMOUNT = re.compile(r"(\d+\.?\d*|\.\d+)(ms|s|m|h)")
 _LONGEST_S = timedelta(days=366).total_seconds()

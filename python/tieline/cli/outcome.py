@@ -18,6 +18,11 @@ def report_of(run: Run) -> dict[str, object]:
     return {
         "run": run.id,
         "key": run.request.key,
+        "submitted": run.submitted.ToJsonString(),
+        "scenario": run.request.scenario or None,
+        "from_period": run.request.from_period,
+        "what_if": run.request.what_if,
+        "stage": None if run.outcome else stage_of(run),
         "outcome": outcome_of(run),
         "refusal": _word(Run.Refusal.Name(run.refusal)) if run.refusal else None,
         "reason": run.reason or None,

@@ -1,4 +1,4 @@
-"""`run`, `runs` and `cancel`."""
+"""`run`, `follow`, `runs` and `cancel`."""
 
 import json
 import logging
@@ -45,15 +45,25 @@ def run(
         submitted = coordinator.submit(
             time_allowed, scenario=scenario, from_period=from_period, what_if=what_if, key=key
         )
-        try:
-            if out:
-                import_module("tieline.study")  # slow, so do it while the run is under way
-            decided = follow(coordinator, submitted)
-        except KeyboardInterrupt:
-            raise UnavailableError(
-                f"run {submitted.id} goes on. Follow it with --key {submitted.request.key}, "
-                "or stop it with `tieline cancel`"
-            ) from None
+        decided = _see_through(coordinator, submitted, out)
+    _conclude(decided, *_collect(access, decided, out), as_json=as_json)
+
+
+def follow(
+    folder: options.Dir,
+    run_id: Annotated[
+        str | None, Argument(metavar="[RUN]", help="By default the newest run.")
+    ] = None,
+    out: options.Out = None,
+    as_json: options.Json = False,
+) -> None:
+    """Follow a run that someone else started, and end as `run` would."""
+    options.check_out(out)
+    access = Access.open(folder)
+    with Coordinator(access.endpoint()) as coordinator:
+        if not (run_id := run_id or next((run.id for run in coordinator.runs(1)), None)):
+            raise BadRequestError("no run has been submitted")
+        decided = _see_through(coordinator, coordinator.run(run_id), out)
     _conclude(decided, *_collect(access, decided, out), as_json=as_json)
 
 
@@ -87,7 +97,7 @@ def cancel(
     _conclude(decided, Status.REFUSED, too_late, as_json=as_json)
 
 
-def follow(coordinator: Coordinator, submitted: Run) -> Run:
+def await_outcome(coordinator: Coordinator, submitted: Run) -> Run:
     """Waits for the outcome, showing the run's progress if someone is watching."""
     if not sys.stderr.isatty():
         return coordinator.follow(submitted)
@@ -95,6 +105,18 @@ def follow(coordinator: Coordinator, submitted: Run) -> Run:
 
     with screen.live_progress() as watch:
         return coordinator.follow(submitted, watch)
+
+
+def _see_through(coordinator: Coordinator, run: Run, out: Path | None) -> Run:
+    try:
+        if out:
+            import_module("tieline.study")  # slow, so do it while the run is under way
+        return await_outcome(coordinator, run)
+    except KeyboardInterrupt:
+        raise UnavailableError(
+            f"run {run.id} goes on. Return to it with `tieline follow`, or with "
+            f"--key {run.request.key}; stop it with `tieline cancel`"
+        ) from None
 
 
 def _collect(access: Access, decided: Run, out: Path | None) -> tuple[Status, str]:

@@ -7,9 +7,10 @@ from datetime import UTC
 
 from rich import box
 from rich.console import Console
-from rich.table import Table
+from rich.table import Column, Table
 from rich.text import Text
 
+from tieline.api.difference import Change
 from tieline.cli.outcome import outcome_of, stage_of
 from tieline.client.coordinator import seconds_left, seconds_taken
 from tieline.v1.coordinator_pb2 import Run, Schedule
@@ -27,6 +28,34 @@ def show_table(rows: Sequence[Mapping[str, object]], columns: Sequence[str]) -> 
     for row in rows:
         table.add_row(*(Text("" if row[name] is None else str(row[name])) for name in columns))
     _console().print(table)
+
+
+def show_figures(
+    names: Sequence[str], figures: Sequence[str], rows: Sequence[Sequence[str]]
+) -> None:
+    """Some columns of names, and then some of figures. No rows make no table."""
+    table = Table(*names, *(Column(name, justify="right") for name in figures), box=box.SIMPLE_HEAD)
+    for row in rows:
+        table.add_row(*map(Text, row))
+    if rows:
+        _console().print(table)
+
+
+def show_changes(changes: Sequence[Change]) -> None:
+    show_figures(
+        ["tie"],
+        ["periods changed", "largest, MW", "in period", "net, MWh"],
+        [
+            (
+                change.tie,
+                str(change.periods_changed),
+                f"{change.largest_mw:+,.1f}",
+                str(change.largest_in_period),
+                f"{change.net_mwh:+,.0f}",
+            )
+            for change in changes
+        ],
+    )
 
 
 def show_runs(runs: Sequence[Run]) -> None:

@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 from typer import Argument, Exit, Option
 
 from tieline.cli import options
-from tieline.cli.exits import Status
+from tieline.cli.exits import Status, tell
 from tieline.client import BadRequestError
 
 _SHOWN_VIOLATIONS = 20
@@ -16,14 +16,14 @@ _SHOWN_VIOLATIONS = 20
 
 def generate(
     out: Annotated[Path, Argument(metavar="OUT", help="The folder to write.")],
-    areas: int = 12,
+    areas: Annotated[int, Option(help="How many areas.")] = 12,
     generators: Annotated[
         str, Option(metavar="LOW:HIGH", help="Thermal units in each area.")
     ] = "300:800",
     ties: Annotated[int | None, Option(help="By default 30 for every twelve areas.")] = None,
-    periods: int = 48,
-    seed: int = 1,
-    period_minutes: float = 60,
+    periods: Annotated[int, Option(help="In the horizon.")] = 48,
+    seed: Annotated[int, Option(help="The same seed gives the same files.")] = 1,
+    period_minutes: Annotated[float, Option(help="The length of a period.")] = 60,
     networks: Annotated[
         Literal["none", "some", "all"], Option(help="Which areas get a DC network.")
     ] = "some",
@@ -33,6 +33,7 @@ def generate(
         Literal["synthetic", "pglib", "ferc", "ca", "rts_gmlc"],
         Option(help="Made-up units, or real ones from all or one part of pglib-uc."),
     ] = "synthetic",
+    as_json: options.Json = False,
 ) -> None:
     """Write a seeded synthetic study that has a feasible schedule."""
     from tieline import generate as generator
@@ -50,22 +51,35 @@ def generate(
         fleet=generator.Fleet(fleet),
     )
     study = generator.generate(out, settings)
-    print(
-        f"{out}: {areas} areas, {len(study.grid['ties'])} ties and {periods} periods. "
-        f"Scenarios: {', '.join(study.scenarios) or 'none'}."
+    ties, scenarios = len(study.grid["ties"]), list(study.scenarios)
+    tell(
+        f"{out}: {areas} areas, {ties} ties and {periods} periods. "
+        f"Scenarios: {', '.join(scenarios) or 'none'}.",
+        {"areas": areas, "ties": ties, "periods": periods, "scenarios": scenarios},
+        as_json=as_json,
     )
 
 
-def validate(study: options.StudyFolder) -> None:
-    """Check a study's files, and every scenario's."""
+def validate(
+    study: options.StudyFolder,
+    area: Annotated[
+        str | None, Option(metavar="NAME", help="Check the grid and this area's files alone.")
+    ] = None,
+    as_json: options.Json = False,
+) -> None:
+    """Check a study's files, and every scenario's. It needs no cluster."""
     from tieline.study import load_study, scenario_names
 
-    grid, scenarios = load_study(study).grid, scenario_names(study)
+    only = None if area is None else [area]
+    loaded, scenarios = load_study(study, only=only), scenario_names(study)
     for scenario in scenarios:
-        load_study(study, scenario)
-    print(
-        f"{study} is valid: {len(grid.areas)} areas, {len(grid.ties)} ties, "
-        f"{grid.periods} periods and {len(scenarios)} scenarios."
+        load_study(study, scenario, only)
+    areas, ties, periods = len(loaded.areas), len(loaded.grid.ties), loaded.grid.periods
+    tell(
+        f"{study} is valid: {area or f'{areas} areas'}, {ties} ties, "
+        f"{periods} periods and {len(scenarios)} scenarios.",
+        {"valid": True, "areas": areas, "ties": ties, "periods": periods, "scenarios": scenarios},
+        as_json=as_json,
     )
 
 
@@ -104,7 +118,7 @@ def central(
     scenario: options.Scenario = "",
     time_limit: Annotated[str, Option(metavar="TIME", help="Stop searching after this.")] = "600s",
     gap: Annotated[float, Option(min=0, max=1, help="Stop at this proven relative gap.")] = 1e-4,
-    threads: Annotated[int, Option(min=1)] = 1,
+    threads: Annotated[int, Option(min=1, help="For the search.")] = 1,
     relax: Annotated[bool, Option("--relax", help="Find only the relaxation's bound.")] = False,
     start: Annotated[
         Path | None, Option(metavar="RESULT", help="Begin from this result's commitment.")

@@ -77,6 +77,10 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
                 raise _unknown_outcome(run.request, error) from None
         return run
 
+    def run(self, run_id: str) -> pb.Run:
+        request = pb.GetRunRequest(run=run_id)
+        return self.call(lambda stub: stub.GetRun, request, self._patience_s).run
+
     def cancel(self, run_id: str) -> pb.Run:
         """Refuses the run, unless it already has an outcome."""
         request = pb.CancelRunRequest(run=run_id)

@@ -13,7 +13,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from tieline.client import BadRequestError, Coordinator
+from tieline.client import Access, BadRequestError, Coordinator, Gateway
 from tieline.client.results import ask_gateways
 from tieline.cluster import files
 from tieline.cluster.layout import Cluster
@@ -110,6 +110,24 @@ def load_scenario(cluster: Cluster, name: str) -> None:
             coordinator.load_grid(revision.study.grid.message(), name)
         loaded.scenarios[name] = revision.digest
         loaded.write(cluster)
+
+
+def load_own_part(access: Access, folder: Path) -> list[str]:
+    """Loads an area's files or else the grid, with every scenario, and says which it was."""
+    from tieline.study import load_study, scenario_names
+
+    # Bad input must be found before anything is loaded.
+    studies = [load_study(folder, name, access.areas) for name in [None, *scenario_names(folder)]]
+    for area in access.areas:
+        with Gateway(access.endpoint(area)) as gateway:
+            for study in studies:
+                contents = study.patch_json if study.scenario else study.area_json
+                gateway.load_area(contents[area], study.scenario)
+    if not access.areas:
+        with Coordinator(access.endpoint()) as coordinator:
+            for study in studies:
+                coordinator.load_grid(study.grid.message(), study.scenario)
+    return access.areas or ["grid"]
 
 
 def _is_loaded(cluster: Cluster, scenario: str) -> bool:

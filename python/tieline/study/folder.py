@@ -1,5 +1,6 @@
 """A study: every operator's files side by side in one folder."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -49,14 +50,20 @@ def scenario_names(folder: Path) -> list[str]:
     return sorted(path.name for path in folder.glob("scenarios/[!.]*") if path.is_dir())
 
 
-def load_study(folder: Path, scenario: str | None = None) -> Study:
-    """Read and check a study, or raise InputError."""
+def load_study(
+    folder: Path, scenario: str | None = None, only: Sequence[str] | None = None
+) -> Study:
+    """Read and check a study, or the part that concerns `only` some areas, or raise InputError."""
     patches = _read_patches(folder, scenario) if scenario else {}
     grid = parse_grid(Source.read(folder / "grid.json"), patches.pop("grid.json", None))
     areas, area_json, patch_json = {}, {}, {}
+    for name in set(only or ()) - set(grid.areas):
+        raise InputError(str(folder / "grid.json"), "areas", f"does not list {name!r}")
     for name in grid.areas:
-        file = f"areas/{name}.json"
-        source, patch = Source.read(folder / file), patches.pop(file, None)
+        patch = patches.pop(file := f"areas/{name}.json", None)
+        if only is not None and name not in only:
+            continue
+        source = Source.read(folder / file)
         areas[name] = parse_area_sources(_brief(grid, name), source, patch)
         area_json[name] = source.content
         patch_json[name] = patch.content if patch else b""

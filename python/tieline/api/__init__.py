@@ -1,0 +1,9 @@
+"""Tieline for a script or a notebook. docs/python.md describes it.
+
+pandas, matplotlib and the solvers are imported only by the methods that use them.
+"""
+
+from tieline.api.client import Client, RefusedError
+from tieline.api.schedule import Schedule
+
+__all__ = ["Client", "RefusedError", "Schedule"]

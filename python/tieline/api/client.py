@@ -1,0 +1,88 @@
+"""The service, as the holder of one folder of keys can use it."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import timedelta
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import TYPE_CHECKING, Self
+
+from tieline.api.schedule import Schedule
+from tieline.client import Access, ControlRoom, Coordinator, Gateway, results
+from tieline.cluster import Cluster, Settings, loading
+from tieline.v1.coordinator_pb2 import Run
+
+if TYPE_CHECKING:
+    from tieline.api.report import Report
+
+
+class RefusedError(Exception):
+    """A run was refused. `run.latest_version` stays in force."""
+
+    def __init__(self, run: Run, failures: dict[str, str]) -> None:
+        kept = f"version {run.latest_version}" if run.latest_version else "no version"
+        details = "".join(f"\n{area}: {text}" for area, text in failures.items())
+        super().__init__(f"run {run.id} was refused: {run.reason}; {kept} is in force{details}")
+        self.run = run
+
+
+class Client:
+    """Takes the folder that the command line takes as `--dir`. It holds nothing open.
+
+    Every call rides out a failover, and raises BadRequestError or in the end UnavailableError.
+    """
+
+    def __init__(self, folder: Path | str) -> None:
+        self.access = Access.open(Path(folder))
+
+    @classmethod
+    @contextmanager
+    def local(cls, study: Path | str, replicas: int = 3, workers: int = 1) -> Iterator[Self]:
+        """Starts a whole cluster on this machine, and afterwards stops and deletes it."""
+        from tieline.cluster import lifecycle
+
+        settings = Settings(str(Path(study).resolve()), replicas, workers)
+        with (
+            TemporaryDirectory(prefix="tieline-") as folder,
+            lifecycle.running(Path(folder), settings),
+        ):
+            yield cls(folder)
+
+    def run(
+        self,
+        deadline: timedelta = timedelta(minutes=15),
+        *,
+        scenario: str = "",
+        from_period: int = 0,
+        what_if: bool = False,
+        key: str = "",
+    ) -> Schedule:
+        """Submits a run and waits for its schedule, or raises RefusedError."""
+        if scenario and Cluster.is_in(self.access.folder):
+            loading.load_scenario(Cluster.open(self.access.folder), scenario)
+        with Coordinator(self.access.endpoint()) as coordinator:
+            submitted = coordinator.submit(
+                deadline, scenario=scenario, from_period=from_period, what_if=what_if, key=key
+            )
+            decided = coordinator.follow(submitted)
+        if decided.outcome == Run.OUTCOME_REFUSED:
+            raise RefusedError(decided, results.failures(self.access, decided))
+        return self.schedule(run=decided.id)
+
+    def schedule(self, version: int = 0, *, run: str = "") -> Schedule:
+        """A version, by default the latest, or the schedule of a run such as a what-if."""
+        with ControlRoom(self.access.endpoint()) as room:
+            return Schedule.from_message(room.detail(version, run))
+
+    def report(self, schedule: Schedule | None = None, area: str | None = None) -> Report:
+        """An area's own view of a schedule, by default the latest. It takes that area's keys."""
+        from tieline.api.report import Report
+
+        endpoint = self.access.endpoint(self.access.own_area(area))
+        schedule = schedule or self.schedule()
+        with Gateway(endpoint) as gateway:
+            what_if_run = "" if schedule.version else schedule.run
+            held = gateway.plan_with_inputs(schedule.version or 0, what_if_run)
+        return Report(schedule, held)

@@ -1,0 +1,100 @@
+"""An area's own view of a schedule: its plan, its cost, and its gain against going alone.
+
+It is worked out in the reader's process, from what the area's own gateway holds and from the
+prices on the area's own ties. No run waits for it, and none of it leaves the area.
+"""
+
+from __future__ import annotations
+
+import math
+from dataclasses import dataclass
+from functools import cached_property
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from tieline.api.schedule import Schedule
+from tieline.area.alone import Alone, go_alone
+from tieline.area.inputs import AreaInputs
+from tieline.area.plan import Plan
+from tieline.area.validator import validate
+from tieline.exports.tables import plan_csv
+from tieline.v1.gateway_pb2 import GetPlanResponse
+
+if TYPE_CHECKING:
+    from pandas import DataFrame
+
+
+@dataclass(frozen=True)
+class Trade:
+    """What crosses one tie, and what that earns at the tie's border prices."""
+
+    tie: str
+    neighbour: str
+    exported_mwh: float
+    imported_mwh: float
+    income: float  # negative for a net payment
+
+
+class Report:
+    """Money and energy count from the run's `from_period` on: the past was not open to it."""
+
+    def __init__(self, schedule: Schedule, held: GetPlanResponse) -> None:
+        self._inputs = AreaInputs.from_message(held.inputs)
+        self.area = self._inputs.name
+        self.from_period = self._inputs.brief.from_period
+        self.schedule = schedule.of_area(self.area)
+        self.plan = Plan.from_json(self.area, schedule.periods, held.json)
+
+    @property
+    def output(self) -> DataFrame:
+        """MW by generator over the whole horizon, or the series of an operator's own model."""
+        thermal = {name: unit.output_mw for name, unit in self.plan.thermal.items()}
+        series = {**thermal, **self.plan.renewable_mw, **self.plan.series}
+        return self.schedule.table({name: mw.tolist() for name, mw in series.items()}, "generator")
+
+    def to_csv(self) -> str:
+        return plan_csv(self.plan, self.schedule)
+
+    @cached_property
+    def cost(self) -> float:
+        """Production and start-ups, as the validator prices them."""
+        cost = validate(self._inputs, self.plan).cost
+        return math.nan if cost is None else cost
+
+    @cached_property
+    def trades(self) -> list[Trade]:
+        return [self._trade(tie.name) for tie in self._inputs.brief.ties]
+
+    @property
+    def income(self) -> float:
+        """Exports less imports, at the border prices. NaN if a restore has lost those."""
+        return sum((trade.income for trade in self.trades), 0.0)
+
+    @property
+    def net_cost(self) -> float:
+        return self.cost - self.income
+
+    @cached_property
+    def alone(self) -> Alone:
+        """Solves the area without its ties, which takes seconds."""
+        return go_alone(self._inputs)
+
+    @property
+    def gain(self) -> float | None:
+        """Against the best plan found for going alone. None if there is none."""
+        return None if self.alone.cost is None else self.alone.cost - self.net_cost
+
+    @property
+    def least_gain(self) -> float | None:
+        """Against any plan for going alone. None if it is proven that there is none."""
+        return None if self.alone.least_cost is None else self.alone.least_cost - self.net_cost
+
+    def _trade(self, name: str) -> Trade:
+        schedule, tie = self.schedule, self.schedule.ties[name]
+        sign, neighbour = (1, tie.to_area) if tie.from_area == self.area else (-1, tie.from_area)
+        # The published flow, not the plan's own, so that what one end earns the other pays.
+        mwh = sign * schedule.period_hours * np.array(schedule.flows_mw[name][self.from_period :])
+        prices = schedule.prices_per_mwh.get(name, [np.nan] * schedule.periods)[self.from_period :]
+        exported, imported = (float(np.maximum(way, 0).sum()) for way in (mwh, -mwh))
+        return Trade(name, neighbour, exported, imported, float(mwh @ prices))

@@ -1,0 +1,101 @@
+"""What an area would pay if no tie carried anything.
+
+That is a unit commitment of its own, so the answer is a range: a proven lower bound, and the cost
+of the best plan found. No price is put on unserved load, since any would swell the gain from trade.
+"""
+
+from dataclasses import dataclass, replace
+from enum import StrEnum
+
+import numpy as np
+
+from tieline.adapter.model import NoSolutionError, OwnModel
+from tieline.area.assemble import assemble_plan
+from tieline.area.build import build_problem
+from tieline.area.dive import SHORT_MW, Diver
+from tieline.area.inputs import AreaInputs
+from tieline.area.problem import AreaProblem, without_costs
+from tieline.area.revision import polish, recommit_exactly
+from tieline.area.validator import validate
+from tieline.solvers.columns import ColumnRelaxation
+from tieline.solvers.money import typical_price
+from tieline.solvers.penalty import prices_only
+from tieline.solvers.relaxation import FREE, Solution
+from tieline.v1.border_pb2 import Brief
+
+_SHORTFALL_IN_TYPICAL_PRICES = 1000
+_PROVEN_SHORT_MW = 0.01
+
+
+class Finding(StrEnum):
+    POSSIBLE = "possible"  # the validator has accepted a plan without exchanges
+    IMPOSSIBLE = "impossible"  # proven, even if units could be partly on; or said by an own solver
+    UNKNOWN = "unknown"  # no plan was found, and no proof that there is none
+
+
+@dataclass(frozen=True)
+class Alone:
+    """An area without its ties, from the run's first open period on."""
+
+    finding: Finding
+    cost: float | None = None  # of the best plan found
+    least_cost: float | None = None  # no plan costs less
+    # Demand or reserve that would be missing, or output that nothing could take, in MW-periods.
+    least_shortfall_mw: float = 0.0
+    # Where the best attempt fell short. Another might move some of that to other periods.
+    short_periods: tuple[int, ...] = ()
+
+
+def go_alone(inputs: AreaInputs) -> Alone:
+    """Keeps the past, and cuts every tie from `from_period` on, whatever its limits and ramps."""
+    brief = Brief()
+    brief.CopyFrom(inputs.brief)
+    if not inputs.own:
+        brief.ClearField("ties")
+    for tie in brief.ties:  # an operator's own model may count on finding them
+        tie.limit_mw[:] = tie.reverse_limit_mw[:] = [0.0] * brief.periods
+        tie.ClearField("ramp_mw")
+    return (_ask_own_solver if inputs.own else _search)(replace(inputs, brief=brief))
+
+
+def _ask_own_solver(inputs: AreaInputs) -> Alone:
+    model = OwnModel(inputs)
+    terms = prices_only(np.zeros((len(model.ties), model.periods)), shortfall_price=0)
+    try:
+        answer = model.solve(terms, model.nothing_fixed(), whole=True)
+    except NoSolutionError:
+        return Alone(Finding.IMPOSSIBLE)
+    return Alone(Finding.POSSIBLE, answer.cost, answer.cost - answer.gap)
+
+
+def _search(inputs: AreaInputs) -> Alone:
+    problem = build_problem(inputs)
+    no_prices = np.zeros((0, problem.periods))
+    shortfall_price = _SHORTFALL_IN_TYPICAL_PRICES * (typical_price(problem.units) or 1)
+    solver = ColumnRelaxation(problem)
+    diver = Diver(solver, problem, terms := prices_only(no_prices, shortfall_price), seed=0)
+    root = diver.solve(np.full((len(problem.units), problem.periods), FREE, np.int8))
+    if short := _short_periods(inputs, root.solution):
+        least_mw = _least_shortfall_mw(problem)
+        if least_mw > _PROVEN_SHORT_MW:
+            return Alone(Finding.IMPOSSIBLE, least_shortfall_mw=least_mw, short_periods=short)
+    least_cost = solver.bound(no_prices, shortfall_price)
+
+    best = polish(diver, diver.advance(root, share=1)).solution
+    if _short_periods(inputs, best):
+        on = recommit_exactly(problem, terms, best.on > 0.5, np.ones(problem.periods, bool))
+        best = solver.solve(terms, on.astype(np.int8))
+    verdict = validate(inputs, assemble_plan(inputs, problem, best))
+    if not verdict.valid or verdict.cost is None:
+        return Alone(Finding.UNKNOWN, None, least_cost, short_periods=_short_periods(inputs, best))
+    return Alone(Finding.POSSIBLE, verdict.cost, min(least_cost, verdict.cost))
+
+
+def _least_shortfall_mw(problem: AreaProblem) -> float:
+    """With no costs and shortfall at 1, a bound on the objective is a bound on the shortfall."""
+    return ColumnRelaxation(without_costs(problem)).bound(np.zeros((0, problem.periods)), 1)
+
+
+def _short_periods(inputs: AreaInputs, solution: Solution) -> tuple[int, ...]:
+    short = np.flatnonzero(solution.shortfall_mw > SHORT_MW) + inputs.brief.from_period
+    return tuple(short.tolist())

@@ -1,0 +1,75 @@
+"""An area's report, for a person."""
+
+import math
+
+import numpy as np
+
+from tieline.api.report import Report
+from tieline.area.alone import Finding
+from tieline.area.stretch import windows
+from tieline.cli import screen
+
+
+def show(report: Report, *, with_alone: bool) -> None:
+    schedule, start = report.schedule, report.from_period
+    print(f"{report.area}, {schedule.name}, periods {start} to {schedule.periods - 1}")
+    if not report.plan.series:
+        print(_plan_of(report))
+    screen.show_figures(
+        ["tie", "neighbour"],
+        ["exported MWh", "imported MWh", "income"],
+        [
+            (t.tie, t.neighbour, *map(_whole, (t.exported_mwh, t.imported_mwh, t.income)))
+            for t in report.trades
+        ],
+    )
+    _line("Production and start-ups", report.cost)
+    _line("Income at the border prices", report.income)
+    _line("Net cost", report.net_cost)
+    if with_alone:
+        _show_gain(report)
+
+
+def _plan_of(report: Report) -> str:
+    start, plan, hours = report.from_period, report.plan, report.schedule.period_hours
+    running = sum(unit.on[start:].any() for unit in plan.thermal.values())
+    thermal_mwh = hours * sum(unit.output_mw[start:].sum() for unit in plan.thermal.values())
+    renewable_mwh = hours * sum(mw[start:].sum() for mw in plan.renewable_mw.values())
+    return (
+        f"{running} of {len(plan.thermal)} thermal units make {thermal_mwh:,.0f} MWh, "
+        f"and renewables {renewable_mwh:,.0f} MWh."
+    )
+
+
+def _show_gain(report: Report) -> None:
+    alone = report.alone
+    if alone.finding == Finding.POSSIBLE:
+        _line("Cost of going alone", alone.cost, alone.least_cost)
+        _line("Gain", report.gain, report.least_gain)
+        return
+    where = f" The best attempt fails in {_periods(alone.short_periods)}." * bool(
+        alone.short_periods
+    )
+    if alone.finding == Finding.IMPOSSIBLE:
+        mwh = alone.least_shortfall_mw * report.schedule.period_hours
+        why = f"It would miss its balance or reserve by at least {mwh:,.1f} MWh."
+        print("The area cannot go alone, so its gain has no figure.")
+        print(why + where if mwh else "Its own solver finds no plan without the ties.")
+    else:
+        print(f"No plan for going alone was found, though one may exist.{where}")
+        _line("Gain, at least", report.least_gain)
+
+
+def _line(label: str, money: float | None, least: float | None = None) -> None:
+    proof = "" if least is None else f"   (proven: at least {_whole(least)})"
+    print(f"{label:<28}{_whole(money):>15}{proof}", flush=True)
+
+
+def _whole(amount: float | None) -> str:
+    return "unknown" if amount is None or math.isnan(amount) else f"{round(amount):,}"
+
+
+def _periods(periods: tuple[int, ...]) -> str:
+    spans = windows(np.isin(np.arange(max(periods) + 1), periods))
+    texts = (f"{s.start}" if s.stop == s.start + 1 else f"{s.start}-{s.stop - 1}" for s in spans)
+    return f"period{'s' * (len(periods) > 1)} {', '.join(texts)}"

@@ -1,0 +1,176 @@
+"""`diff`, `export` and `report`: a version or a what-if, looked at more closely."""
+
+from __future__ import annotations
+
+import json
+import logging
+import math
+import os
+from dataclasses import asdict
+from datetime import datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+from typer import Argument, Option
+
+from tieline.api import Client, Schedule
+from tieline.api.difference import UNCHANGED_MW, compare
+from tieline.cli import options
+from tieline.cli.exits import tell
+from tieline.client import BadRequestError
+
+if TYPE_CHECKING:
+    from tieline.api.report import Report
+
+log = logging.getLogger(__name__)
+
+Which = Annotated[
+    str | None,
+    Argument(metavar="[VERSION|RUN]", help="A version or a what-if; by default the latest."),
+]
+_BACKGROUND_NICENESS = 19
+
+
+def diff(
+    folder: options.Dir,
+    first: Annotated[
+        str | None,
+        Argument(metavar="[FROM]", help="A version or a what-if; by default the last but one."),
+    ] = None,
+    second: Annotated[
+        str | None, Argument(metavar="[TO]", help="Another; by default the latest version.")
+    ] = None,
+    as_json: options.Json = False,
+) -> None:
+    """Compare the flows of two versions, or of a version and a what-if."""
+    client = Client(folder)
+    after = _fetch(client, second)
+    if first is None and after.version == 1:
+        raise BadRequestError("there is only one version")
+    before = _fetch(client, first or str((after.version or 0) - 1))
+    if second is None and before.version is None:
+        before, after = after, before  # a lone what-if is a change to the schedule in force
+    found = compare(before, after)
+    if as_json:
+        span = {"first_period": found.periods.start, "periods": len(found.periods)}
+        changes = [asdict(change) for change in found.changes]
+        print(json.dumps({"from": _name(before), "to": _name(after), **span, "changes": changes}))
+        return
+    from tieline.cli import screen
+
+    screen.show_changes(found.changes)
+    print(
+        f"From {before.name} to {after.name}, {len(found.changes)} of "
+        f"{len({*before.ties, *after.ties})} ties moved by more than {UNCHANGED_MW} MW "
+        f"in periods {found.periods[0]} to {found.periods[-1]}."
+    )
+
+
+def export(
+    folder: options.Dir,
+    which: Which = None,
+    form: Annotated[
+        Literal["csv", "iec"],
+        Option("--format", help="CSV, or an IEC 62325-451-2 Schedule_MarketDocument."),
+    ] = "csv",
+    area: Annotated[
+        str | None, Option(metavar="NAME", help="Only this area's ties. An IEC document needs it.")
+    ] = None,
+    start: Annotated[
+        str | None, Option(metavar="TIME", help="Of period 0, for a study that has no times.")
+    ] = None,
+    codes: Annotated[
+        Path | None, Option(metavar="FILE", help="The EICs of the parties, areas and ties.")
+    ] = None,
+    out: Annotated[Path | None, Option(metavar="FILE", help="By default standard output.")] = None,
+    as_json: options.Json = False,
+) -> None:
+    """Write a schedule as CSV, or as the market document that European operators exchange."""
+    client = Client(folder)
+    schedule = _fetch(client, which)
+    if start:
+        schedule = schedule.starting(_time("--start", start))
+    if area is None and client.access.is_one_area():
+        area = client.access.own_area()
+    if form == "csv":
+        text = (schedule.of_area(area) if area else schedule).to_csv()
+    else:
+        text = schedule.to_market_document(area or "", codes)
+        if not codes:
+            log.warning("without --codes, names stand in for EICs: no real receiver will take it")
+    facts = {**_name(schedule), "format": form, "area": area}
+    if out:
+        out.write_text(text, encoding="utf-8")
+        tell(f"{out} has {schedule.name}.", {**facts, "file": str(out)}, as_json=as_json)
+    else:
+        tell(text.removesuffix("\n"), {**facts, "text": text}, as_json=as_json)
+
+
+def report(
+    folder: options.Dir,
+    which: Which = None,
+    area: options.Area = None,
+    plan: Annotated[
+        Path | None, Option(metavar="FILE", help="Also write the area's plan here, as CSV.")
+    ] = None,
+    alone: Annotated[
+        bool, Option(help="Solve the area without its ties, which takes seconds, for its gain.")
+    ] = True,
+    as_json: options.Json = False,
+) -> None:
+    """Show an area its own plan, cost and gain against going alone. It takes that area's keys."""
+    client = Client(folder)
+    area = client.access.own_area(area)
+    found = client.report(_fetch(client, which), area)
+    if plan:
+        plan.write_text(found.to_csv(), encoding="utf-8")
+    if alone:
+        os.nice(_BACKGROUND_NICENESS)  # this machine may have workers, and they a deadline
+    if as_json:
+        print(json.dumps(_facts(found, with_alone=alone)))
+    else:
+        from tieline.cli import statement
+
+        statement.show(found, with_alone=alone)
+
+
+def _fetch(client: Client, which: str | None) -> Schedule:
+    """A run's id is never a bare number."""
+    if which is None:
+        return client.schedule()
+    if not which.isdecimal():
+        return client.schedule(run=which)
+    if not 0 < int(which) < 2**63:
+        raise BadRequestError(f"there is no version {which}")
+    return client.schedule(int(which))
+
+
+def _time(option: str, text: str) -> datetime:
+    try:
+        return datetime.fromisoformat(text)
+    except ValueError:
+        raise BadRequestError(f"{option}: {text!r} is not a time: 2027-01-05T00:00Z") from None
+
+
+def _name(schedule: Schedule) -> dict[str, object]:
+    return {"version": schedule.version, "run": schedule.run}
+
+
+def _facts(found: Report, *, with_alone: bool) -> dict[str, object]:
+    facts = {
+        **_name(found.schedule),
+        "area": found.area,
+        "from_period": found.from_period,
+        "cost": _known(found.cost),
+        "income": _known(found.income),
+        "net_cost": _known(found.net_cost),
+        "trades": [asdict(trade) | {"income": _known(trade.income)} for trade in found.trades],
+    }
+    if with_alone:
+        gains = {"gain": _known(found.gain), "least_gain": _known(found.least_gain)}
+        facts |= {"alone": asdict(found.alone), **gains}
+    return facts
+
+
+def _known(money: float | None) -> float | None:
+    return None if money is None or math.isnan(money) else money
