@@ -32,7 +32,9 @@ func lattice(random *rand.Rand, areas, periods int) *Run {
 		a.Curve = point{newTable(len(a.Ends), periods), slices.Repeat(prices, len(a.Ends))}
 		a.Latest, a.Open = a.Curve, nil
 		a.Penalty = openingPenalty(r.TypicalPrice, a.CapacityMW, periods).scaled(openingWeight(r.TypicalPrice, a.CapacityMW),
-			func(int) (net, split float64) { return math.Exp(random.NormFloat64()), math.Exp(2*random.NormFloat64() - 2) })
+			func(int) (net, split float64) {
+				return math.Exp(random.NormFloat64()), math.Exp(2*random.NormFloat64() - 2)
+			})
 	}
 	return r
 }
