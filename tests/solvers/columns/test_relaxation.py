@@ -210,15 +210,18 @@ def test_an_earlier_stop_can_open_a_cheaper_start() -> None:
     assert relaxation.bound(terms.multipliers, terms.shortfall_price) <= 510
 
 
-@pytest.mark.parametrize("failures", [1, 2, 3])
-def test_carries_on_when_highs_gives_up(failures: int, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("failures", [0, 1, 2])
+def test_carries_on_when_the_simplex_and_then_highs_give_up(
+    failures: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
     rng = np.random.default_rng(LARGE_SEED)
     problem = random_area(rng)
     assert problem.lines and len(problem.units) > 1
     terms, free = random_terms(rng, problem), nothing_fixed(problem)
     expected = ColumnRelaxation(problem).solve(terms, free).objective
 
-    truth, is_honest = Highs.getModelStatus, cycle([False] * failures + [True] * 2)
+    monkeypatch.setattr("tieline.solvers.columns.dual_simplex._MOST_PIVOTS_A_ROW", 0)
+    truth, is_honest = Highs.getModelStatus, cycle([False] * failures + [True])
     monkeypatch.setattr(
         Highs, "getModelStatus", lambda highs: truth(highs) if next(is_honest) else Status.kUnknown
     )

@@ -5,19 +5,20 @@ It also allocates nothing, so it can do without reference counts (`_nrt`), which
 """
 
 from collections.abc import Callable
-from typing import TypeVar, cast
+from typing import Any, TypeVar, cast
 
 from numba import njit
 from numba.extending import register_jitable
 
 _Function = TypeVar("_Function", bound=Callable[..., object])
+_OPTIONS: dict[str, Any] = {"_nrt": False, "error_model": "numpy"}
 
 
 def compiled(function: _Function) -> _Function:
     """Compile a function that Python calls, and keep it on disk."""
-    return cast(_Function, njit(cache=True, _nrt=False)(function))  # type: ignore[call-overload]
+    return cast(_Function, njit(cache=True, **_OPTIONS)(function))
 
 
 def helper(function: _Function) -> _Function:
     """Compile a function that only compiled code calls."""
-    return register_jitable(_nrt=False)(function)
+    return register_jitable(**_OPTIONS)(function)

@@ -14,13 +14,13 @@ import numpy as np
 
 from tieline.area.problem import AreaProblem
 from tieline.arrays import Floats, Ints
-from tieline.solvers.columns.blocks import Block, assemble
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.fleet import Prices
 from tieline.solvers.columns.groups import sum_by_index
 from tieline.solvers.columns.lines import WatchedLines
 from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.sources import Sources
+from tieline.solvers.columns.sparse import Block, Sparse
 from tieline.solvers.relaxation import Terms
 
 
@@ -59,7 +59,7 @@ class Coupling:
 
     def programme(self, supply_mw: Floats) -> Separable:
         """Return the programme that is left when the units give this much."""
-        rhs = -np.asarray(self.feed @ supply_mw)
+        rhs = -self.feed.times(supply_mw)
         return Separable(self._curves, self._matrix, rhs, len(self._sources) + np.arange(len(rhs)))
 
     def move_to(self, vertex: Vertex) -> None:
@@ -76,12 +76,12 @@ class Coupling:
 
     def prices(self, duals: Floats) -> Prices:
         """Return what units earn at these duals."""
-        prices = np.asarray(self._feed_transposed @ duals).reshape(-1, self._periods)
+        prices = self.feed.transposed_times(duals).reshape(-1, self._periods)
         return Prices(prices[:-1], prices[-1])
 
     def variable_prices(self, duals: Floats) -> Floats:
         """Return what one more of each variable is worth at these duals."""
-        return np.asarray(self._matrix_transposed @ duals)
+        return self._matrix.transposed_times(duals)
 
     def least_value(self, duals: Floats) -> float:
         """Return these variables' share of the Lagrangian bound."""
@@ -151,19 +151,19 @@ class Coupling:
         rows = np.arange(self._first_line + len(self._lines))
         places = np.arange((len(self.problem.load_share) + 1) * periods)
         is_reserve = places >= len(places) - periods
-        self.feed = assemble(
-            (len(rows), len(places)),
+        self.feed = Sparse.of(
+            len(rows),
+            len(places),
             Block.filled(places % periods + is_reserve * periods, places, 1),
             self._lines.rows().moved(down=self._first_line),
         )
-        fed = Block.of(self.feed[:, sources.place])
-        self._matrix = assemble(
-            (len(rows), len(sources) + len(rows)),
-            fed._replace(value=fed.value * sources.sign[fed.column]),
+        self._matrix = Sparse.of(
+            len(rows),
+            len(sources) + len(rows),
+            self.feed.times_block(Block(sources.place, np.arange(len(sources)), sources.sign)),
             *(block.moved(down=2 * periods) for block in sources.own_rows),
             Block.filled(rows, len(sources) + rows, -1),
         )
-        self._matrix_transposed, self._feed_transposed = self._matrix.T, self.feed.T
 
     def _assemble_curves(self) -> None:
         lines = self._lines.curves(self._shortfall_price, self._ample_mw)

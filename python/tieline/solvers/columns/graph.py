@@ -14,9 +14,9 @@ import numpy as np
 
 from tieline.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.arcs import Arcs
-from tieline.solvers.columns.blocks import Block
 from tieline.solvers.columns.compiled import compiled
 from tieline.solvers.columns.groups import begins_group, sum_by_index
+from tieline.solvers.columns.sparse import Block
 
 _SAME_MW = 1e-7
 

@@ -7,18 +7,18 @@ doi:10.1007/s13675-013-0009-9.
 """
 
 import numpy as np
-from scipy.sparse import csc_array
 
 from tieline.arrays import Bools, Floats
 from tieline.solvers.columns.arcs import Arcs, cut_into_arcs
-from tieline.solvers.columns.blocks import Block, assemble
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.curves import Curves
+from tieline.solvers.columns.dual_simplex import minimise
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 from tieline.solvers.columns.graph import Graph, find_known, merge
 from tieline.solvers.columns.groups import begins_group, sum_by_index
 from tieline.solvers.columns.mixture import Mixture
-from tieline.solvers.columns.separable import Separable, Simplex, Vertex
+from tieline.solvers.columns.separable import Separable, Vertex
+from tieline.solvers.columns.sparse import Block, Sparse
 
 _IDLE_PASSES = 8  # without flow, after which an arc is dropped
 _ROUNDING_MW = 1e-9
@@ -57,7 +57,7 @@ class Master:
         self._arcs = merge(arcs, offered)
         return self._arcs is not arcs
 
-    def solve(self, coupling: Coupling, masks: Masks, simplex: Simplex, money_unit: float) -> None:
+    def solve(self, coupling: Coupling, masks: Masks, money_unit: float) -> None:
         """Find the best flow, and leave the rest of the answer in the coupling's vertex."""
         graph, arcs, start = Graph(self._arcs), self._arcs, coupling.vertex
         values = self._values(coupling.prices(start.duals), masks)
@@ -67,10 +67,11 @@ class Master:
         is_mixed = graph.in_mixed_block()
         is_basic = graph.sum_along(~np.where(is_mixed, arcs.basic, is_best)) == 0
         is_full = (is_mixed & (arcs.flow > 0.5))[graph.first_arcs]
-        optimum = simplex.solve(
+        optimum = minimise(
             self._programme(coupling, graph, is_allowed),
             np.append(start.basic, is_basic),
-            np.append(coupling.variable_prices(start.duals), np.where(is_full, np.inf, -np.inf)),
+            np.append(start.values, is_full),
+            np.append(coupling.variable_prices(start.duals), np.zeros(len(is_full))),
             money_unit,
         )
 
@@ -109,29 +110,29 @@ class Master:
 
     def _programme(self, coupling: Coupling, graph: Graph, is_allowed: Bools) -> Separable:
         keys, arcs = self._keys, self._arcs
-        places = coupling.feed.shape[1] - self._periods
+        places = coupling.feed.width - self._periods
         reserve_mw = keys.reserve_mw.reshape(-1, self._periods).sum(axis=0)
         base = coupling.programme(
             np.append(sum_by_index(self._place, keys.output_mw, places), reserve_mw)
         )
-        rows, variables = base.matrix.shape
+        rows, variables = base.matrix.height, base.matrix.width
         junctions, inflow, first_exits = graph.conservation()
-        matrix = assemble(
-            (rows + len(inflow), variables + len(graph.first_arcs)),
-            Block.of(base.matrix),
-            Block.of(coupling.feed @ self._changes(graph, places)).moved(right=variables),
-            junctions.moved(down=rows, right=variables),
+        chains = Sparse.of(
+            rows + len(inflow),
+            len(graph.first_arcs),
+            coupling.feed.times_block(self._changes(graph, places)),
+            junctions.moved(down=rows),
         )
         upper = (graph.sum_along(~is_allowed) == 0).astype(np.float64)
         flows = Curves.linear(0 * upper, upper, graph.sum_along(arcs.cost - keys.cost[arcs.cell]))
         return Separable(
             Curves.stack(base.curves, flows),
-            matrix,
+            base.matrix.beside(chains),
             np.append(base.rhs, inflow),
             np.append(base.slacks, variables + first_exits),
         )
 
-    def _changes(self, graph: Graph, places: int) -> csc_array:
+    def _changes(self, graph: Graph, places: int) -> Block:
         """Return what each chain supplies beyond the keys, in the order of a Coupling's supply."""
         keys, arcs, cell = self._keys, self._arcs, self._arcs.cell
         change_mw = np.append(
@@ -139,5 +140,4 @@ class Master:
         )
         place = np.append(self._place[cell], places + cell % self._periods)
         real = np.abs(change_mw) > _ROUNDING_MW
-        block = Block(place[real], np.tile(graph.chain, 2)[real], change_mw[real])
-        return assemble((places + self._periods, len(graph.first_arcs)), block)
+        return Block(place[real], np.tile(graph.chain, 2)[real], change_mw[real])

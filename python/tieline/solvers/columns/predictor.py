@@ -12,7 +12,7 @@ import numpy as np
 
 from tieline.arrays import Floats
 from tieline.solvers.columns.coupling import Coupling
-from tieline.solvers.columns.separable import Simplex
+from tieline.solvers.columns.dual_simplex import minimise
 from tieline.solvers.money import money_unit
 
 # The steps of the virtual supply curve, either side of the present price, in typical prices.
@@ -24,8 +24,8 @@ _FIRST_ELASTICITY = 0.5
 class Predictor:
     """Moves the duals of a coupling towards the optimum."""
 
-    def __init__(self, coupling: Coupling, simplex: Simplex, typical_price: float) -> None:
-        self._coupling, self._simplex = coupling, simplex
+    def __init__(self, coupling: Coupling, typical_price: float) -> None:
+        self._coupling = coupling
         self._money_unit = money_unit(typical_price)
         self._steps = typical_price * np.concatenate([-_STEPS[::-1], [0], _STEPS])
         problem = coupling.problem
@@ -50,7 +50,7 @@ class Predictor:
         )
         prices = coupling.variable_prices(start.duals)
         programme = replace(programme, curves=curves)
-        coupling.move_to(self._simplex.solve(programme, start.basic, prices, self._money_unit))
+        coupling.move_to(minimise(programme, start.basic, start.values, prices, self._money_unit))
         move = (coupling.vertex.duals - start.duals)[rows]
         turned = move * np.pad(self._last_move, new) < 0
         self._mw_per_price = mw_per_price * np.where(turned, _FLATTER, _STEEPER)

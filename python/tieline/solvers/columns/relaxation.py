@@ -15,7 +15,6 @@ from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 from tieline.solvers.columns.groups import sum_rows_by_index
 from tieline.solvers.columns.master import Master
 from tieline.solvers.columns.predictor import Predictor
-from tieline.solvers.columns.separable import Simplex
 from tieline.solvers.columns.start_cost import last_stop_decides, start_cost
 from tieline.solvers.columns.unit_dp import cheapest_schedules
 from tieline.solvers.money import money_unit, typical_price
@@ -69,7 +68,7 @@ class ColumnRelaxation:
         self._own_masks = Masks.of(problem.units, problem.periods)
         self._own_price = typical_price(problem.units)
         self._odd_units = [u for u, unit in enumerate(self._units) if not last_stop_decides(unit)]
-        self._problem, self._simplex = problem, Simplex()
+        self._problem = problem
         self._coupling: Coupling
         self._master: Master
         self._terms: Terms  # those of the snapshots
@@ -93,7 +92,7 @@ class ColumnRelaxation:
         )
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
-        """Return the Lagrangian bound at the best duals found, which needs no trust in HiGHS."""
+        """Return the Lagrangian bound at the best duals found, which trusts no simplex."""
         masks = self._own_masks
         nothing_fixed = np.full(masks.may_be_on.shape, FREE, np.int8)
         duals = self._optimise(prices_only(multipliers, shortfall_price), nothing_fixed)
@@ -125,7 +124,7 @@ class ColumnRelaxation:
         """Feed a new master with the units' answers to predicted prices."""
         coupling = self._coupling = Coupling(self._problem, terms, self._own_price or 0)
         answers = [self._any_schedules(np.ones(len(self._units), np.bool_), masks)]
-        predictor = Predictor(coupling, self._simplex, self._price)
+        predictor = Predictor(coupling, self._price)
         # Units without costs jump from nothing to everything at a price of zero: no curve fits.
         for _ in range(_PREDICTOR_PASSES if self._own_price else 0):
             last = answers[-1]
@@ -163,7 +162,7 @@ class ColumnRelaxation:
         bound, best_duals = -np.inf, coupling.vertex.duals
         for passes in count(1):
             self.passes += 1
-            master.solve(coupling, masks, self._simplex, money_unit(self._price))
+            master.solve(coupling, masks, money_unit(self._price))
             mixture = master.mixture
             is_valid = not coupling.watch_overloads(
                 self._supply_mw(mixture.output_mw, mixture.reserve_mw)

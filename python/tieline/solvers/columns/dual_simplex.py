@@ -1,0 +1,448 @@
+"""The dual simplex method on curves, where a general solver needs a column for every segment.
+
+A nonbasic variable rests at the kink that its price calls for, and a basic one is priced at the
+slope of one segment. Since all are bounded, every basis is dual feasible. A pivot takes a basic
+variable that lies outside its segment, and moves the duals as far as the dual objective rises,
+across any number of kinks.
+
+See Fourer, A simplex algorithm for piecewise-linear programming I, 1985, doi:10.1007/BF01582246,
+and Koberstein, The dual simplex method, PhD thesis, Paderborn, 2005, for the steepest edge.
+"""
+
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from tieline.arrays import Bools, Floats, Ints
+from tieline.solvers.columns.compiled import compiled, helper
+from tieline.solvers.columns.factors import Etas, Factoriser, Factors
+from tieline.solvers.columns.last_resort import solve_with_highs
+from tieline.solvers.columns.separable import Separable, Vertex
+from tieline.solvers.columns.sparse import Indices, Sparse
+
+_MOST_PIVOTS_A_ROW = 20
+_MOST_UPDATES = 100
+_ROUNDING = 1e-13
+_FEASIBLE = 1e-9  # a variable may leave its segment by this much of its range, counted as 1 to 100
+_PERTURBATION = 1e-5  # in units of money, over a variable's whole range
+_LEAST_PIVOT, _PIVOT_THRESHOLD = 1e-9, 1e-5
+_LEAST_WEIGHT = 1e-8
+
+
+class _Segments(NamedTuple):
+    """Curves, and where on them each variable is."""
+
+    first: Ints  # [variable], and one more
+    start: Floats
+    end: Floats
+    true_slope: Floats
+    slope: Floats  # perturbed away from where the variable began, against stalling
+    at: Ints  # [variable]: a basic one's segment; the segment above a nonbasic one's kink
+
+
+class _Variables(NamedTuple):
+    basic: Bools
+    value: Floats
+    price: Floats
+    least_price: Floats  # the prices between which it stays where it is
+    most_price: Floats
+    slack: Floats  # how far it may leave its segment
+    weight: Floats  # the squared norm of its row of the inverse, or less
+
+
+class _Rows(NamedTuple):
+    """The basic variables, side by side."""
+
+    listed: Indices  # where a vector is not zero
+    value: Floats
+    lower: Floats
+    upper: Floats
+    weight: Floats
+    dual: Floats
+    inverse: Floats  # the leaving variable's row of the inverse
+    column: Floats
+
+
+class _Search(NamedTuple):
+    """A line search: how fast each price moves, and a heap of the steps to their next kinks."""
+
+    rate: Floats
+    moving: Indices
+    heap: Indices
+    heap_step: Floats
+    passed: Ints  # the variable of each segment that was reached, in order
+
+    @classmethod
+    def sized(cls, variables: int, segments: int) -> Self:
+        moving, heap = np.empty((2, variables + 1), np.uint32)
+        passed = np.empty(segments, np.int64)
+        return cls(np.zeros(variables), moving, heap, np.empty(variables + 1), passed)
+
+
+def minimise(
+    programme: Separable, basic: Bools, values: Floats, prices: Floats, money_unit: float
+) -> Vertex:
+    """Return an optimum. Start from `basic`, at about these values and prices of the variables."""
+    curves, columns, size = programme.curves, programme.matrix, len(programme.rhs)
+    first, at = np.append(curves.first, len(curves.slope)), np.empty(len(basic), np.int64)
+    segments = _Segments(first, curves.start, curves.end, curves.slope, curves.slope.copy(), at)
+    variables = _Variables(basic.copy(), values.copy(), prices.copy(), *np.empty((4, len(basic))))
+    by_row = _Rows(np.empty(size + 1, np.uint32), *np.empty((7, size)))
+    search = _Search.sized(len(basic), len(curves.slope))
+    updates = Etas.sized(_MOST_UPDATES, len(columns.value) + 2 * size)
+    rows = columns.transposed()
+    factoriser = Factoriser(columns, rows, programme.slacks)
+
+    factors = factoriser.factorise(variables.basic)
+    _place(segments, variables, money_unit)
+    pivots_left = _MOST_PIVOTS_A_ROW * size
+    while pivots_left > 0:
+        is_optimal, pivots = _iterate(
+            columns, rows, factors, updates, segments, variables, by_row, search, programme.rhs
+        )
+        if is_optimal:
+            return Vertex(variables.value, variables.basic, by_row.dual)
+        if pivots == 0:
+            break
+        pivots_left -= pivots
+        factors = factoriser.factorise(variables.basic)
+    return solve_with_highs(programme, money_unit)
+
+
+@compiled
+def _place(segments: _Segments, variables: _Variables, money_unit: float) -> None:
+    """Put basic variables on the segments nearest their prices, and others near their values."""
+    slope = segments.slope
+    for j in range(len(variables.basic)):
+        first, stop, is_basic = segments.first[j], segments.first[j + 1], variables.basic[j]
+        at = first
+        if is_basic:
+            while at + 1 < stop and slope[at] + slope[at + 1] < 2 * variables.price[j]:
+                at += 1
+        else:
+            while at < stop and segments.start[at] + segments.end[at] < 2 * variables.value[j]:
+                at += 1
+        extent = max(segments.end[stop - 1] - segments.start[first], 1.0)
+        nudge = _PERTURBATION * money_unit * (1 + j * 0.6180339887 % 1) / extent
+        for segment in range(first, at):
+            slope[segment] -= nudge
+        for segment in range(at + is_basic, stop):
+            slope[segment] += nudge
+        segments.at[j], variables.weight[j] = at, _LEAST_WEIGHT
+        variables.slack[j] = _FEASIBLE * min(extent, 100.0)
+
+
+@compiled
+def _iterate(
+    columns: Sparse,
+    rows: Sparse,
+    factors: Factors,
+    updates: Etas,
+    segments: _Segments,
+    variables: _Variables,
+    by_row: _Rows,
+    search: _Search,
+    rhs: Floats,
+) -> tuple[bool, int]:
+    """Pivot while the factors are fresh enough. Say if no pivot was needed, and count them."""
+    updates.size[0] = updates.start[0] = 0
+    _find_prices(columns, factors, segments, variables, by_row.dual)
+    _find_values(columns, factors, segments, variables, by_row, rhs)
+    row, pivots, size = 0, 0, len(rhs)
+    while pivots < 4 * _MOST_UPDATES:
+        row = _choose_row(factors, updates, by_row)
+        if row < 0:
+            break
+        leaving, is_above = factors.variable[row], by_row.value[row] > by_row.upper[row]
+        miss = max(by_row.value[row] - by_row.upper[row], by_row.lower[row] - by_row.value[row])
+        moving = _find_rates(rows, by_row, 1.0 if is_above else -1.0, search)
+        _rest(segments, variables, leaving, segments.at[leaving] + is_above)
+        passed = _search_line(segments, variables, search, moving, miss)
+        if passed == 0:
+            _enter(segments, variables, by_row, leaving, row, segments.at[leaving] - is_above)
+            for j in search.moving[:moving]:
+                search.rate[j] = 0.0
+            break
+        pivots += 1
+        is_sound = _pivot(
+            columns, factors, updates, segments, variables, by_row, search, row, moving, passed
+        )
+        used = updates.size[0]
+        if not is_sound or used == _MOST_UPDATES or updates.start[used] + size > len(updates.value):
+            break
+    for i in range(size):
+        j = factors.variable[i]
+        at = segments.at[j]
+        variables.value[j] = min(max(by_row.value[i], segments.start[at]), segments.end[at])
+        variables.weight[j], by_row.dual[i] = by_row.weight[i], segments.true_slope[at]
+    _apply(factors.transposed, by_row.dual)
+    return row < 0 and pivots == 0, pivots
+
+
+@helper
+def _find_prices(
+    columns: Sparse, factors: Factors, segments: _Segments, variables: _Variables, duals: Floats
+) -> None:
+    """Price every variable from scratch, and move the nonbasic ones to where they belong."""
+    slope = segments.slope
+    for i, j in enumerate(factors.variable):
+        segments.at[j] = min(segments.at[j], segments.first[j + 1] - 1)
+        duals[i] = slope[segments.at[j]]
+    _apply(factors.transposed, duals)
+    for j in range(len(variables.basic)):
+        price = size = 0.0
+        for e in range(columns.start[j], columns.start[j + 1]):
+            term = columns.value[e] * duals[columns.row[e]]
+            price, size = price + term, size + abs(term)
+        variables.price[j] = price
+        if not variables.basic[j]:
+            at, noise = segments.at[j], 10 * _ROUNDING * size
+            while at < segments.first[j + 1] and slope[at] < price - noise:
+                at += 1
+            while at > segments.first[j] and slope[at - 1] > price + noise:
+                at -= 1
+            _rest(segments, variables, j, at)
+
+
+@helper
+def _find_values(
+    columns: Sparse,
+    factors: Factors,
+    segments: _Segments,
+    variables: _Variables,
+    by_row: _Rows,
+    rhs: Floats,
+) -> None:
+    for i, j in enumerate(factors.variable):
+        _enter(segments, variables, by_row, j, i, segments.at[j])
+        by_row.value[i], by_row.weight[i] = rhs[i], variables.weight[j]
+    for j in range(len(variables.basic)):
+        if not variables.basic[j] and variables.value[j] != 0:
+            _add_column(columns, j, -variables.value[j], by_row.value)
+    _apply(factors.forward, by_row.value)
+
+
+@helper
+def _rest(segments: _Segments, variables: _Variables, j: int, at: int) -> None:
+    """Make a variable nonbasic, at the kink below a segment."""
+    has_below, has_above = at > segments.first[j], at < segments.first[j + 1]
+    segments.at[j], variables.basic[j] = at, False
+    variables.value[j] = segments.start[at] if has_above else segments.end[at - 1]
+    variables.least_price[j] = segments.slope[at - 1] if has_below else -np.inf
+    variables.most_price[j] = segments.slope[at] if has_above else np.inf
+
+
+@helper
+def _enter(
+    segments: _Segments, variables: _Variables, by_row: _Rows, j: int, row: int, at: int
+) -> None:
+    """Make a variable basic, on a segment."""
+    segments.at[j], variables.basic[j] = at, True
+    variables.least_price[j], variables.most_price[j] = -np.inf, np.inf
+    by_row.lower[row] = segments.start[at] - variables.slack[j]
+    by_row.upper[row] = segments.end[at] + variables.slack[j]
+
+
+@helper
+def _choose_row(factors: Factors, updates: Etas, by_row: _Rows) -> int:
+    """Return the row with the steepest edge, or -1, and leave its row of the inverse.
+
+    Weights start too low, and are corrected only when they would decide the choice.
+    """
+    value, lower, upper, weight = by_row.value, by_row.lower, by_row.upper, by_row.weight
+    while True:
+        row, steepest = -1, 0.0
+        for i in range(len(value)):
+            miss = max(value[i] - upper[i], lower[i] - value[i])
+            if miss * abs(miss) > steepest * weight[i]:
+                row, steepest = i, miss * miss / weight[i]
+        if row < 0:
+            return row
+        inverse = by_row.inverse
+        _clear(inverse)
+        inverse[row] = 1.0
+        _apply_transposed(updates, inverse)
+        _apply(factors.transposed, inverse)
+        assumed, norm = weight[row], 0.0
+        for i in by_row.listed[: _list_nonzeros(inverse, by_row.listed)]:
+            norm += inverse[i] ** 2
+        weight[row] = max(norm, _LEAST_WEIGHT)
+        if not weight[row] > 4 * assumed:
+            return row
+
+
+@helper
+def _find_rates(rows: Sparse, by_row: _Rows, direction: float, search: _Search) -> int:
+    """Find how the prices move with the leaving variable's. Return how many do."""
+    for i in by_row.listed[: _list_nonzeros(by_row.inverse, by_row.listed)]:
+        _add_column(rows, i, direction * by_row.inverse[i], search.rate)
+    moving = 0
+    for j in range(len(search.rate)):
+        search.moving[moving] = j
+        moving += search.rate[j] != 0
+    return moving
+
+
+@helper
+def _search_line(
+    segments: _Segments, variables: _Variables, search: _Search, moving: int, miss: float
+) -> int:
+    """List the segments that fill or empty until the miss is made up. Count them, or return 0."""
+    heap, steps, size = search.heap, search.heap_step, 0
+    for j in search.moving[:moving]:
+        rate = search.rate[j]
+        limit = variables.most_price[j] if rate > 0 else variables.least_price[j]
+        heap[size], steps[size] = j, (limit - variables.price[j]) / rate
+        size += (steps[size] < np.inf) & (abs(rate) > _LEAST_PIVOT)
+    for place in range(size // 2 - 1, -1, -1):
+        _sift(heap, steps, size, place)
+
+    passed, largest = 0, 0.0
+    while size > 0 and miss > 0:
+        j = heap[0]
+        rate = search.rate[j]
+        way = 1 if rate > 0 else -1
+        segment = segments.at[j] - (rate < 0)
+        miss -= abs(rate) * (segments.end[segment] - segments.start[segment])
+        search.passed[passed], largest = j, max(largest, abs(rate))
+        passed += 1
+        segments.at[j] += way
+        if segments.first[j] <= segment + way < segments.first[j + 1]:
+            steps[0] = (segments.slope[segment + way] - variables.price[j]) / rate
+        else:
+            size -= 1
+            heap[0], steps[0] = heap[size], steps[size]
+        _sift(heap, steps, size, 0)
+    # Stop short rather than pivot on next to nothing.
+    while passed > 0:
+        j = search.passed[passed - 1]
+        if miss <= 0 and abs(search.rate[j]) >= _PIVOT_THRESHOLD * largest:
+            break
+        segments.at[j] -= 1 if search.rate[j] > 0 else -1
+        passed -= 1
+    return passed
+
+
+@helper
+def _pivot(
+    columns: Sparse,
+    factors: Factors,
+    updates: Etas,
+    segments: _Segments,
+    variables: _Variables,
+    by_row: _Rows,
+    search: _Search,
+    row: int,
+    moving: int,
+    passed: int,
+) -> bool:
+    """Take the step to the last segment passed, whose variable enters. Say if it was accurate."""
+    entering, leaving = search.passed[passed - 1], factors.variable[row]
+    rate, column = search.rate[entering], by_row.column
+    segment = segments.at[entering] - (rate > 0)
+    step = max((segments.slope[segment] - variables.price[entering]) / rate, 0.0)
+    for j in search.moving[:moving]:
+        variables.price[j] += step * search.rate[j]
+        search.rate[j] = 0.0
+
+    _clear(column)
+    has_moved = False
+    for j in search.passed[: passed - 1]:
+        if j != entering:
+            before = variables.value[j]
+            _rest(segments, variables, j, segments.at[j])
+            if j != leaving and variables.value[j] != before:
+                _add_column(columns, j, variables.value[j] - before, column)
+                has_moved = True
+    if has_moved:
+        _apply(factors.forward, column)
+        _apply(updates, column)
+        for i in range(len(column)):
+            by_row.value[i] -= column[i]
+            column[i] = 0.0
+    _enter(segments, variables, by_row, entering, row, segment)
+    if entering == leaving:
+        return True
+
+    _add_column(columns, entering, 1.0, column)
+    _apply(factors.forward, column)
+    _apply(updates, column)
+    factors.variable[row] = entering
+    if abs(abs(column[row]) - abs(rate)) > 1e-6 * abs(rate):
+        return False
+    change = (by_row.value[row] - variables.value[leaving]) / column[row]
+    _exchange(factors, updates, by_row, row, change)
+    by_row.value[row] = variables.value[entering] + change
+    return True
+
+
+@helper
+def _exchange(factors: Factors, updates: Etas, by_row: _Rows, row: int, change: float) -> None:
+    """Bring the entering column into the inverse, the weights and the values."""
+    column, overlap, weight = by_row.column, by_row.inverse, by_row.weight
+    _apply(factors.forward, overlap)
+    _apply(updates, overlap)
+    step, scale = updates.size[0], 1 / column[row]
+    end, column[row] = np.int64(updates.start[step]), 0.0
+    for i in by_row.listed[: _list_nonzeros(column, by_row.listed)]:
+        ratio = column[i] * scale
+        weight[i] = max(weight[i] + ratio * (ratio * weight[row] - 2 * overlap[i]), _LEAST_WEIGHT)
+        by_row.value[i] -= change * column[i]
+        updates.target[end], updates.value[end] = i, column[i]
+        end += 1
+    weight[row] = max(weight[row] * scale**2, _LEAST_WEIGHT)
+    updates.row[step], updates.scale[step] = row, scale
+    updates.start[step + 1], updates.size[0] = end, step + 1
+
+
+@helper
+def _apply(etas: Etas, vector: Floats) -> None:
+    for step in range(etas.size[0]):
+        row = etas.row[step]
+        if abs(vector[row]) > _ROUNDING:
+            vector[row] = multiple = vector[row] * etas.scale[step]
+            for e in range(etas.start[step], etas.start[step + 1]):
+                vector[etas.target[e]] -= multiple * etas.value[e]
+
+
+@helper
+def _apply_transposed(etas: Etas, vector: Floats) -> None:
+    for step in range(etas.size[0] - 1, -1, -1):
+        total = 0.0
+        for e in range(etas.start[step], etas.start[step + 1]):
+            total += etas.value[e] * vector[etas.target[e]]
+        vector[etas.row[step]] = (vector[etas.row[step]] - total) * etas.scale[step]
+
+
+@helper
+def _add_column(matrix: Sparse, j: int, multiple: float, vector: Floats) -> None:
+    for e in range(matrix.start[j], matrix.start[j + 1]):
+        vector[matrix.row[e]] += multiple * matrix.value[e]
+
+
+@helper
+def _list_nonzeros(vector: Floats, listed: Indices) -> int:
+    count = 0
+    for i in range(len(vector)):
+        listed[count] = i
+        count += abs(vector[i]) > _ROUNDING
+    return count
+
+
+@helper
+def _clear(vector: Floats) -> None:
+    for i in range(len(vector)):
+        vector[i] = 0.0
+
+
+@helper
+def _sift(heap: Indices, keys: Floats, size: int, place: int) -> None:
+    """Move an element down a binary heap until no child has a lesser key."""
+    element, key = heap[place], keys[place]
+    while 2 * place + 1 < size:
+        child = 2 * place + 1
+        child += child + 1 < size and keys[child + 1] < keys[child]
+        if key <= keys[child]:
+            break
+        heap[place], keys[place], place = heap[child], keys[child], child
+    heap[place], keys[place] = element, key
