@@ -8,8 +8,12 @@ from tieline.api.schedule import Schedule
 _MOST_NAMED_AREAS = 20  # as many as there are colours
 
 
-@plt.rc_context({"date.converter": "concise"})
 def plot_schedule(schedule: Schedule) -> Figure:
+    with plt.rc_context({"date.converter": "concise"}):
+        return _draw(schedule)
+
+
+def _draw(schedule: Schedule) -> Figure:
     figure, (above, below) = plt.subplots(
         2, sharex=True, figsize=(9, 5.5), height_ratios=(3, 2), layout="constrained"
     )
