@@ -12,11 +12,13 @@ import (
 	"tieline/internal/config"
 	"tieline/internal/coordinator"
 	"tieline/internal/daemon"
+	"tieline/internal/release"
 	"tieline/internal/replica"
 )
 
 func main() {
 	root := &cobra.Command{Use: "tielined", Short: "A replica of Tieline's coordinator or of a gateway", SilenceUsage: true}
+	root.Version = release.String()
 	root.AddCommand(nodeCommand("serve CONFIG", "Run the replica until it is interrupted", serve))
 	root.AddCommand(maintenanceCommands()...)
 	if root.Execute() != nil {

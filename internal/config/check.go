@@ -2,8 +2,6 @@ package config
 
 import (
 	"cmp"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -23,10 +21,9 @@ func (n *Node) check() error {
 		required("data_dir", n.DataDir),
 		address("listen.api", n.Listen.API),
 		address("listen.peer", n.Listen.Peer),
-		n.checkMembers(),
 		required("tls.cert", n.TLS.Cert),
 		required("tls.key", n.TLS.Key),
-		required("tls.coordination_ca", n.TLS.CoordinationCA),
+		required("tls.trust", n.TLS.Trust),
 		n.Monitor.check(),
 	)
 }
@@ -60,10 +57,10 @@ func (n *Node) checkRole() error {
 		}
 		return nil
 	case identity.Gateway:
-		if len(n.Coordinator) == 0 {
+		if n.Coordinator != nil && len(n.Coordinator) == 0 {
 			return errors.New("coordinator: a gateway needs the coordinator's addresses")
 		}
-		err := cmp.Or(required("area", n.Area), required("tls.area_cas."+n.Area, n.TLS.AreaCAs[n.Area]))
+		err := required("area", n.Area)
 		for i, at := range n.Coordinator {
 			err = cmp.Or(err, address(fmt.Sprintf("coordinator[%d]", i), at))
 		}
@@ -72,12 +69,12 @@ func (n *Node) checkRole() error {
 	return fmt.Errorf(`role: must be "coordinator" or "gateway", not %q`, n.Role)
 }
 
-func (n *Node) checkMembers() error {
-	if !slices.Contains([]int{1, 3, 5}, len(n.Members)) {
-		return fmt.Errorf("members: a group has 1, 3 or 5, not %d", len(n.Members))
+func checkMembers(members []Member, self string) error {
+	if !slices.Contains([]int{1, 3, 5}, len(members)) {
+		return fmt.Errorf("members: a group has 1, 3 or 5, not %d", len(members))
 	}
 	names, peers := map[string]bool{}, map[string]bool{}
-	for i, m := range n.Members {
+	for i, m := range members {
 		field := fmt.Sprintf("members[%d].", i)
 		err := cmp.Or(required(field+"name", m.Name), address(field+"api", m.API), address(field+"peer", m.Peer))
 		switch {
@@ -90,8 +87,8 @@ func (n *Node) checkMembers() error {
 		}
 		names[m.Name], peers[m.Peer] = true, true
 	}
-	if !names[n.Name] {
-		return fmt.Errorf("members: none is named %q, as this node is", n.Name)
+	if !names[self] {
+		return fmt.Errorf("members: none is named %q, as this node is", self)
 	}
 	return nil
 }
@@ -112,55 +109,4 @@ func address(field, value string) error {
 		return fmt.Errorf("%s: must be host:port, not %q", field, value)
 	}
 	return nil
-}
-
-func (n *Node) loadCredentials() error {
-	trust, err := n.TLS.loadTrust()
-	if err != nil {
-		return err
-	}
-	certificate, err := tls.LoadX509KeyPair(n.TLS.Cert, n.TLS.Key)
-	if err != nil {
-		return fmt.Errorf("tls.cert and tls.key: %w", err)
-	}
-	if n.Credentials, err = identity.NewCredentials(certificate, trust); err != nil {
-		return fmt.Errorf("tls.cert: %w", err)
-	}
-	if want := (identity.Identity{Area: n.Area, Role: n.Role, Name: n.Name}); n.Credentials.Self != want {
-		return fmt.Errorf("tls.cert: is for %s, but this node is %s", n.Credentials.Self, want)
-	}
-	host, _, _ := net.SplitHostPort(n.Self().Peer)
-	if err := certificate.Leaf.VerifyHostname(host); err != nil {
-		return fmt.Errorf("tls.cert: %w", err)
-	}
-	return nil
-}
-
-func (t TLS) loadTrust() (identity.Trust, error) {
-	coordination, err := loadAuthority(t.CoordinationCA)
-	if err != nil {
-		return nil, fmt.Errorf("tls.coordination_ca: %w", err)
-	}
-	trust := identity.Trust{"": coordination}
-	for area, path := range t.AreaCAs {
-		if area == "" {
-			return nil, errors.New("tls.area_cas: an area has no name")
-		}
-		if trust[area], err = loadAuthority(path); err != nil {
-			return nil, fmt.Errorf("tls.area_cas.%s: %w", area, err)
-		}
-	}
-	return trust, nil
-}
-
-func loadAuthority(path string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
-	}
-	return pool, nil
 }

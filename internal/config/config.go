@@ -10,25 +10,28 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
+	"sync"
 
 	"tieline/internal/identity"
 )
 
 // Node describes one replica of the coordinator or of an area's gateway.
 type Node struct {
-	Name        string        `json:"name"`
-	Role        identity.Role `json:"role"`
-	Area        string        `json:"area,omitempty"`
-	DataDir     string        `json:"data_dir"`
-	Listen      Listen        `json:"listen"`
-	Members     []Member      `json:"members"`
-	Coordinator []string      `json:"coordinator,omitempty"` // API addresses, for a gateway
-	TLS         TLS           `json:"tls"`
-	Monitor     *Monitor      `json:"monitor,omitempty"`
+	Name    string        `json:"name"`
+	Role    identity.Role `json:"role"`
+	Area    string        `json:"area,omitempty"`
+	DataDir string        `json:"data_dir"`
+	Listen  Listen        `json:"listen"`
+	TLS     TLS           `json:"tls"`
+	Monitor *Monitor      `json:"monitor,omitempty"`
+
+	// Members and Coordinator, if given, stand in for the trust file's addresses, as behind a proxy.
+	Members     []Member `json:"members,omitempty"`
+	Coordinator []string `json:"coordinator,omitempty"`
 
 	// Credentials are what the files under TLS hold. Load sets them.
 	Credentials *identity.Credentials `json:"-"`
+	adopting    sync.Mutex
 }
 
 // Listen holds the addresses that a replica binds.
@@ -38,19 +41,13 @@ type Listen struct {
 }
 
 // Member is a replica of the group, at the addresses that others dial.
-type Member struct {
-	Name string `json:"name"`
-	API  string `json:"api"`
-	Peer string `json:"peer"`
-	Page string `json:"page,omitempty"` // the control room's URL, if it serves one
-}
+type Member = identity.Replica
 
-// TLS names PEM files.
+// TLS names the files that say who the replica is and whom it trusts. They may change while it runs.
 type TLS struct {
-	Cert           string            `json:"cert"`
-	Key            string            `json:"key"`
-	CoordinationCA string            `json:"coordination_ca"`
-	AreaCAs        map[string]string `json:"area_cas"`
+	Cert  string `json:"cert"`
+	Key   string `json:"key"`
+	Trust string `json:"trust"`
 }
 
 // Monitor says where to serve probes and metrics.
@@ -107,26 +104,10 @@ func (n *Node) resolvePaths(folder string) {
 		}
 		return filepath.Join(folder, path)
 	}
-	for _, path := range []*string{&n.DataDir, &n.TLS.Cert, &n.TLS.Key, &n.TLS.CoordinationCA} {
+	for _, path := range []*string{&n.DataDir, &n.TLS.Cert, &n.TLS.Key, &n.TLS.Trust} {
 		*path = resolve(*path)
 	}
 	if n.Monitor != nil {
 		n.Monitor.TokenFile = resolve(n.Monitor.TokenFile)
 	}
-	for area, path := range n.TLS.AreaCAs {
-		n.TLS.AreaCAs[area] = resolve(path)
-	}
-}
-
-// Self returns this replica's entry among the members.
-func (n *Node) Self() Member {
-	return n.Members[slices.IndexFunc(n.Members, func(m Member) bool { return m.Name == n.Name })]
-}
-
-// OwnCA returns the file of the authority that signs for this replica's group.
-func (n *Node) OwnCA() string {
-	if n.Role == identity.Gateway {
-		return n.TLS.AreaCAs[n.Area]
-	}
-	return n.TLS.CoordinationCA
 }

@@ -17,15 +17,15 @@ const gateway = `{
 	"listen": {"api": ":7400", "peer": ":7401"},
 	"members": [{"name": "g", "api": "localhost:8400", "peer": "localhost:8401"}],
 	"coordinator": ["co:7400"],
-	"tls": {"cert": %q, "key": %q, "coordination_ca": %q, "area_cas": {"north": %q}}
+	"tls": {"cert": %q, "key": %q, "trust": %q}
 }`
 
 func TestLoad(t *testing.T) {
 	authorities := identitytest.New(t, "north")
 	self := identity.Identity{Area: "north", Role: identity.Gateway, Name: "g"}
 	cert, key := authorities.Files(self)
-	coordinationCA, northCA := authorities.AuthorityFile(""), authorities.AuthorityFile("north")
-	valid := fmt.Sprintf(gateway, cert, key, coordinationCA, northCA)
+	trust := authorities.TrustFile(identity.Card{Area: "north"})
+	valid := fmt.Sprintf(gateway, cert, key, trust)
 	path := filepath.Join(t.TempDir(), "node.json")
 	load := func(text string) (*config.Node, error) {
 		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
@@ -38,7 +38,7 @@ func TestLoad(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if node.DataDir != filepath.Join(filepath.Dir(path), "data") || node.Credentials.Self != self || node.OwnCA() != northCA {
+	if node.DataDir != filepath.Join(filepath.Dir(path), "data") || node.Credentials.Self != self {
 		t.Errorf("loaded %+v", node)
 	}
 
@@ -57,9 +57,10 @@ func TestLoad(t *testing.T) {
 		{`[{`, `[` + another + another + `{`, `members[1].name: "h" appears twice`},
 		{`[{"name": "g"`, `[{"name": "h"`, `members: none is named "g"`},
 		{`"g"`, `"h"`, "tls.cert: is for " + self.String()},
-		{`{"north":`, `{"south":`, "tls.area_cas.north: is required"},
-		{northCA, coordinationCA, "tls.cert: " + self.String() + " is not vouched for"},
-		{coordinationCA, key, "tls.coordination_ca: " + key + " holds no PEM certificate"},
+		{trust, "", "tls.trust: is required"},
+		{trust, authorities.TrustFile(identity.Card{}), "belongs to another party"},
+		{trust, identitytest.New(t, "north").TrustFile(identity.Card{Area: "north"}), "tls.cert: " + self.String() + " is not vouched for"},
+		{trust, key, "tls.trust: " + key + ": invalid character"},
 		{key, cert, "tls.cert and tls.key:"},
 		{"\n}", "", "unexpected EOF"},
 		{"\n}", "}{}", "text follows"},

@@ -26,7 +26,7 @@ func (s *Service) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.Ge
 			health.Epoch, health.Areas = view.Epoch, view.Areas
 		}
 	}
-	for i, member := range s.Node.Members {
+	for i, member := range s.Node.Group() {
 		state := pb.GetHealthResponse_Replica_STATE_UNREACHABLE
 		if view := views[i]; len(view.GetReplicas()) == 1 {
 			state = view.Replicas[0].State
@@ -43,9 +43,9 @@ func (s *Service) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.Ge
 func (s *Service) views(ctx context.Context, own *pb.GetHealthResponse) []*pb.GetHealthResponse {
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)
 	defer cancel()
-	views := make([]*pb.GetHealthResponse, len(s.Node.Members))
+	views := make([]*pb.GetHealthResponse, len(s.Node.Group()))
 	var asking sync.WaitGroup
-	for i, member := range s.Node.Members {
+	for i, member := range s.Node.Group() {
 		if peer := s.peers[member.Name]; peer != nil {
 			asking.Go(func() { views[i], _ = peer.GetHealth(ctx, &pb.GetHealthRequest{}) })
 		} else {

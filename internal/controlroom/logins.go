@@ -64,7 +64,7 @@ func (s *Service) CreateLogin(ctx context.Context, request *pb.CreateLoginReques
 // pages lists where the page is served, this replica first.
 func (s *Service) pages() []string {
 	pages := []string{s.Node.Self().Page}
-	for _, member := range s.Node.Members {
+	for _, member := range s.Node.Group() {
 		if member.Name != s.Node.Name {
 			pages = append(pages, member.Page)
 		}

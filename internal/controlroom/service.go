@@ -53,10 +53,10 @@ func NewService(replica Replica) *Service {
 		Replica: replica, peers: map[string]api.ControlRoomServiceClient{},
 		logins: newLogins(replica.Desk.Ledger.Store, node.Credentials.Verify, time.Now),
 	}
-	client := node.Credentials.HTTPClient("")
-	for _, member := range node.Members {
+	clients := node.CoordinatorClients()
+	for i, member := range node.Group() {
 		if member.Name != node.Name {
-			s.peers[member.Name] = api.NewControlRoomServiceClient(client, "https://"+member.API)
+			s.peers[member.Name] = api.NewControlRoomServiceClient(clients[i], config.CoordinatorURL)
 		}
 	}
 	return s

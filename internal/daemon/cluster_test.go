@@ -43,7 +43,7 @@ func startCluster(t testing.TB, method coordinator.Method, replicas int, grid *p
 		TB: t, authorities: identitytest.New(t, grid.Areas...),
 		gateways: map[string]*group[api.GatewayServiceClient]{}, stop: map[[2]string]func(){},
 	}
-	coordinators := replicatest.Coordinator(t, c.authorities, replicas, grid.Areas...)
+	coordinators := replicatest.Coordinator(t, c.authorities, replicas)
 	c.serve(coordinators, method)
 	c.coordinator = dial(c, coordinators, identity.Dispatcher, api.NewCoordinatorServiceClient)
 	for _, area := range grid.Areas {

@@ -57,8 +57,7 @@ func Serve(ctx context.Context, node *config.Node, method coordinator.Method, lo
 		go watched.Serve(probes) // The replica's work goes on even if this fails.
 	}
 	server := &http.Server{
-		Handler:           s.Handler(),
-		TLSConfig:         node.Credentials.ServerTLS(),
+		Handler:           trustService{node, r}.before(s.Handler()),
 		ReadHeaderTimeout: quiet,
 		HTTP2:             &http.HTTP2Config{SendPingTimeout: quiet, PingTimeout: quiet},
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
@@ -67,7 +66,7 @@ func Serve(ctx context.Context, node *config.Node, method coordinator.Method, lo
 	served := make(chan error, 1)
 	go func() {
 		defer stop()
-		served <- server.ServeTLS(listener, "", "")
+		served <- server.Serve(node.Credentials.Listener(listener))
 	}()
 	log.Info("serving", "api", node.Listen.API)
 	s.Run(ctx)

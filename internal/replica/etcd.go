@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -37,6 +38,7 @@ func (r *Replica) startEtcd() (*etcd, error) {
 	if err != nil {
 		return nil, err
 	}
+	routeEtcd(embedded.Server, r.node)
 	client := v3client.New(embedded.Server)
 	return &etcd{
 		server: embedded.Server,
@@ -59,8 +61,8 @@ func (r *Replica) etcdConfig() *embed.Config {
 	c.WarningApplyDuration, c.WarningUnaryRequestDuration = time.Second, time.Second
 
 	c.ListenPeerUrls, c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil, nil
-	c.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: r.node.Self().Peer}}
-	c.PeerTLSInfo = transport.TLSInfo{CertFile: r.node.TLS.Cert, KeyFile: r.node.TLS.Key, TrustedCAFile: r.node.OwnCA()}
+	c.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: strings.TrimPrefix(r.group.PeerURLs[r.node.Name], "https://")}}
+	c.PeerTLSInfo = transport.TLSInfo{ServerName: "nobody.invalid"} // etcd's own dialler must never succeed: see routeEtcd
 	c.TickMs, c.ElectionMs = uint(heartbeat.Milliseconds()), uint(electionTimeout.Milliseconds())
 
 	c.QuotaBackendBytes = r.settings.quotaBytes

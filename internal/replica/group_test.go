@@ -33,7 +33,7 @@ type member struct {
 func startGroup(t *testing.T, size int, options ...replica.Option) *group {
 	t.Parallel()
 	g := &group{t: t, authorities: identitytest.New(t, "north"), options: options}
-	g.adopt(replicatest.Coordinator(t, g.authorities, size, "north"))
+	g.adopt(replicatest.Coordinator(t, g.authorities, size))
 	g.start(g.members...)
 	g.awaitReady(g.members...)
 	return g

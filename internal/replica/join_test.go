@@ -11,6 +11,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
+	"tieline/internal/identity"
 	"tieline/internal/replica"
 	"tieline/internal/replica/replicatest"
 )
@@ -175,13 +176,15 @@ func TestAMemberIsReplacedAtAnotherAddress(t *testing.T) {
 	moved := g.members[2]
 	g.stop(moved)
 	wipe(t, moved.DataDir)
-	address := replicatest.FreeAddress(t)
-	for _, m := range slices.Backward(g.members) {
-		g.stop(m)
-		m.Members[2].Peer = address
-		m.Listen.Peer = m.Self().Peer
-		g.start(m)
-		g.expect("version", "1", m)
+	_, term, _ := g.roles()
+	card := identity.Card{Serial: 2, Replicas: slices.Clone(moved.Group())}
+	card.Replicas[2].Peer = replicatest.FreeAddress(t)
+	moved.Listen.Peer = card.Replicas[2].Peer
+	g.publish(card, g.members[0])
+	g.start(moved)
+	g.expect("version", "1", moved)
+	if _, after, _ := g.roles(); after != term {
+		t.Error("the others did not simply carry on")
 	}
 }
 
@@ -189,7 +192,7 @@ func TestAMemberCannotShrinkItsGroupByConfiguration(t *testing.T) {
 	g := startGroup(t, 3)
 	g.stop(g.members...)
 	m := g.members[0]
-	m.Members = m.Members[:1]
+	m.Members = m.Group()[:1]
 	g.start(m)
 	g.awaitWaiting(m, "the configured members are not the group's")
 }

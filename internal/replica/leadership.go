@@ -85,9 +85,9 @@ func (r *Replica) readWithClaim(ctx context.Context, spans []store.Span) (Claim,
 // Leader returns the member believed to lead. It is a hint for redirecting.
 func (r *Replica) Leader() (config.Member, bool) {
 	if e := r.etcd.Load(); e != nil {
-		name := r.group.NameOf(e.server.Lead())
-		if i := slices.IndexFunc(r.node.Members, func(m config.Member) bool { return m.Name == name }); i >= 0 {
-			return r.node.Members[i], true
+		name, members := r.group.NameOf(e.server.Lead()), r.node.Group()
+		if i := slices.IndexFunc(members, func(m config.Member) bool { return m.Name == name }); i >= 0 {
+			return members[i], true
 		}
 	}
 	return config.Member{}, false

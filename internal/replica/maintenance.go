@@ -71,8 +71,8 @@ func Override(ctx context.Context, node *config.Node) ([]string, error) {
 			waiting = append(waiting, member)
 		}
 	}
-	if len(survey) <= len(node.Members)/2 {
-		return nil, fmt.Errorf("only %d of %d members answer, and an override needs a majority", len(survey), len(node.Members))
+	if len(survey) <= len(node.Group())/2 {
+		return nil, fmt.Errorf("only %d of %d members answer, and an override needs a majority", len(survey), len(node.Group()))
 	}
 	for _, member := range waiting {
 		body, err := group.post(ctx, member, overridePath)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -27,25 +26,7 @@ type peers struct {
 }
 
 func newPeers(node *config.Node) peers {
-	dialer := net.Dialer{Timeout: electionTimeout}
-	return peers{group: groupOf(node), client: &http.Client{Transport: &http.Transport{
-		TLSClientConfig: node.Credentials.ClientTLS(node.Area),
-		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := dialer.DialContext(ctx, network, address)
-			return impatientConn{conn}, err
-		},
-	}}}
-}
-
-// impatientConn bounds each silence instead of the whole call, which for a
-// large database is long.
-type impatientConn struct{ net.Conn }
-
-func (c impatientConn) Read(p []byte) (int, error) {
-	if err := c.SetReadDeadline(time.Now().Add(peerPatience)); err != nil {
-		return 0, err
-	}
-	return c.Conn.Read(p)
+	return peers{group: groupOf(node), client: &http.Client{Transport: newRoute(node, peerPatience)}}
 }
 
 func (p peers) all() []string {
@@ -102,7 +83,6 @@ func (p peers) post(ctx context.Context, member, path string) (io.ReadCloser, er
 	if err != nil {
 		return nil, err
 	}
-	request.Close = true // an idle connection would run out of patience in the next call
 	response, err := p.client.Do(request)
 	if err != nil {
 		return nil, err

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -13,6 +12,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
+	"tieline/internal/release"
 	"tieline/internal/replica/disk"
 	"tieline/internal/replica/rejoin"
 )
@@ -22,6 +22,7 @@ const (
 	reportPath   = "/tieline/report"
 	transferPath = "/tieline/transfer"
 	overridePath = "/tieline/override"
+	trustPath    = "/tieline/trust"
 )
 
 var errStarting = errors.New("starting")
@@ -37,6 +38,7 @@ func (r *Replica) servePeers() error {
 	mux.Handle("POST "+reportPath, fallible(r.serveReport))
 	mux.Handle("POST "+transferPath, fallible(r.serveTransfer))
 	mux.Handle("POST "+overridePath, fallible(r.serveOverride))
+	mux.Handle("POST "+trustPath, fallible(r.serveTrust))
 	mux.Handle("/", fallible(r.serveRaft))
 	r.peerServer = &http.Server{
 		Handler:           mux,
@@ -44,13 +46,17 @@ func (r *Replica) servePeers() error {
 		IdleTimeout:       5 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(r.log.Handler(), slog.LevelDebug),
 	}
-	go r.peerServer.Serve(tls.NewListener(listener, r.node.Credentials.PeerTLS()))
+	go r.peerServer.Serve(r.node.Credentials.PeerListener(listener))
 	return nil
 }
 
 func fallible(serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) {
-		if err := serve(w, request); err != nil {
+		err := release.Check(request)
+		if err == nil {
+			err = serve(w, request)
+		}
+		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	}

@@ -78,6 +78,7 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 		option(&r.settings)
 	}
 	r.waitingFor.Store(new(errors.New("checking the disk")))
+	r.askPeersForTrust()
 	if err := r.servePeers(); err != nil {
 		return nil, fmt.Errorf("listen.peer: %w", err)
 	}
@@ -88,6 +89,9 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 
 func (r *Replica) run(ctx context.Context) {
 	defer close(r.done)
+	var trusting sync.WaitGroup
+	defer trusting.Wait()
+	trusting.Go(func() { r.keepTrust(ctx) })
 	e := r.join(ctx)
 	if e == nil {
 		return
@@ -95,6 +99,7 @@ func (r *Replica) run(ctx context.Context) {
 	_ = r.wait(errors.New("catching up, which needs a majority of the group"))
 	select {
 	case <-e.server.ReadyNotify(): // a write of its own has been committed, and applied here
+		_ = r.node.Offer(r.storedTrust(ctx)) // before it answers. keepTrust reports a failure.
 		r.log.Info("caught up with the group")
 		close(r.caughtUp)
 		r.keepUp(ctx, e)
@@ -151,14 +156,6 @@ func (r *Replica) Close() {
 	if r.dir != nil {
 		_ = r.dir.Close()
 	}
-}
-
-func groupOf(node *config.Node) disk.Group {
-	group := disk.Group{Self: node.Name, PeerURLs: map[string]string{}}
-	for _, member := range node.Members {
-		group.PeerURLs[member.Name] = "https://" + member.Peer
-	}
-	return group
 }
 
 // within returns a context that ends with either of two.

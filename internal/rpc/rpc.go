@@ -14,6 +14,7 @@ import (
 	"tieline/internal/identity"
 	"tieline/internal/input"
 	"tieline/internal/publish"
+	"tieline/internal/release"
 	"tieline/internal/store"
 )
 
@@ -43,6 +44,10 @@ func (p Policy) Guard(area string, next http.Handler) http.Handler {
 		if !caller.Is(p[r.URL.Path]...) || area != "" && caller.Area != area {
 			denied := connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s may not make this call", caller))
 			_ = errorWriter.Write(w, r, denied) // The caller has gone if this fails.
+			return
+		}
+		if err := release.Check(r); err != nil {
+			_ = errorWriter.Write(w, r, connect.NewError(connect.CodeFailedPrecondition, err))
 			return
 		}
 		next.ServeHTTP(w, r)

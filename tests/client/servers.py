@@ -6,19 +6,18 @@ from pathlib import Path
 
 import grpc
 from tieline.client import Credentials
-from tieline.cluster.authority import Authority
+from tieline.party.party import Party
 
 
 class Servers:
     """Servers on loopback under one authority, and the credentials of a client that they trust."""
 
     def __init__(self, folder: Path) -> None:
-        authority = Authority("north")
-        authority.save(folder / "ca")
-        authority.issue(folder / "server", "gateway", "server", ("127.0.0.1",))
-        authority.issue(folder / "client", "worker", "client")
-        self.client = Credentials(folder / "ca.pem", folder / "client.pem", folder / "client.key")
-        pair = (folder / "server.key").read_bytes(), (folder / "server.pem").read_bytes()
+        party = Party.found(folder / "party", "north", ["127.0.0.1"])
+        party.enrol(server := folder / "server", "gateway", "north-gateway-0")
+        party.enrol(folder, "worker", "client")
+        self.client = Credentials(folder / "ca.pem", folder / "node.pem", folder / "node.key")
+        pair = (server / "node.key").read_bytes(), (server / "node.pem").read_bytes()
         self._tls = grpc.ssl_server_credentials([pair], self.client.ca.read_bytes(), True)
         self._servers: list[grpc.Server] = []
 

@@ -6,7 +6,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from tieline.cluster import Cluster, Node, Settings, files, lifecycle, processes
+from tieline import files
+from tieline.cluster import Cluster, Node, Settings, lifecycle, processes
 from tieline.cluster.founding import found
 
 from tests.privacy.markers import AREAS, write_study

@@ -12,7 +12,7 @@ import psutil
 import pytest
 import tieline.v1
 from tieline.cluster import Cluster, Node, processes
-from tieline.cluster.authority import Authority
+from tieline.party.party import Party
 
 from tests.privacy import nodes
 from tests.privacy.certificates import forge
@@ -47,6 +47,7 @@ AT_COORDINATOR = {
     "ControlRoomService/GetDetail": VIEWERS,
     "ControlRoomService/CreateLogin": VIEWERS,
     "ControlRoomService/GetHealth": VIEWERS | {"coordination/coordinator"},
+    "TrustService/ExchangeTrust": READERS,
 }
 AT_GATEWAY = {
     f"GatewayService/{method}": {"area/north/operator"}
@@ -55,6 +56,7 @@ AT_GATEWAY = {
     f"WorkerService/{method}": {"area/north/worker"}
     for method in ("TakeJob", "GetInputs", "KeepJob", "FinishJob")
 }
+AT_GATEWAY["TrustService/ExchangeTrust"] = {"area/north/operator", "area/north/worker"}
 # What a library might serve unasked, and other spellings of a private call.
 BACK_DOORS = [
     "/",
@@ -70,7 +72,14 @@ BACK_DOORS = [
     "/tieline.v1.WorkerService/KeepJob/%2e%2e/%2e%2e/tieline.v1.GatewayService/GetPlan",
     "//tieline.v1.GatewayService/GetPlan",
 ]
-PEER_PATHS = ["/tieline/report", "/tieline/transfer", "/tieline/override", "/raft", "/members"]
+PEER_PATHS = [
+    "/tieline/report",
+    "/tieline/transfer",
+    "/tieline/override",
+    "/tieline/trust",
+    "/raft",
+    "/members",
+]
 
 
 @pytest.fixture(scope="module")
@@ -89,7 +98,7 @@ def genuine(cluster: Cluster) -> dict[str, Path]:
 @pytest.fixture(scope="module")
 def false(cluster: Cluster, genuine: dict[str, Path]) -> dict[str, Path | None]:
     """Certificates that must count for nothing, by what is wrong with each."""
-    Authority(None).save(stranger := cluster.folder / "stranger" / "ca")
+    stranger = Party.found(cluster.folder / "stranger", None, [cluster.host]).folder / "ca"
     signers = [stranger, *(cluster.organisation(area) / "ca" for area in (None, "north", "south"))]
     middle, host = cluster.organisation("middle") / "ca", cluster.host
     forged: dict[str, Path | None] = {"none": None}

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from tieline.client import Gateway, UnavailableError
 from tieline.cluster import Cluster, processes
-from tieline.cluster.authority import Authority
+from tieline.party.party import Party
 
 from tests.privacy import nodes
 from tests.privacy.certificates import forge
@@ -58,7 +58,7 @@ def listeners() -> Iterator[dict[str, Listener]]:
 
 def posing_as(identity: str, area: str | None, cluster: Cluster) -> dict[str, Listener]:
     """The genuine server, without which silence would prove nothing, and its impostors."""
-    Authority(area).save(stranger := cluster.folder / "stranger" / "ca")
+    stranger = Party.found(cluster.folder / "stranger", area, [cluster.host]).folder / "ca"
     own, host = cluster.organisation(area), cluster.host
     certificates = {
         "genuine": forge(own / "ca", identity, host=host),

@@ -128,6 +128,7 @@ def test_an_area_sends_only_the_protocols_own_headers(recording: Recording) -> N
         *(":authority", ":method", ":path", ":scheme", "user-agent"),
         *("accept-encoding", "content-length", "content-type"),
         *("connect-accept-encoding", "connect-protocol-version", "connect-timeout-ms"),
+        "tieline-protocol",  # a number that is fixed when the daemon is built
     }
 
 

@@ -82,7 +82,7 @@ def rig(tmp_path: Path) -> Iterator[Rig]:
         address = servers.start(lambda s: add_WorkerServiceServicer_to_server(gateway, s))
         config = {
             "gateways": ["127.0.0.1:1", address],
-            "tls": {"cert": "client.pem", "key": "client.key", "ca": "ca.pem"},
+            "tls": {"cert": "node.pem", "key": "node.key", "ca": "ca.pem"},
             "warm_runs": 2,
             "solve_floor_s": FLOOR_S,
         }

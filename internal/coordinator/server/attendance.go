@@ -19,7 +19,7 @@ type contact struct {
 
 // attendance returns this replica's epoch if it leads, and what it can see of each area.
 func (b *border) attendance() (epoch uint64, areas []*pb.GetHealthResponse_Area) {
-	for _, name := range b.trusted {
+	for _, name := range b.trusted() {
 		areas = append(areas, &pb.GetHealthResponse_Area{Name: name})
 	}
 	b.mu.Lock()

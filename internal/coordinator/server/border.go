@@ -33,7 +33,7 @@ type border struct {
 	replica *replica.Replica
 	ledger  publish.Ledger
 	method  coordinator.Method
-	trusted []string
+	trusted func() []string
 	log     *slog.Logger
 
 	mu      sync.Mutex
@@ -64,7 +64,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	s := &session{ctx: ctx, loop: machine.NewLoop(ctx), streams: map[string][]*stream{}, epoch: term.Epoch, contacts: map[string]contact{}}
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
 		Epoch: term.Epoch, Host: s.loop, Ledger: publish.Ledger{Store: term}, Method: b.method, Send: s.send, Random: rand.Uint64,
-		Log: b.log.With("epoch", term.Epoch), TrustedAreas: b.trusted, RaiseEpoch: term.RaiseEpoch, Resign: resign,
+		Log: b.log.With("epoch", term.Epoch), TrustedAreas: b.trusted(), RaiseEpoch: term.RaiseEpoch, Resign: resign,
 		Decided: observe,
 	})
 	if err != nil {

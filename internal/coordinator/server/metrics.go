@@ -63,7 +63,7 @@ func (s *Service) Gauges(gauge monitor.Gauge) {
 	if current != nil {
 		current.loop.Do(func() {
 			leads = true
-			current.gauges(gauge, s.border.trusted)
+			current.gauges(gauge, s.border.trusted())
 		})
 	}
 	gauge("leader", "Whether this replica leads its group.", monitor.Flag(leads))

@@ -5,10 +5,8 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -78,7 +76,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 		desk: coordinator.Desk{Ledger: ledger, Now: time.Now, Random: rand.Uint64},
 		border: &border{
 			replica: r, ledger: ledger, method: method, log: log,
-			trusted: slices.Sorted(maps.Keys(node.TLS.AreaCAs)), began: make(chan struct{}),
+			trusted: node.Credentials.Areas, began: make(chan struct{}),
 		},
 	}
 	s.room = controlroom.NewService(controlroom.Replica{Node: node, Desk: s.desk, Ready: r.Ready, Attendance: s.border.attendance})

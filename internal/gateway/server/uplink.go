@@ -30,10 +30,10 @@ type coordinatorGroup struct {
 }
 
 func dialCoordinator(node *config.Node, log *slog.Logger) *coordinatorGroup {
-	group, client := &coordinatorGroup{log: log}, node.Credentials.HTTPClient("")
-	for _, address := range node.Coordinator {
+	group := &coordinatorGroup{log: log}
+	for _, client := range node.CoordinatorClients() {
 		group.replicas = append(group.replicas,
-			api.NewBorderServiceClient(client, "https://"+address, connect.WithReadMaxBytes(maxInstructionBytes)))
+			api.NewBorderServiceClient(client, config.CoordinatorURL, connect.WithReadMaxBytes(maxInstructionBytes)))
 	}
 	return group
 }

@@ -5,14 +5,18 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/json"
 	"encoding/pem"
 	"net"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,19 +43,38 @@ func New(t testing.TB, areas ...string) *Authorities {
 	return a
 }
 
-// Trust trusts every authority.
-func (a *Authorities) Trust() identity.Trust {
-	trust := identity.Trust{}
+// Trust is a party's first trust file, which admits every other.
+func (a *Authorities) Trust(area string) *identity.Trust {
+	return a.Signed(identity.Card{Area: area, Serial: 1})
+}
+
+// Signed is the trust file of a party with this card, less its authority. It admits every other.
+func (a *Authorities) Signed(own identity.Card) *identity.Trust {
+	trust := identity.Trust{Own: &own}
 	for area, authority := range a.byArea {
-		trust[area] = x509.NewCertPool()
-		trust[area].AddCert(authority.Leaf)
+		card := &own
+		if area != own.Area {
+			card = &identity.Card{Area: area}
+			trust.Partners = append(trust.Partners, card)
+		}
+		card.Authorities = []string{string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Leaf.Raw}))}
 	}
-	return trust
+	slices.SortFunc(trust.Partners, func(a, b *identity.Card) int { return strings.Compare(a.Area, b.Area) })
+	signed, err := json.Marshal(trust)
+	a.check(err)
+	digest := sha256.Sum256(signed)
+	signature, err := ecdsa.SignASN1(rand.Reader, a.byArea[own.Area].PrivateKey.(*ecdsa.PrivateKey), digest[:])
+	a.check(err)
+	document, err := json.Marshal(map[string]any{"trust": json.RawMessage(signed), "signature": signature})
+	a.check(err)
+	parsed, err := identity.ParseTrust(document)
+	a.check(err)
+	return parsed
 }
 
 // Credentials are id's, signed by its own organisation and trusting all.
 func (a *Authorities) Credentials(id identity.Identity) *identity.Credentials {
-	credentials, err := identity.NewCredentials(a.Issue(id.Area, id), a.Trust())
+	credentials, err := identity.NewCredentials(a.Issue(id.Area, id), a.Trust(id.Area))
 	a.check(err)
 	return credentials
 }
@@ -83,10 +106,11 @@ func (a *Authorities) Files(id identity.Identity) (cert, key string) {
 	return a.write("CERTIFICATE", issued.Leaf.Raw), a.write("PRIVATE KEY", der)
 }
 
-// AuthorityFile writes the certificate of an area's authority ("" for the
-// coordination service's), and returns its path.
-func (a *Authorities) AuthorityFile(area string) string {
-	return a.write("CERTIFICATE", a.byArea[area].Leaf.Raw)
+// TrustFile writes Signed(own), and returns its path.
+func (a *Authorities) TrustFile(own identity.Card) string {
+	path := filepath.Join(a.t.TempDir(), "trust.json")
+	a.check(os.WriteFile(path, a.Signed(own).Document, 0o600))
+	return path
 }
 
 // sign makes a self-signed certificate if the issuer is the zero value.

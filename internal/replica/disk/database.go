@@ -80,7 +80,7 @@ func checkMembers(tx *bolt.Tx, group Group) error {
 	return nil
 }
 
-// putMembers replaces the members, whose addresses are the configuration's to say.
+// putMembers replaces the members.
 func putMembers(tx *bolt.Tx, group Group) error {
 	if tx.Bucket(schema.Members.Name()) != nil {
 		if err := tx.DeleteBucket(schema.Members.Name()); err != nil {

@@ -22,35 +22,33 @@ type Member struct {
 	File string // its configuration file
 }
 
-// Coordinator founds a coordinator that trusts the areas.
-func Coordinator(t testing.TB, authorities *identitytest.Authorities, size int, areas ...string) []Member {
-	return found(t, authorities, config.Node{Role: identity.Coordinator}, size, areas)
+// Coordinator founds a coordinator that trusts all the authorities.
+func Coordinator(t testing.TB, authorities *identitytest.Authorities, size int) []Member {
+	return found(t, authorities, &config.Node{Role: identity.Coordinator}, size)
 }
 
 // Gateway founds an area's gateway, which dials the coordinator.
 func Gateway(t testing.TB, authorities *identitytest.Authorities, size int, area string, coordinator []Member) []Member {
-	node := config.Node{Role: identity.Gateway, Area: area}
+	node := &config.Node{Role: identity.Gateway, Area: area}
 	for _, member := range coordinator {
 		node.Coordinator = append(node.Coordinator, member.Self().API)
 	}
-	return found(t, authorities, node, size, []string{area})
+	return found(t, authorities, node, size)
 }
 
-func found(t testing.TB, authorities *identitytest.Authorities, node config.Node, size int, areas []string) []Member {
+func found(t testing.TB, authorities *identitytest.Authorities, node *config.Node, size int) []Member {
 	t.Helper()
-	node.TLS = config.TLS{CoordinationCA: authorities.AuthorityFile(""), AreaCAs: map[string]string{}}
-	for _, area := range areas {
-		node.TLS.AreaCAs[area] = authorities.AuthorityFile(area)
-	}
+	card := identity.Card{Area: node.Area, Serial: 1}
 	for i := range size {
 		name := fmt.Sprintf("%s-%d", node.Role, i)
-		node.Members = append(node.Members, config.Member{Name: name, API: FreeAddress(t), Peer: FreeAddress(t)})
+		card.Replicas = append(card.Replicas, config.Member{Name: name, API: FreeAddress(t), Peer: FreeAddress(t)})
 	}
 	var members []Member
-	for _, member := range node.Members {
+	for _, member := range card.Replicas {
 		node.Name, node.DataDir = member.Name, "data"
 		node.Listen = config.Listen{API: member.API, Peer: member.Peer}
 		node.TLS.Cert, node.TLS.Key = authorities.Files(identity.Identity{Area: node.Area, Role: node.Role, Name: node.Name})
+		node.TLS.Trust = authorities.TrustFile(card)
 		file := filepath.Join(t.TempDir(), "node.json")
 		text, err := json.Marshal(node)
 		check(t, err)

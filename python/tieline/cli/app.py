@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import typer
 
-from tieline.cli import demo, nodes, runs, schedules, studies, views
+from tieline.cli import demo, nodes, parties, runs, schedules, studies, views
 
 app = typer.Typer(
     help="Independent grid operators agree on one jointly cheapest schedule.",
@@ -23,3 +23,6 @@ PANELS: dict[str, tuple[Callable[..., None], ...]] = {
 for panel, commands in PANELS.items():
     for command in commands:
         app.command(rich_help_panel=panel)(command)
+
+app.add_typer(parties.party_app, name="party", rich_help_panel="Deployment")
+app.add_typer(parties.enrol_app, name="enrol", rich_help_panel="Deployment")

@@ -17,7 +17,7 @@ Dir = Annotated[
         "--dir",
         metavar="DIR",
         envvar="TIELINE_DIR",
-        help="A local cluster's folder, or any other with a client.json.",
+        help="A local cluster's folder, a party's or a person's.",
     ),
 ]
 StudyFolder = Annotated[Path, Argument(metavar="STUDY", help="A study's folder.")]

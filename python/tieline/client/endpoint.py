@@ -1,7 +1,7 @@
 """Where a replica group is, and who we are to it."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import grpc
@@ -35,6 +35,8 @@ class Endpoint:
 
     addresses: Mapping[str, str]
     credentials: Credentials
+    # What a replica's certificate must name, if not its host: see `trust.server_name`.
+    server_names: Mapping[str, str] = field(default_factory=dict)
 
     def only(self, replica: str) -> "Endpoint":
         return replace(self, addresses={replica: self.addresses[replica]})
@@ -50,6 +52,10 @@ class Endpoint:
         except OSError as error:
             raise BadRequestError(f"{error.filename}: {error.strerror}") from error
         return {
-            replica: grpc.secure_channel(address, tls, _CHANNEL_OPTIONS)
+            replica: grpc.secure_channel(address, tls, self._options(replica))
             for replica, address in self.addresses.items()
         }
+
+    def _options(self, replica: str) -> list[tuple[str, object]]:
+        name = self.server_names.get(replica)
+        return [*_CHANNEL_OPTIONS, *([("grpc.ssl_target_name_override", name)] if name else [])]

@@ -9,6 +9,7 @@ Every call must be safe to repeat.
 from __future__ import annotations
 
 import math
+import threading
 import time
 from collections.abc import Callable
 from queue import Empty, SimpleQueue
@@ -45,16 +46,26 @@ class Replicas(Generic[Stub]):
     """The replicas of one group. A call starts with whichever answered last. Safe for threads."""
 
     def __init__(self, endpoint: Endpoint, stub: Callable[[grpc.Channel], Stub]) -> None:
-        self._channels = endpoint.channels()
-        self._stubs = {name: stub(channel) for name, channel in self._channels.items()}
+        self._stub = stub
+        self.channels = endpoint.channels()
+        self._stubs = {name: stub(channel) for name, channel in self.channels.items()}
         self._preferred = next(iter(self._stubs))
+        self._reconnecting = threading.Lock()
         self.answered_at = -math.inf  # by time.monotonic()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        for channel in self._channels.values():
+        for channel in self.channels.values():
+            channel.close()
+
+    def reconnect(self, endpoint: Endpoint) -> None:
+        """Ends every connection. The calls under way try again on the new ones."""
+        old, new = self.channels, endpoint.channels()
+        with self._reconnecting:
+            self.channels, self._stubs = new, {name: self._stub(c) for name, c in new.items()}
+        for channel in old.values():
             channel.close()
 
     def call(
@@ -70,7 +81,8 @@ class Replicas(Generic[Stub]):
         try:
             while time.monotonic() < give_up:
                 if replica := race.due():
-                    attempt = method(self._stubs[replica]).future(request, timeout=ATTEMPT_S)
+                    with self._reconnecting:
+                        attempt = method(self._stubs[replica]).future(request, timeout=ATTEMPT_S)
                     race.enter(replica, attempt)
                 if won := race.wait(give_up):
                     self._preferred, response = won
@@ -115,7 +127,7 @@ class _Race:
         except grpc.RpcError as error:
             if error.code() in _FINAL_CODES:
                 raise BadRequestError(error.details()) from None
-            self._excuses[replica] = _excuse(error)
+            self._excuses[replica] = excuse(error)
         # While another attempt is open it may well succeed, so there is less hurry.
         self._resting_until[replica] = time.monotonic() + (self._hedge_s if self._open else RETRY_S)
         self._hedge_at = 0.0
@@ -123,7 +135,7 @@ class _Race:
 
     def excuses(self) -> str:
         excuses = dict.fromkeys(self._open, "no answer") | self._excuses
-        return "; ".join(f"{replica}: {excuse}" for replica, excuse in sorted(excuses.items()))
+        return "; ".join(f"{replica}: {why}" for replica, why in sorted(excuses.items()))
 
     def abandon(self) -> None:
         for attempt in self._open.values():
@@ -136,7 +148,7 @@ class _Race:
         return max(self._resting_until[replica], self._hedge_at), replica
 
 
-def _excuse(error: grpc.RpcError) -> str:
+def excuse(error: grpc.RpcError) -> str:
     details = error.details() or error.code().name
     if details.startswith("failed to connect"):
         # gRPC wraps the cause in several layers of its own.

@@ -2,10 +2,9 @@
 
 settings.json       what `up` was asked for; all else follows from it
 cluster.json        the nodes and their pids, for other programs to read
-client.json         where each group is, and the keys to call it with
 loaded.json         digests of the study's files as they were loaded
-credentials/        coordination/ and areas/<area>/: an authority, and its clients' keys and file
-nodes/<name>/       node.json, node.pem, node.key, node.log, and data/ for replicated state
+credentials/        coordination/ and areas/<area>/: each party's own folder
+nodes/<name>/       what `tieline enrol` writes, node.log, and data/ for replicated state
 """
 
 import json
@@ -14,7 +13,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Literal, Self
 
-from tieline.client import Access, BadRequestError, Coordinator, Credentials, Endpoint, Gateway
+from tieline.client import Access, BadRequestError, Coordinator, Endpoint, Gateway
 
 Role = Literal["coordinator", "gateway", "worker"]
 
@@ -109,30 +108,16 @@ class Cluster:
         return [node for node in self.nodes if node.area == area and node.role != "worker"]
 
     def organisation(self, area: str | None) -> Path:
-        """The folder with an organisation's authority and its clients' keys."""
+        """A party's own folder."""
         return self.folder / "credentials" / (f"areas/{area}" if area else "coordination")
 
     def endpoint(self, area: str | None = None) -> Endpoint:
         """The coordinator as its dispatcher sees it, or a gateway as its operator does."""
-        keys, role = self.organisation(area), "operator" if area else "dispatcher"
-        return Endpoint(
-            {node.name: node.api for node in self.replicas(area) if node.api},
-            Credentials(keys / "ca.pem", keys / f"{role}.pem", keys / f"{role}.key"),
-        )
+        return Access.open(self.organisation(area)).endpoint(area)
 
     def access(self) -> Access:
         """Every party's at once, which only a local cluster can give."""
-        gateways = {area: self.endpoint(area) for area in self.areas}
-        return Access(self.folder, self.endpoint(), gateways)
-
-    def access_of(self, area: str | None) -> Access:
-        """What one organisation would hold on a machine of its own."""
-        coordinator, folder = self.endpoint(), self.organisation(area)
-        if area is None:
-            return Access(folder, coordinator)
-        gateway = self.endpoint(area)
-        as_operator = replace(gateway.credentials, ca=coordinator.credentials.ca)
-        return Access(folder, replace(coordinator, credentials=as_operator), {area: gateway})
+        return Access.open(self.folder)
 
     def client_of(self, replica: Node, patience_s: float) -> Coordinator | Gateway:
         """A client that asks one replica only."""

@@ -8,9 +8,9 @@ from contextlib import contextmanager
 from dataclasses import asdict
 from pathlib import Path
 
+from tieline import files
 from tieline.client import BadRequestError, UnavailableError
-from tieline.cluster import files, loading, processes
-from tieline.cluster.founding import found
+from tieline.cluster import loading, processes
 from tieline.cluster.layout import Cluster, Settings
 from tieline.cluster.survey import Obstacle, Survey, survey
 
@@ -33,6 +33,8 @@ def up(folder: Path, settings: Settings) -> Cluster:
     folder.mkdir(parents=True, exist_ok=True)
     with files.locked(folder / ".nodes.lock"):
         if revision and not (folder / "settings.json").exists():
+            from tieline.cluster.founding import found  # slow to import
+
             cluster = found(folder, settings, revision.study.grid.areas, revision.study.own_solvers)
         else:
             cluster = _reopen(folder, settings)

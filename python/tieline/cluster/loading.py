@@ -13,9 +13,9 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from tieline import files
 from tieline.client import Access, BadRequestError, Coordinator, Gateway
 from tieline.client.results import ask_gateways
-from tieline.cluster import files
 from tieline.cluster.layout import Cluster
 
 # tieline.study is slow to import, so the functions that need it import it themselves.

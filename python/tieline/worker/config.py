@@ -6,14 +6,16 @@ from typing import Self
 from pydantic import BaseModel, Field, ValidationError
 
 from tieline.client import BadRequestError, Credentials, Endpoint
+from tieline.client.trust import Trust
 
 
 class Tls(BaseModel, extra="forbid"):
-    """PEM files: the worker's certificate and key, and its area's authority."""
+    """The worker's certificate and key, its area's authority, and the area's trust.json."""
 
     cert: Path
     key: Path
     ca: Path
+    trust: Path | None = None
 
 
 class Monitor(BaseModel, extra="forbid"):
@@ -26,7 +28,7 @@ class Monitor(BaseModel, extra="forbid"):
 class WorkerConfig(BaseModel, extra="forbid"):
     """All that a worker knows: it learns its area's data from the gateway."""
 
-    gateways: list[str] = Field(min_length=1)
+    gateways: list[str] = Field(default_factory=list)
     tls: Tls
     monitor: Monitor | None = None
     solver: str = "default"
@@ -44,11 +46,15 @@ class WorkerConfig(BaseModel, extra="forbid"):
             first = errors.errors()[0]
             field = ".".join(map(str, first["loc"])) or "the document"
             raise BadRequestError(f"{path}: {field}: {first['msg']}") from None
-        config.tls = Tls(**{name: path.parent / file for name, file in config.tls})
+        config.tls = Tls(**{name: path.parent / file for name, file in config.tls if file})
+        if not config.gateways and not config.tls.trust:
+            raise BadRequestError(f"{path}: tls.trust: is required, unless there are gateways")
         if config.monitor:
             config.monitor.token_file = path.parent / config.monitor.token_file
         return config
 
     def endpoint(self) -> Endpoint:
         credentials = Credentials(self.tls.ca, self.tls.cert, self.tls.key)
+        if not self.gateways and self.tls.trust:
+            return Trust.read(self.tls.trust.parent).own.endpoint(credentials)
         return Endpoint({address: address for address in self.gateways}, credentials)

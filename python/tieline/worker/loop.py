@@ -6,11 +6,9 @@ from contextlib import suppress
 from typing import NoReturn
 
 from tieline.client import BadRequestError, UnavailableError
-from tieline.client.replicas import Replicas
 from tieline.v1 import worker_pb2 as pb
 from tieline.v1.border_pb2 import Answer, Task
-from tieline.v1.worker_pb2_grpc import WorkerServiceStub
-from tieline.worker import monitor
+from tieline.worker import monitor, renewal
 from tieline.worker.config import WorkerConfig
 from tieline.worker.lease import Lease
 from tieline.worker.solver_process import AbandonedError, CrashedError, Solved, SolverProcess
@@ -35,7 +33,7 @@ class Worker:
 
     def __init__(self, config: WorkerConfig) -> None:
         self._config = config
-        self._gateway = Replicas(config.endpoint(), WorkerServiceStub)
+        self._gateway = renewal.connect(config)
         self._process: SolverProcess | None = None
 
     def serve(self) -> NoReturn:

@@ -1,4 +1,4 @@
-"""The files of a cluster's folder, which several commands may use at once."""
+"""Files that several commands and nodes may use at once."""
 
 import fcntl
 import json
@@ -11,7 +11,7 @@ from pathlib import Path
 def write(path: Path, content: bytes, mode: int = 0o644) -> None:
     """Replaces a file so that a reader, or a power cut, finds the old one or the new one."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    partial = path.with_name(f".{path.name}.partial")
+    partial = path.with_name(f".{path.name}.{os.getpid()}.partial")
     with open(partial, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
         file.write(content)
         file.flush()

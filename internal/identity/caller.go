@@ -1,0 +1,42 @@
+package identity
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http"
+)
+
+type contextKey struct{}
+
+// Middleware puts the caller's identity in each request's context. The server
+// must be behind Listener or PeerListener, whose handshake has verified the certificate.
+func Middleware(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		id, ok := caller(r.TLS)
+		if !ok {
+			http.Error(w, "a Tieline certificate is required", http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(w, r.WithContext(NewContext(r.Context(), id)))
+	})
+}
+
+func caller(state *tls.ConnectionState) (Identity, bool) {
+	if state == nil || len(state.PeerCertificates) == 0 || len(state.PeerCertificates[0].URIs) != 1 {
+		return Identity{}, false
+	}
+	id, err := Parse(state.PeerCertificates[0].URIs[0].String())
+	return id, err == nil
+}
+
+// NewContext returns a context in which id is the caller.
+func NewContext(ctx context.Context, id Identity) context.Context {
+	return context.WithValue(ctx, contextKey{}, id)
+}
+
+// FromContext returns the caller. Without one it returns the zero Identity,
+// which has no role.
+func FromContext(ctx context.Context) Identity {
+	id, _ := ctx.Value(contextKey{}).(Identity)
+	return id
+}

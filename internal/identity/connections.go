@@ -1,0 +1,133 @@
+package identity
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+)
+
+// patience bounds a handshake, and the silence of a connection that is then pinged.
+const patience = 3 * time.Second
+
+// conn is a connection that its credentials can end.
+type conn struct {
+	net.Conn
+	owner *Credentials
+}
+
+// shown is what the other end of a connection has proved itself with.
+type shown struct {
+	chain []*x509.Certificate
+	usage x509.ExtKeyUsage
+}
+
+func (c *conn) Close() error {
+	c.owner.open.Delete(c)
+	return c.Conn.Close()
+}
+
+// config has the other end verified against the one party that its certificate names. A single pool
+// of roots would let any party sign for any other.
+func (c *conn) config(usage x509.ExtKeyUsage, admit func(Identity) bool, protocols []string) *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{*c.owner.Certificate()},
+		NextProtos:             protocols,
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			// Listed first, so that a revocation is either seen below or finds the connection.
+			c.owner.open.Store(c, &shown{state.PeerCertificates, usage})
+			id, err := c.owner.Trust().Verify(state.PeerCertificates, usage)
+			if err == nil && !admit(id) {
+				return fmt.Errorf("%s is not admitted on this connection", id)
+			}
+			return err
+		},
+	}
+}
+
+func (c *Credentials) closeWhere(unfit func(*shown) bool) {
+	c.open.Range(func(connection, other any) bool {
+		if unfit(other.(*shown)) {
+			_ = connection.(*conn).Close()
+		}
+		return true
+	})
+}
+
+// CloseExpired ends the connections that have outlived the certificate at their other end.
+func (c *Credentials) CloseExpired(now time.Time) {
+	c.closeWhere(func(other *shown) bool { return now.After(other.chain[0].NotAfter) })
+}
+
+type listener struct {
+	net.Listener
+	owner     *Credentials
+	admit     func(Identity) bool
+	protocols []string
+}
+
+// Listener admits any identity of a trusted party. What each may then do is for the handlers to
+// decide: see Middleware.
+func (c *Credentials) Listener(plain net.Listener) net.Listener {
+	return listener{plain, c, func(Identity) bool { return true }, []string{"h2", "http/1.1"}}
+}
+
+// PeerListener admits only the replicas of this replica's own group.
+func (c *Credentials) PeerListener(plain net.Listener) net.Listener {
+	return listener{plain, c, c.Self.SameGroup, nil}
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	plain, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	accepted := &conn{plain, l.owner}
+	return tls.Server(accepted, accepted.config(x509.ExtKeyUsageClientAuth, l.admit, l.protocols)), nil
+}
+
+// Dialer makes a connection, as for http.Transport.
+type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Secure returns a dialer that connects only to an area's gateways or, for "", to the coordinator.
+func (c *Credentials) Secure(dial Dialer, area string, protocols ...string) Dialer {
+	replicaOfArea := func(id Identity) bool { return id.Area == area && id.Is(Coordinator, Gateway) }
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		card := c.Trust().Card(area)
+		if card == nil {
+			return nil, fmt.Errorf("the party at %s has not been admitted here", address)
+		}
+		ctx, cancel := context.WithTimeout(ctx, 2*patience)
+		defer cancel()
+		plain, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		dialled := &conn{plain, c}
+		config := dialled.config(x509.ExtKeyUsageServerAuth, replicaOfArea, protocols)
+		config.RootCAs = card.roots
+		config.ServerName, _, _ = net.SplitHostPort(address)
+		secure := tls.Client(dialled, config)
+		if err := secure.HandshakeContext(ctx); err != nil {
+			_ = dialled.Close()
+			return nil, err
+		}
+		return secure, nil
+	}
+}
+
+// HTTPClient speaks HTTP/2 to an area's gateways or, for "", to the coordinator. It pings quiet
+// connections, so that calls to a paused or cut-off replica fail instead of hanging.
+func (c *Credentials) HTTPClient(area string) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialTLSContext:    c.Secure((&net.Dialer{Timeout: patience}).DialContext, area, "h2"),
+		ForceAttemptHTTP2: true,
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: patience, PingTimeout: patience},
+	}}
+}

@@ -1,0 +1,153 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Card is what one party says of itself, all of it public.
+type Card struct {
+	Area   string `json:"area"`   // empty for the coordination service
+	Serial uint64 `json:"serial"` // rises with every change that the party makes
+	// Authorities are in PEM. There are two while one replaces the other.
+	Authorities []string `json:"authorities"`
+	// Revoked has serial numbers of certificates, in hexadecimal.
+	Revoked  []string  `json:"revoked"`
+	Replicas []Replica `json:"replicas"`
+
+	authorities []*x509.Certificate
+	roots       *x509.CertPool
+}
+
+// Replica is a member of a group, at the addresses that others dial.
+type Replica struct {
+	Name string `json:"name"`
+	API  string `json:"api"`
+	Peer string `json:"peer"`
+	Page string `json:"page,omitempty"` // the control room's URL, if it serves one
+}
+
+// Trust is a party's trust.json: its own card and those that it has admitted, signed with its
+// authority's key. So it may come from anybody, and the one with the highest serial wins.
+type Trust struct {
+	Own      *Card   `json:"own"`
+	Partners []*Card `json:"partners"`
+
+	// Document is the file as it was read.
+	Document          []byte `json:"-"`
+	signed, signature []byte
+}
+
+// ErrNotSigned means that a trust file is not this party's.
+var ErrNotSigned = errors.New("it is not signed by this party's authority")
+
+// ParseTrust reads a trust file. It does not check the signature: see Trust.Allows.
+func ParseTrust(document []byte) (*Trust, error) {
+	var envelope struct {
+		Trust     json.RawMessage `json:"trust"`
+		Signature []byte          `json:"signature"`
+	}
+	var signed bytes.Buffer
+	t := &Trust{Document: document}
+	if err := json.Unmarshal(document, &envelope); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(json.Compact(&signed, envelope.Trust), json.Unmarshal(envelope.Trust, t)); err != nil {
+		return nil, fmt.Errorf("trust: %w", err)
+	}
+	t.signed, t.signature = signed.Bytes(), envelope.Signature
+	for _, card := range t.cards() {
+		if card == nil {
+			return nil, errors.New("trust: a card is missing")
+		}
+		if err := card.parseAuthorities(); err != nil {
+			return nil, fmt.Errorf("the authorities of %q: %w", card.Area, err)
+		}
+	}
+	return t, nil
+}
+
+func (c *Card) parseAuthorities() error {
+	c.roots = x509.NewCertPool()
+	for _, text := range c.Authorities {
+		block, _ := pem.Decode([]byte(text))
+		if block == nil {
+			return errors.New("one is not in PEM")
+		}
+		authority, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return err
+		}
+		c.authorities = append(c.authorities, authority)
+		c.roots.AddCert(authority)
+	}
+	return nil
+}
+
+func (t *Trust) cards() []*Card { return append([]*Card{t.Own}, t.Partners...) }
+
+// Card returns an area's card, or for "" the coordination service's. It is nil for a stranger.
+func (t *Trust) Card(area string) *Card {
+	for _, card := range t.cards() {
+		if card.Area == area {
+			return card
+		}
+	}
+	return nil
+}
+
+// Allows returns nil if another file is this party's, and is either older or fit to replace this.
+func (t *Trust) Allows(next *Trust) error {
+	signedBy := func(authority *x509.Certificate) bool {
+		return authority.CheckSignature(x509.ECDSAWithSHA256, next.signed, next.signature) == nil
+	}
+	if next.Own.Area != t.Own.Area || !slices.ContainsFunc(t.Own.authorities, signedBy) {
+		return ErrNotSigned
+	}
+	// Both come of a party's folder that has been put back from an old copy.
+	if next.Own.Serial == t.Own.Serial && !bytes.Equal(next.signed, t.signed) {
+		return fmt.Errorf("another file already has serial %d", t.Own.Serial)
+	}
+	for _, serial := range t.Own.Revoked {
+		if next.Own.Serial > t.Own.Serial && !slices.Contains(next.Own.Revoked, serial) {
+			return fmt.Errorf("it would undo the revocation of certificate %s", serial)
+		}
+	}
+	return nil
+}
+
+// Verify returns the identity in a chain of certificates, leaf first, if the party that it names
+// has signed it for this usage, and has not revoked it.
+func (t *Trust) Verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (Identity, error) {
+	if len(chain) == 0 {
+		return Identity{}, errors.New("no certificate")
+	}
+	leaf := chain[0]
+	if len(leaf.URIs) != 1 {
+		return Identity{}, fmt.Errorf("the certificate has %d URIs, not one", len(leaf.URIs))
+	}
+	id, err := Parse(leaf.URIs[0].String())
+	if err != nil {
+		return Identity{}, err
+	}
+	card := t.Card(id.Area)
+	if card == nil {
+		return Identity{}, fmt.Errorf("the party of %s has not been admitted here", id)
+	}
+	options := x509.VerifyOptions{Roots: card.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if _, err := leaf.Verify(options); err != nil {
+		return Identity{}, fmt.Errorf("%s is not vouched for by its party: %w", id, err)
+	}
+	if slices.Contains(card.Revoked, leaf.SerialNumber.Text(16)) {
+		return Identity{}, fmt.Errorf("this certificate of %s has been revoked", id)
+	}
+	return id, nil
+}

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"tieline/internal/identity"
+	"tieline/internal/store"
+)
+
+// A node's trust file is copied to the group's store, and from there to every member. So a
+// revocation is as durable as a version, and a member with an old disk has it before it answers.
+const (
+	trustKey      = "replica/trust"
+	trustInterval = time.Second
+	maxTrustBytes = 4 << 20
+)
+
+// keepTrust follows the node's files and the group's store, until ctx ends.
+func (r *Replica) keepTrust(ctx context.Context) {
+	written, ticker := r.Watch(ctx, trustKey), time.NewTicker(trustInterval)
+	defer ticker.Stop()
+	for serial, complaint := uint64(0), ""; ctx.Err() == nil; {
+		err := r.node.Reload()
+		if r.Ready() == nil {
+			err = errors.Join(err, r.shareTrust(ctx, r.storedTrust(ctx)))
+		}
+		if said := fmt.Sprint(err); said != complaint {
+			if complaint = said; err != nil && ctx.Err() == nil {
+				r.log.Warn("cannot keep the credentials up to date", "cause", err)
+			}
+		}
+		if now := r.node.Credentials.Trust().Own.Serial; now != serial {
+			serial = now
+			r.log.Info("trust file in force", "serial", serial)
+		}
+		r.node.Credentials.CloseExpired(time.Now())
+		select {
+		case <-written:
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// storedTrust reads this member's own copy of the store, which needs no majority.
+func (r *Replica) storedTrust(ctx context.Context) []byte {
+	snapshot := r.etcd.Load().server.KV().Read(mvcc.SharedBufReadTxMode, traceutil.TODO())
+	defer snapshot.End()
+	if found, _ := r.readSpan(ctx, snapshot, store.Key(trustKey)); len(found) > 0 {
+		return found[0].Value
+	}
+	return nil
+}
+
+// ShareTrust returns nil once a majority of the group has stored the node's trust file.
+func (r *Replica) ShareTrust(ctx context.Context) error {
+	for {
+		var stored []byte
+		if err := store.Read(ctx, r, store.Bytes(trustKey, &stored)); err != nil {
+			return err
+		}
+		if err := r.shareTrust(ctx, stored); err != errTrustRaced {
+			return err
+		}
+	}
+}
+
+var errTrustRaced = errors.New("another member has just stored a trust file")
+
+// shareTrust leaves the node and the store with the later of their files.
+func (r *Replica) shareTrust(ctx context.Context, stored []byte) error {
+	if stored != nil {
+		// One that is not signed is from a retired authority, or came with a backup.
+		err := r.node.Offer(stored)
+		if err != nil && !errors.Is(err, identity.ErrNotSigned) {
+			return fmt.Errorf("the group's trust file: %w", err)
+		}
+	}
+	own := r.node.Credentials.Trust().Document
+	if string(own) == string(stored) {
+		return nil
+	}
+	done, err := r.Write(ctx, store.Change{
+		If:  []store.Condition{{Key: trustKey, Exists: stored != nil, Value: stored}},
+		Put: []store.Entry{{Key: trustKey, Value: own}},
+	})
+	if err == nil && !done {
+		return errTrustRaced
+	}
+	return err
+}
+
+// askPeersForTrust comes before a replica opens its port or believes a report. If its whole disk is
+// an old copy, it would otherwise trust a revoked member until it had caught up.
+func (r *Replica) askPeersForTrust() {
+	ctx, cancel := context.WithTimeout(context.Background(), electionTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, member := range r.peers.others() {
+		calls.Go(func() {
+			if body, err := r.peers.post(ctx, member, trustPath); err == nil {
+				defer body.Close()
+				document, _ := io.ReadAll(io.LimitReader(body, maxTrustBytes))
+				_ = r.node.Offer(document)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func (r *Replica) serveTrust(w http.ResponseWriter, _ *http.Request) error {
+	_, err := w.Write(r.node.Credentials.Trust().Document)
+	return err
+}

@@ -1,0 +1,80 @@
+package replica_test
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"tieline/internal/config"
+	"tieline/internal/identity"
+)
+
+// publish gives a trust file to one member only, and has it stored.
+func (g *group) publish(card identity.Card, at *member) {
+	g.t.Helper()
+	if err := at.Offer(g.authorities.Signed(card).Document); err != nil {
+		g.t.Fatal(err)
+	}
+	eventually(g.t, func() error { return at.ShareTrust(g.t.Context()) })
+}
+
+func revoking(m *member) identity.Card {
+	return identity.Card{Serial: 2, Replicas: m.Group(), Revoked: []string{m.Credentials.Certificate().Leaf.SerialNumber.Text(16)}}
+}
+
+// The revoked leader is never told, and so goes on serving and dialling as a thief would.
+func TestARevokedLeaderIsCutOffUntilItHasANewCertificate(t *testing.T) {
+	g := startGroup(t, 3)
+	g.put("version", "1")
+	leader, _, rest := g.roles()
+	document := g.authorities.Signed(revoking(leader)).Document
+	if err := errors.Join(rest[0].Offer(document), rest[1].Offer(document)); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, func() error { return rest[0].ShareTrust(t.Context()) })
+	if value, err := get(t, leader, "version"); err == nil || leader.Credentials.Trust().Own.Serial != 1 {
+		t.Fatalf("the revoked member still hears from its group: it read %q", value)
+	}
+
+	cert, key := g.authorities.Files(leader.Credentials.Self)
+	if err := errors.Join(os.Rename(cert, leader.TLS.Cert), os.Rename(key, leader.TLS.Key)); err != nil {
+		t.Fatal(err)
+	}
+	g.expect("version", "1", leader)
+}
+
+func TestAnOldDiskDoesNotUndoARevocation(t *testing.T) {
+	g := startGroup(t, 3)
+	old, err := os.ReadFile(g.members[0].TLS.Trust)
+	if err != nil {
+		t.Fatal(err)
+	}
+	g.publish(identity.Card{Serial: 2, Replicas: g.members[0].Group(), Revoked: []string{"ab"}}, g.members[0])
+	returnWithOldFile := func(members ...*member) {
+		g.stop(members...)
+		for _, m := range members {
+			if err = os.WriteFile(m.TLS.Trust, old, 0o600); err == nil {
+				m.Node, err = config.Load(m.File)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		g.start(members...)
+	}
+	wantRevoked := func(m *member, when string) {
+		if len(m.Credentials.Trust().Own.Revoked) == 0 {
+			t.Errorf("%s has forgotten the revocation %s", m.Name, when)
+		}
+	}
+
+	returnWithOldFile(g.members[1])
+	wantRevoked(g.members[1], "when it opens its port")
+	g.awaitReady(g.members...)
+
+	returnWithOldFile(g.members...) // so that only the store remembers
+	for _, m := range g.members {
+		g.awaitReady(m)
+		wantRevoked(m, "when it answers")
+	}
+}

@@ -1,0 +1,299 @@
+"""`party` and `enrol`: certificates and trust across organisations. See docs/runbook.md."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from typer import Argument, Exit, Option
+
+from tieline import files
+from tieline.cli import options
+from tieline.cli.exits import Status
+from tieline.client import BadRequestError
+from tieline.client.trust import Trust
+from tieline.party import exchange
+
+# These are slow to import, so the functions that need them import them themselves.
+if TYPE_CHECKING:
+    from tieline.party.party import Party
+    from tieline.party.register import Issued
+
+party_app = typer.Typer(help="Be an organisation's own authority.", no_args_is_help=True)
+enrol_app = typer.Typer(help="Get a certificate for a node or a person.", no_args_is_help=True)
+
+Own = Annotated[Path, Argument(metavar="PARTY", help="The party's own folder.")]
+Holder = Annotated[Path, Argument(metavar="FOLDER", help="The node's or person's folder.")]
+Role = Annotated[str, Option(help="gateway, worker, operator; coordinator, dispatcher, reader.")]
+Name = Annotated[str, Option(help="The holder's name. The same one again is a renewal.")]
+Days = Annotated[int, Option(min=1, max=3650, help="How long the certificate lasts.")]
+Monitor = Annotated[str, Option(metavar="[HOST]:PORT", help="Serve a node's probes and metrics.")]
+
+# A change may cut a leader off, and then waits for an election.
+_PUBLISH_S = 10.0
+
+
+@party_app.command()
+def found(
+    folder: Own,
+    replica: Annotated[
+        list[str], Option(metavar="HOST[:PORT]", help="Once for each of 1, 3 or 5 replicas.")
+    ],
+    area: Annotated[str, Option(help="Leave it out for the coordination service.")] = "",
+    as_json: options.Json = False,
+) -> None:
+    """Make a party's authority, and the card by which other parties will know it."""
+    from tieline.party.party import Party
+
+    party = Party.found(folder, area or None, replica)
+    places = {r.name: r.api for r in party.trust.own.replicas}
+    lines = [f"{name} is to run at {api}." for name, api in places.items()]
+    _say(as_json, [*lines, _card_line(party)], replicas=places, fingerprint=party.card.fingerprint)
+
+
+@party_app.command()
+def admit(
+    folder: Own,
+    card: Annotated[Path, Argument(metavar="CARD", help="The other party's card.json.")],
+    fingerprint: Annotated[str, Option(help="The card's, as its owner has read it out to you.")],
+    as_json: options.Json = False,
+) -> None:
+    """Trust another party, or take a later card of one that is trusted."""
+    from tieline.party.party import read_card
+
+    sent = read_card(card)
+    if fingerprint.lower().replace("-", "") != sent.fingerprint.replace("-", ""):
+        raise BadRequestError(f"--fingerprint: is not that of {card}. Ask for both again")
+    with _changing(folder) as party:
+        party.admit(sent)
+    _publish(party, as_json, f"Admitted {sent.title}.")
+
+
+@party_app.command()
+def expel(
+    folder: Own,
+    area: Annotated[str, Option(help="Leave it out for the coordination service.")] = "",
+    as_json: options.Json = False,
+) -> None:
+    """Stop trusting another party. No run that needs it can commit until it is admitted again."""
+    with _changing(folder) as party:
+        party.expel(area or None)
+    _publish(party, as_json, f"Expelled {area or 'the coordination service'}.")
+
+
+@party_app.command()
+def sign(
+    folder: Own,
+    request: Annotated[Path, Argument(metavar="REQUEST", help="From `tieline enrol request`.")],
+    role: Role,
+    name: Name,
+    out: Annotated[Path, Option(metavar="GRANT", help="Write the answer here.")],
+    days: Days = 365,
+    as_json: options.Json = False,
+) -> None:
+    """Answer a request with a certificate."""
+    with _changing(folder) as party:
+        party.sign(request, role, name, days).write(out)
+    _say(as_json, [f"Take {out} to {name}, for `tieline enrol accept`."], grant=str(out))
+
+
+@party_app.command()
+def enrol(
+    folder: Own,
+    holder: Holder,
+    role: Role,
+    name: Name,
+    days: Days = 365,
+    monitor: Monitor = "",
+    as_json: options.Json = False,
+) -> None:
+    """Request, sign and accept at once, for a folder on this machine."""
+    with _changing(folder) as party:
+        party.enrol(holder, role, name, days, **_settings(monitor))
+    _say(as_json, [f"{holder} now holds the keys of {name}."], name=name, role=role)
+
+
+@party_app.command()
+def revoke(
+    folder: Own,
+    name: Annotated[str, Argument(metavar="NAME", help="The holder.")] = "",
+    superseded: Annotated[
+        bool, Option("--superseded", help="Keep the newest. Without NAME, do so for every holder.")
+    ] = False,
+    as_json: options.Json = False,
+) -> None:
+    """Revoke a holder's certificates, and end the connections that were made with them."""
+    if not name and not superseded:
+        raise BadRequestError("give a NAME, --superseded or both")
+    with _changing(folder) as party:
+        if superseded:
+            names = [name] if name else party.register.names()
+            _check_renewed(party, names)
+            revoked = party.revoke_superseded(names)
+        else:
+            _check_not_own(party, name)
+            revoked = party.revoke(name)
+    _publish(party, as_json, *_revocation_lines(party, revoked))
+
+
+@party_app.command()
+def move(
+    folder: Own,
+    name: Annotated[str, Argument(metavar="NAME", help="The replica.")],
+    address: Annotated[str, Argument(metavar="HOST[:PORT]", help="Its new address.")],
+    as_json: options.Json = False,
+) -> None:
+    """Give a replica a new address, and revoke its old machine's certificates."""
+    with _changing(folder) as party:
+        party.move(name, address)
+    _publish(party, as_json, f"Now enrol {name} at {address}.", _card_line(party))
+
+
+@party_app.command()
+def rotate(folder: Own, as_json: options.Json = False) -> None:
+    """Add a new authority, which signs from now on. Renew every certificate, then `retire`."""
+    with _changing(folder) as party:
+        party.rotate()
+    _publish(party, as_json, "Now renew every certificate.", _card_line(party))
+
+
+@party_app.command()
+def retire(folder: Own, as_json: options.Json = False) -> None:
+    """End a rotation: destroy the old authority's key, and trust nothing that it has signed."""
+    with _changing(folder) as party:
+        _check_renewed(party, party.register.names())
+        party.retire()
+    _publish(party, as_json, "The old authority is retired.", _card_line(party))
+
+
+@party_app.command()
+def status(folder: Own, as_json: options.Json = False) -> None:
+    """Publish the trust file again, and show the replicas and certificates.
+
+    The exit status is 0 only if every replica has caught up, so that any one may be stopped.
+    """
+    from tieline.cli import screen
+    from tieline.party.party import Party
+
+    party, replies = Party(folder), exchange.publish(folder)
+    shown = {reply.certificate for reply in replies.values()}
+    replicas: list[dict[str, object]] = [
+        {"replica": name, "release": reply.release or None, "state": reply.trouble or "ready"}
+        for name, reply in replies.items()
+    ]
+    certificates: list[dict[str, object]] = [
+        {
+            "holder": issued.name,
+            "role": issued.role,
+            "generation": issued.generation,
+            "expires": f"{issued.certificate.not_valid_after_utc:%Y-%m-%d}",
+            "serving": issued.serial in shown or None,
+        }
+        for issued in (party.in_force() if party.register.folder.exists() else [])
+    ]
+    partners = {card.title: card.fingerprint for card in party.trust.partners}
+    if not as_json:
+        for rows in filter(None, (replicas, certificates)):
+            screen.show_table(rows, list(rows[0]))
+    lines = [f"Admitted {title}: {fingerprint}" for title, fingerprint in partners.items()]
+    lines.append(f"Own card: {party.card.fingerprint}")
+    facts = {"replicas": replicas, "certificates": certificates, "partners": partners}
+    _say(as_json, lines, **facts, fingerprint=party.card.fingerprint)
+    if any(reply.trouble for reply in replies.values()):
+        raise Exit(Status.UNAVAILABLE)
+
+
+@enrol_app.command()
+def request(holder: Holder, as_json: options.Json = False) -> None:
+    """Make a new key, which stays here, and a request to take to `tieline party sign`."""
+    from tieline.party import enrolment
+
+    path = enrolment.request(holder)
+    _say(as_json, [f"Take {path} to your party, for `tieline party sign`."], request=str(path))
+
+
+@enrol_app.command()
+def accept(
+    holder: Holder,
+    grant: Annotated[Path, Argument(metavar="GRANT", help="From `tieline party sign`.")],
+    monitor: Monitor = "",
+    as_json: options.Json = False,
+) -> None:
+    """Install the certificate. A running node takes it up by itself."""
+    from tieline.party import enrolment
+
+    answer = enrolment.Grant.read(grant)
+    enrolment.accept(holder, answer, **_settings(monitor))
+    line = f"{holder} now holds the keys of {answer.name}."
+    _say(as_json, [line], name=answer.name, role=answer.role)
+
+
+@contextmanager
+def _changing(folder: Path) -> Iterator[Party]:
+    from tieline.party.party import Party
+
+    Trust.read(folder)
+    with files.locked(folder / ".lock"):
+        yield Party(folder)
+
+
+def _settings(monitor: str) -> dict[str, object]:
+    from tieline.party.enrolment import monitor_at
+
+    if (monitor and not monitor.rpartition(":")[2].isdigit()) or monitor.isdigit():
+        raise BadRequestError(f"--monitor: {monitor!r} is not [HOST]:PORT")
+    return {"monitor": monitor_at(monitor)} if monitor else {}
+
+
+def _check_renewed(party: Party, names: list[str]) -> None:
+    """Keeps an operator from cutting off a replica that has not taken up its new certificate."""
+    for name, reply in exchange.publish(party.folder).items():
+        issued = party.register.of(name)
+        if name in names and reply.certificate and reply.certificate != issued[-1].serial:
+            raise BadRequestError(f"{name} still shows an older certificate: accept its grant")
+
+
+def _check_not_own(party: Party, name: str) -> None:
+    from cryptography import x509
+
+    own = party.folder / ("operator.pem" if party.trust.own.area else "dispatcher.pem")
+    held = x509.load_pem_x509_certificate(own.read_bytes())
+    if any(issued.certificate == held for issued in party.register.of(name)):
+        raise BadRequestError(f"{name} is who publishes from here: renew it, then use --superseded")
+
+
+def _revocation_lines(party: Party, revoked: list[Issued]) -> list[str]:
+    lines = [f"Revoked certificate {i.generation} of {i.name}." for i in revoked]
+    # Another party's nodes meet only replicas, and at the control room an area's operators.
+    if any(issued.role in ("coordinator", "gateway", "operator") for issued in revoked):
+        lines.append(_card_line(party))
+    return lines or ["There was nothing to revoke."]
+
+
+def _card_line(party: Party) -> str:
+    to = "the coordination service" if party.card.area else "every area"
+    return f"Send {party.folder / 'card.json'} to {to}. Fingerprint: {party.card.fingerprint}"
+
+
+def _publish(party: Party, as_json: bool, *lines: str) -> None:
+    """The change is made either way. The exit status is 4 if the replicas have yet to store it."""
+    replicas = party.trust.own.replicas
+    enrolled = any(party.register.of(replica.name) for replica in replicas)
+    replies = exchange.publish(party.folder, _PUBLISH_S) if enrolled else {}
+    stored = exchange.is_stored(replies)
+    said = [*lines, *(f"{name}: {r.trouble}" for name, r in replies.items() if r.trouble)]
+    if stored:
+        said.append("The group has stored the change.")
+    elif enrolled:
+        said.append("The group has NOT stored the change yet: run `tieline party status`.")
+    _say(as_json, said, stored=stored, fingerprint=party.card.fingerprint)
+    if enrolled and not stored:
+        raise Exit(Status.UNAVAILABLE)
+
+
+def _say(as_json: bool, lines: list[str], **facts: object) -> None:
+    print(json.dumps(facts) if as_json else "\n".join(lines))

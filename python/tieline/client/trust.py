@@ -1,0 +1,105 @@
+"""A party's trust.json: whom its nodes and people trust, and where the replicas are.
+
+It is read without pydantic or cryptography, whose import would double a command's starting time.
+"""
+
+import hashlib
+import json
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any, Self
+
+from tieline import files
+from tieline.client.endpoint import Credentials, Endpoint
+from tieline.client.errors import BadRequestError
+
+FILE = "trust.json"
+
+
+@dataclass(frozen=True)
+class Replica:
+    """A member of a group. Its certificates are numbered, and those below `generation` revoked."""
+
+    name: str
+    api: str
+    peer: str
+    generation: int = 1
+
+
+@dataclass(frozen=True)
+class Card:
+    """What one party says of itself, all of it public. The coordination service has no area."""
+
+    area: str | None
+    serial: int
+    authorities: tuple[str, ...]  # in PEM, oldest first
+    revoked: tuple[str, ...]  # serial numbers, in hexadecimal
+    replicas: tuple[Replica, ...]
+
+    @classmethod
+    def of(cls, fields: dict[str, Any]) -> Self:
+        replicas = tuple(Replica(**replica) for replica in fields["replicas"])
+        lists = tuple(fields["authorities"]), tuple(fields["revoked"])
+        return cls(fields["area"], fields["serial"], *lists, replicas)
+
+    @property
+    def title(self) -> str:
+        return self.area or "the coordination service"
+
+    @property
+    def fingerprint(self) -> str:
+        """Short enough to be read out over the telephone."""
+        digits = hashlib.sha256(compact(asdict(self))).hexdigest()[:32]
+        return "-".join(digits[i : i + 4] for i in range(0, len(digits), 4))
+
+    def endpoint(self, credentials: Credentials) -> Endpoint:
+        names = {r.name: server_name(i, r.generation) for i, r in enumerate(self.replicas)}
+        return Endpoint({r.name: r.api for r in self.replicas}, credentials, names)
+
+
+def server_name(replica: int, generation: int) -> str:
+    """A name that a replica's certificates have from this generation on.
+
+    gRPC for Python checks no revocations, but it does check the name that it asks for.
+    """
+    return f"generation-{generation}.replica-{replica}.tieline.invalid"
+
+
+def compact(document: object) -> bytes:
+    """The form of a document that is signed."""
+    return json.dumps(document, separators=(",", ":")).encode()
+
+
+@dataclass(frozen=True)
+class Trust:
+    """A party's own card and those that it has admitted, signed by its authority."""
+
+    own: Card
+    partners: tuple[Card, ...]
+    document: bytes
+
+    @classmethod
+    def parse(cls, document: bytes, source: object) -> Self:
+        try:
+            cards = json.loads(document)["trust"]
+            return cls(Card.of(cards["own"]), tuple(map(Card.of, cards["partners"])), document)
+        except (ValueError, KeyError, TypeError) as error:
+            raise BadRequestError(f"{source}: is not a trust file: {error!r}") from None
+
+    @classmethod
+    def read(cls, folder: Path) -> Self:
+        try:
+            return cls.parse((folder / FILE).read_bytes(), folder / FILE)
+        except (FileNotFoundError, NotADirectoryError):
+            hint = "see `tieline up`, `tieline party found` or `tieline enrol`"
+            raise BadRequestError(f"{folder}: has no {FILE}: {hint}") from None
+
+    def partner(self, area: str | None) -> Card | None:
+        return next((card for card in self.partners if card.area == area), None)
+
+    def write(self, folder: Path) -> None:
+        """Also writes the authorities as gRPC and curl want them."""
+        files.write(folder / "ca.pem", "".join(self.own.authorities).encode())
+        if coordination := self.partner(None):
+            files.write(folder / "coordination-ca.pem", "".join(coordination.authorities).encode())
+        files.write(folder / FILE, self.document)
