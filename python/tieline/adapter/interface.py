@@ -6,6 +6,7 @@ Every series covers the open periods only, those that the run may change, number
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Any, NamedTuple
 
 from numpy.typing import ArrayLike
@@ -25,6 +26,7 @@ class Area:
     # The published plan's series up to the first open period: `past[name][-1]` is the latest
     # value. Empty if the run starts from the file's own initial conditions.
     past: Mapping[str, Floats]
+    start: datetime | None = None  # when the horizon's period 0 begins, in a study with times
 
 
 class Charge(NamedTuple):

@@ -15,6 +15,7 @@ from tieline.area.plan import Plan
 from tieline.area.terms import TermsReader
 from tieline.arrays import Floats
 from tieline.solvers.relaxation import FREE, Fixings, Terms
+from tieline.study.times import start_of
 
 # How dear an area's last MW is taken to be. It bounds what the area pays to meet a target.
 DEAREST_IN_TYPICAL_PRICES = 1000
@@ -91,9 +92,8 @@ class OwnModel:
             for tie, exports_mw in zip(brief.ties, answer.exports_mw, strict=True)
         }
         series = answer.plan | dict(zip(self.solver.decisions, answer.on.round(), strict=True))
-        return Plan(
-            name, self._join(past.flows_mw, flows_mw), {}, {}, self._join(past.series, series)
-        )
+        flows_mw, series = self._join(past.flows_mw, flows_mw), self._join(past.series, series)
+        return Plan(name, flows_mw, {}, {}, series, start_of(brief), self.inputs.initial)
 
     def _join(self, before: Mapping[str, Floats], after: dict[str, Floats]) -> dict[str, Floats]:
         """What only one of the two has is zero in the other."""

@@ -10,6 +10,7 @@ from tieline.area.paperwork import paperwork
 from tieline.area.plan import Plan, UnitPlan
 from tieline.area.problem import AreaProblem
 from tieline.arrays import Floats
+from tieline.study.times import start_of
 
 DECIMALS = 7  # drops a solver's noise, and moves the sum of 10,000 units by under 0.001 MW
 
@@ -59,6 +60,8 @@ def assemble_plan(inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch) 
         flows_mw=join([tie.name for tie in inputs.brief.ties], past.flows_mw, flows),
         thermal=_join_units(inputs, problem, dispatch),
         renewable_mw=join(inputs.file.renewable_generators, past.renewable_mw, renewables),
+        start=start_of(inputs.brief),
+        initial=inputs.initial,
     )
 
 

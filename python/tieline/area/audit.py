@@ -1,6 +1,6 @@
 """Checks a whole result against a study, for tests and benchmarks: no operator holds both."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import combinations
 
 import numpy as np
@@ -12,6 +12,7 @@ from tieline.area.validator.findings import Findings
 from tieline.area.validator.system import check_flow, surplus_mw
 from tieline.arrays import Floats
 from tieline.study import InputError, Result, Study
+from tieline.study.times import unix_ms
 
 AGREEMENT_MW = 0.5  # between any two parties' figures for a tie
 
@@ -38,9 +39,9 @@ class Audit:
 def audit(study: Study, result: Result, from_period: int = 0, base: Result | None = None) -> Audit:
     """Validate every plan, and compare them with each other and with the schedule.
 
-    An intraday result needs `base`, the version whose past it must keep.
+    An intraday or rolled result needs `base`, the version that it continues.
     """
-    periods = study.grid.periods
+    study, periods = replace(study, grid=study.grid.at(result.start)), study.grid.periods
     findings = Findings("schedule", from_period)
     costs: dict[str, float | None] = dict.fromkeys(study.areas)
     plans, phantom_mw = {}, 0.0
@@ -73,7 +74,7 @@ def _check_schedule(
 ) -> dict[str, Floats]:
     """Check the public flows, and return those that are well formed."""
     start, periods = findings.from_period, study.grid.periods
-    before = base.flows_mw if base and start > 0 else {}
+    before = _rolled_flows(study, base) if base and start > 0 else {}
     schedule = {}
     for name in sorted({*study.grid.ties, *result.flows_mw, *before}):
         item, tie = f"flows/{name}", study.grid.ties.get(name)
@@ -85,11 +86,21 @@ def _check_schedule(
         elif (flow != np.array(before.get(name, 0)))[:start].any():
             findings.add("past", item, "differs from the base version")
         elif tie:
-            check_flow(findings, tie.message(name), flow)
+            # What a rolled horizon ramps from is checked in the areas' plans, which carry it.
+            carried = {"flow_t0_mw": None} if base and result.start else {}
+            check_flow(findings, tie.model_copy(update=carried).message(name), flow)
             schedule[name] = flow
         elif name not in before or flow[start:].any():
             findings.add("unknown", item, "is not a tie of the grid")
     return schedule
+
+
+def _rolled_flows(study: Study, base: Result) -> dict[str, Floats]:
+    """The base's flows from the start of the study's horizon, and none where they end."""
+    later_ms = unix_ms(study.grid.start) - unix_ms(base.start)
+    shift = later_ms and later_ms // study.grid.period_ms
+    flows = {name: np.array(mw[shift:], dtype=float) for name, mw in base.flows_mw.items()}
+    return {name: np.pad(mw, (0, study.grid.periods - len(mw))) for name, mw in flows.items()}
 
 
 def _check_agreement(

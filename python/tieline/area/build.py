@@ -9,6 +9,9 @@ An intraday run keeps the past even where today's data contradict it:
   So does a tie, if today's limits exclude even its last past flow.
 
 A run from period 0 has no such allowances, because its files state their own initial conditions.
+
+In any run, a unit on outage in the first open period trips. One whose outage begins later shuts
+down in good order by then or, if its minimum time and ramps leave no way to, trips at once.
 """
 
 import numpy as np
@@ -35,7 +38,7 @@ def build_problem(inputs: AreaInputs) -> AreaProblem:
 
     off, past = UnitPlan.off(inputs.brief.periods), inputs.past.thermal
     units = (
-        build_unit(name, generator_bus(name), generator, past.get(name, off), start)
+        build_unit(name, generator_bus(name), generator, past.get(name, off), start, file.out(name))
         for name, generator in file.thermal_generators.items()
     )
     renewables = (

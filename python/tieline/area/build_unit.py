@@ -10,7 +10,7 @@ import numpy as np
 
 from tieline.area.plan import UnitPlan
 from tieline.area.problem import InfeasibleAreaError, Startup, Unit
-from tieline.arrays import Bools, Floats
+from tieline.arrays import Bools, Floats, Ints
 from tieline.study.area_file import CurvePoint, ThermalGenerator
 
 NOISE_MW = 1e-3  # how far a solver may have left an earlier plan beyond a limit
@@ -27,11 +27,12 @@ class _State:
 
 
 def build_unit(
-    name: str, bus: int, generator: ThermalGenerator, past: UnitPlan, from_period: int
+    name: str, bus: int, generator: ThermalGenerator, past: UnitPlan, from_period: int, out: Bools
 ) -> Unit | None:
     """Return the unit over the periods from `from_period` on, or None if it is unavailable.
 
-    `past` spans the whole horizon, but only its periods before `from_period` count.
+    `past` spans the whole horizon, but only its periods before `from_period` count. Of `out`, which
+    marks the unit's outage, only the later ones do.
     """
     low, high = generator.power_output_minimum, generator.power_output_maximum
     periods = len(past.on) - from_period
@@ -41,9 +42,17 @@ def build_unit(
         if high == 0 and not idling:
             return None  # it tripped, which no minimum time or ramp can prevent
         state = _within_reach(generator, state)
+    out, past_on = out[from_period:], past.on[:from_period]
+    if out.any() and state.on:
+        state = _before_outage(generator, state, int(out.argmax()))
+        past_on = np.append(past_on, state.on)  # a trip is a stop, after which starts are hot
 
     must_be_on, must_be_off = _obligations(generator, state, periods)
-    if generator.must_run:
+    if out.any():
+        must_be_off = must_be_off | out
+        if generator.must_run:
+            must_be_on = _round_outage(generator, state, out) & ~must_be_off
+    elif generator.must_run:
         # (11). In mid-horizon a unit that has only just become must-run first rests out its time.
         must_be_on |= ~must_be_off if from_period > 0 else True
     if (must_be_on & must_be_off).any() or (must_be_on.any() and high < low):
@@ -68,7 +77,7 @@ def build_unit(
         min_down_periods=max(generator.time_down_minimum, 1),
         curve_mw=curve_mw,
         curve_cost=curve_cost,
-        startups=_startups(generator, past.on[:from_period], periods),
+        startups=_startups(generator, past_on, from_period + np.arange(periods)),
         initially_on=state.on,
         initial_mw=state.output_mw,
         must_be_on=must_be_on,
@@ -84,7 +93,9 @@ def _state_at(generator: ThermalGenerator, past: UnitPlan, from_period: int) -> 
     if not on:
         return _State(False, held, 0.0, 0.0)
     if from_period == 0:
-        return _State(True, held, _denoised(generator, generator.power_output_t0), 0.0)
+        return _State(
+            True, held, _denoised(generator, generator.power_output_t0), generator.reserve_t0
+        )
     output_mw = _denoised(generator, float(past.output_mw[from_period - 1]))
     return _State(True, held, output_mw, float(past.reserve_mw[from_period - 1]))
 
@@ -111,6 +122,23 @@ def _within_reach(generator: ThermalGenerator, state: _State) -> _State:
     return replace(state, output_mw=min(max(state.output_mw, lowest), highest))
 
 
+def _before_outage(generator: ThermalGenerator, state: _State, periods_left: int) -> _State:
+    """A running unit trips, unless it can shut down in the periods that are left."""
+    low, ramp = generator.power_output_minimum, generator.ramp_down_limit
+    last_mw = min(generator.ramp_shutdown_limit, low + ramp)
+    highest_mw = last_mw + periods_left * ramp
+    too_soon = periods_left < max(generator.time_up_minimum - state.held_periods, 1)
+    if too_soon or last_mw < low or state.output_mw > highest_mw + NOISE_MW:
+        return _State(False, 0, 0.0, 0.0)
+    return replace(state, output_mw=min(state.output_mw, highest_mw))
+
+
+def _round_outage(generator: ThermalGenerator, state: _State, out: Bools) -> Bools:
+    """When a must-run unit runs: up to its outage if it is on now, and again once it has rested."""
+    period, begins = np.arange(len(out)), out.argmax()
+    return np.where(period < begins, state.on, period >= begins + generator.time_down_minimum)
+
+
 def _obligations(generator: ThermalGenerator, state: _State, periods: int) -> tuple[Bools, Bools]:
     """The periods in which the past keeps a unit on, and those in which it keeps it off."""
     never = np.zeros(periods, dtype=bool)
@@ -126,9 +154,8 @@ def _obligations(generator: ThermalGenerator, state: _State, periods: int) -> tu
     return kept_on, never
 
 
-def _startups(generator: ThermalGenerator, past_on: Bools, periods: int) -> tuple[Startup, ...]:
+def _startups(generator: ThermalGenerator, past_on: Bools, period: Ints) -> tuple[Startup, ...]:
     """(7) and (15) count time from the start of the horizon, whichever period a run starts at."""
-    period = len(past_on) + np.arange(periods)
     was_on = np.append(generator.unit_on_t0, past_on)
     lags = period[:, None] - np.flatnonzero(was_on[:-1] & ~was_on[1:])  # since each past stop
     startups = []
@@ -138,7 +165,7 @@ def _startups(generator: ThermalGenerator, past_on: Bools, periods: int) -> tupl
         still_warm = period + 1 + generator.time_down_t0 <= colder.lag
         always = np.where(by_stop, stopped, still_warm)
         startups.append(Startup(category.cost, category.lag, colder.lag, always, by_stop))
-    coldest, always = generator.startup[-1], np.ones(periods, dtype=bool)
+    coldest, always = generator.startup[-1], np.ones(len(period), dtype=bool)
     return (*startups, Startup(coldest.cost, coldest.lag, coldest.lag, always, ~always))
 
 

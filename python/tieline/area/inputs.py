@@ -5,8 +5,10 @@ from typing import Self
 
 from tieline.adapter import Solver
 from tieline.area.paperwork import paperwork
-from tieline.area.plan import Plan
+from tieline.area.plan import Initial, Plan
+from tieline.area.rolling import carry_ties, carry_units, roll, stated_initial
 from tieline.study import AreaFile, InputError, OwnFile, Study, parse_area
+from tieline.study.placing import place
 from tieline.v1 import border_pb2, worker_pb2
 
 
@@ -18,10 +20,28 @@ class AreaInputs:
     content: AreaFile | OwnFile  # of the area's file, with the scenario's patch applied
     brief: border_pb2.Brief
     base: Plan | None = None  # the plan of the version that the run starts from
+    initial: Initial | None = None  # for a run with times; `content` and `brief` agree with it
 
     def __post_init__(self) -> None:
         if self.brief.from_period > 0 and self.base is None:
             raise InputError("", "from_period", "there is no version to take the past from")
+
+    @classmethod
+    def over_horizon(
+        cls, name: str, file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Plan | None = None
+    ) -> Self:
+        """Bring a file and a base plan to the run's horizon, or raise InputError."""
+        base = roll(base, brief) if base else None
+        if isinstance(file, AreaFile):
+            file = place(name, file, brief)
+        if not brief.start_unix_ms:
+            return cls(name, file, brief, base)
+        initial = base.initial if base else None
+        carried = initial is not None and initial.carried
+        if initial and (carried or brief.from_period > 0):
+            brief = carry_ties(brief, initial)
+            file = carry_units(file, initial) if isinstance(file, AreaFile) else file
+        return cls(name, file, brief, base, stated_initial(file, brief, carried=carried))
 
     @classmethod
     @paperwork
@@ -30,20 +50,20 @@ class AreaInputs:
         name, brief = inputs.area, inputs.brief
         file = parse_area(name, brief, inputs.area_json, inputs.patch_json)
         if not inputs.base_plan_json:
-            return cls(name, file, brief)
+            return cls.over_horizon(name, file, brief)
         try:
             base = Plan.from_json(name, brief.periods, inputs.base_plan_json)
         except InputError:
             if brief.from_period > 0:
                 raise
             base = None  # a plan for another horizon must not stop a run that keeps none of it
-        return cls(name, file, brief, base)
+        return cls.over_horizon(name, file, brief, base)
 
     @classmethod
     def from_study(
         cls, study: Study, name: str, from_period: int = 0, base: Plan | None = None
     ) -> Self:
-        return cls(name, study.areas[name], study.brief(name, from_period), base)
+        return cls.over_horizon(name, study.areas[name], study.brief(name, from_period), base)
 
     @property
     def file(self) -> AreaFile:

@@ -3,6 +3,7 @@
 import json
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from datetime import datetime
 from typing import Any, Self
 
 import numpy as np
@@ -11,7 +12,8 @@ from pydantic import Field
 from tieline.area.paperwork import paperwork
 from tieline.arrays import Bools, Floats
 from tieline.study.documents import Source, parse
-from tieline.study.fields import Model, Series, forbid
+from tieline.study.fields import Count, Model, Number, Series, Time, forbid
+from tieline.study.times import time_text
 
 
 @dataclass(frozen=True)
@@ -27,6 +29,23 @@ class UnitPlan:
         return cls(np.zeros(periods, dtype=bool), np.zeros(periods), np.zeros(periods))
 
 
+class UnitState(Model):
+    """How a thermal unit stands at the end of a period."""
+
+    on: bool
+    periods: Count  # for how long it has been on, or off
+    mw: Number
+    reserve_mw: Number
+
+
+class Initial(Model):
+    """How the area stands before period 0."""
+
+    carried: bool  # from an earlier horizon, and not just as the files stated it
+    flows: dict[str, Number]
+    thermal: dict[str, UnitState]
+
+
 @dataclass(frozen=True)
 class Plan:
     """What an area will do in every period, by the name of each tie and generator."""
@@ -36,6 +55,9 @@ class Plan:
     thermal: Mapping[str, UnitPlan]
     renewable_mw: Mapping[str, Floats]
     series: Mapping[str, Floats] = field(default_factory=dict)  # from an area's own solver
+    # Both are None in a study without times.
+    start: datetime | None = None
+    initial: Initial | None = None
 
     @paperwork
     def to_json(self) -> bytes:
@@ -55,6 +77,8 @@ class Plan:
         }
         if self.series:
             document["series"] = {name: row.tolist() for name, row in self.series.items()}
+        if self.start and self.initial:
+            document |= {"start": time_text(self.start), "initial": self.initial.model_dump()}
         return json.dumps(document, allow_nan=False, separators=(",", ":")).encode()
 
     @staticmethod
@@ -68,7 +92,15 @@ class Plan:
                 on = unit.on == 1
                 forbid(~on & (unit.on != 0), "is neither 0 nor 1", "thermal", name, "on")
                 thermal[name] = UnitPlan(on, unit.mw, unit.reserve_mw)
-            return Plan(read.area, read.flows, thermal, read.renewable, read.series)
+            return Plan(
+                read.area,
+                read.flows,
+                thermal,
+                read.renewable,
+                read.series,
+                read.start,
+                read.initial,
+            )
 
         return parse(validate, Source(f"dispatch/{area}.json", plan_json))
 
@@ -85,3 +117,5 @@ class _Dispatch(Model):
     thermal: dict[str, _UnitDispatch] = Field(default_factory=dict)
     renewable: dict[str, Series] = Field(default_factory=dict)
     series: dict[str, Series] = Field(default_factory=dict)
+    start: Time | None = None
+    initial: Initial | None = None

@@ -3,7 +3,8 @@
 import math
 import os
 import re
-from datetime import timedelta
+from contextlib import suppress
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Annotated
 
@@ -45,6 +46,14 @@ def seconds(option: str, text: str) -> float:
     if not 0 <= value <= _LONGEST_S:
         raise BadRequestError(f"{option}: {text!r} is not a length of time, such as 900s or 15m")
     return value
+
+
+def time(option: str, text: str) -> datetime:
+    """Reads a time, which must name its zone."""
+    with suppress(ValueError):
+        if (found := datetime.fromisoformat(text)).tzinfo and 2000 <= found.year < 2200:
+            return found
+    raise BadRequestError(f"{option}: {text!r} is not a time with its zone, like 2030-01-31T00:00Z")
 
 
 def solve_floors(texts: list[str]) -> dict[str, float]:

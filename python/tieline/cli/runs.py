@@ -32,6 +32,12 @@ def run(
     ] = 0,
     what_if: Annotated[bool, Option("--what-if", help="Evaluate, and publish nothing.")] = False,
     key: Annotated[str, Option(help="The same key again follows the same run.")] = "",
+    start: Annotated[
+        str,
+        Option(
+            metavar="TIME", help="Roll the horizon on to begin then, such as 2030-01-31T00:00Z."
+        ),
+    ] = "",
     out: options.Out = None,
     as_json: options.Json = False,
 ) -> None:
@@ -43,7 +49,12 @@ def run(
         loading.load_scenario(Cluster.open(folder), scenario)
     with Coordinator(access.endpoint()) as coordinator:
         submitted = coordinator.submit(
-            time_allowed, scenario=scenario, from_period=from_period, what_if=what_if, key=key
+            time_allowed,
+            scenario=scenario,
+            from_period=from_period,
+            what_if=what_if,
+            key=key,
+            start=options.time("--start", start) if start else None,
         )
         decided = _see_through(coordinator, submitted, out)
     _conclude(decided, *_collect(access, decided, out), as_json=as_json)

@@ -37,7 +37,9 @@ def schedule(
     if out:
         results.save_version(access, found, [area] if area else access.areas, out)
     if as_json or not sys.stdout.isatty():
-        print(json.dumps({"version": found.version, "flows": results.flows_by_tie(found.flows)}))
+        start = {"start": found.start.ToJsonString()} if found.HasField("start") else {}
+        flows = results.flows_by_tie(found.flows)
+        print(json.dumps({"version": found.version, **start, "flows": flows}))
     else:
         from tieline.cli import screen
 

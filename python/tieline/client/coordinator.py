@@ -4,7 +4,7 @@ import logging
 import time
 import uuid
 from collections.abc import Callable
-from datetime import timedelta
+from datetime import datetime, timedelta
 
 from tieline.client.endpoint import Endpoint
 from tieline.client.errors import UnavailableError
@@ -44,6 +44,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         from_period: int = 0,
         what_if: bool = False,
         key: str = "",
+        start: datetime | None = None,
     ) -> pb.Run:
         """Starts a run, or returns the run that was started with the same `key`."""
         request = pb.SubmitRunRequest(
@@ -54,6 +55,8 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
             what_if=what_if,
         )
         request.deadline.FromTimedelta(deadline)
+        if start:
+            request.start.FromDatetime(start)
         patience_s = min(self._patience_s, deadline.total_seconds() + GRACE_S)
         try:
             run = self.call(lambda stub: stub.SubmitRun, request, patience_s).run
@@ -95,6 +98,16 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         """One whole version, by default the latest."""
         request = pb.GetScheduleRequest(version=version)
         return self.call(lambda stub: stub.GetSchedule, request, self._patience_s).schedule
+
+    def set_timetable(self, timetable: pb.Timetable | None) -> None:
+        """Replaces the timetable from its next slot on. None stops it."""
+        request = pb.SetTimetableRequest(timetable=timetable)
+        self.call(lambda stub: stub.SetTimetable, request, self._patience_s)
+
+    def timetable(self, limit: int = 0, date: str = "") -> pb.GetTimetableResponse:
+        """The timetable, its next slot, and the newest slots or those of one date."""
+        request = pb.GetTimetableRequest(limit=limit, date=date)
+        return self.call(lambda stub: stub.GetTimetable, request, self._patience_s)
 
     def status(self) -> pb.GetStatusResponse:
         return self.call(lambda stub: stub.GetStatus, pb.GetStatusRequest(), self._patience_s)

@@ -18,10 +18,17 @@ class Gateway(Replicas[GatewayServiceStub]):
         super().__init__(endpoint, GatewayServiceStub)
         self._patience_s = patience_s
 
-    def load_area(self, content: bytes, scenario: str = "") -> None:
-        """Stores the area's file, or a scenario's patch on it, which may be empty."""
-        request = pb.LoadAreaRequest(scenario=scenario, json=content)
-        self.call(lambda stub: stub.LoadArea, request, self._patience_s)
+    def load_area(self, content: bytes, scenario: str = "", replaces: int = 0) -> int:
+        """Stores the area's file, or a scenario's patch on it, which may be empty.
+
+        Returns the file's revision. With `replaces`, it fails if that is no longer the latest.
+        """
+        request = pb.LoadAreaRequest(scenario=scenario, json=content, replaces=replaces)
+        return self.call(lambda stub: stub.LoadArea, request, self._patience_s).revision
+
+    def area(self) -> pb.GetAreaResponse:
+        """The latest revision of the area's file."""
+        return self.call(lambda stub: stub.GetArea, pb.GetAreaRequest(), self._patience_s)
 
     def schedule(self, version: int = 0) -> coordinator_pb2.Schedule:
         """One version's flows on the area's own ties, by default the latest."""

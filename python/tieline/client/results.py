@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import TypeVar
 
@@ -31,20 +32,28 @@ def flows_by_tie(flows: Iterable[Flow]) -> dict[str, list[float]]:
     return {flow.tie: list(flow.mw) for flow in flows}
 
 
+def start_of(horizon: Run | Schedule) -> datetime | None:
+    """When period 0 begins, unless the study has no times."""
+    return horizon.start.ToDatetime(UTC) if horizon.HasField("start") else None
+
+
 def save_run(access: Access, run: Run, out: Path) -> None:
     """Writes the result folder of a committed or evaluated run."""
+    schedule = Schedule(
+        version=run.version, flows=run.flows, start=run.start if start_of(run) else None
+    )
     if run.version:
-        save_version(access, Schedule(version=run.version, flows=run.flows), access.areas, out)
+        save_version(access, schedule, access.areas, out)
     else:
         plans = ask_gateways(access, access.areas, lambda g, _: g.what_if_plan(run.id))
-        _write(out, None, run.flows, plans)
+        _write(out, None, schedule, plans)
 
 
 def save_version(access: Access, schedule: Schedule, areas: list[str], out: Path) -> None:
     """Writes a result folder with these areas' plans. Version 0 has none."""
     asked = areas if schedule.version else []
     plans = ask_gateways(access, asked, lambda gateway, _: gateway.plan(schedule.version))
-    _write(out, schedule.version, schedule.flows, plans)
+    _write(out, schedule.version, schedule, plans)
 
 
 def failures(access: Access, run: Run) -> dict[str, str]:
@@ -59,7 +68,7 @@ def failures(access: Access, run: Run) -> dict[str, str]:
     return ask_gateways(access, [a for a in run.areas_at_fault if a in access.areas], failure)
 
 
-def _write(out: Path, version: int | None, flows: Iterable[Flow], plans: dict[str, bytes]) -> None:
+def _write(out: Path, version: int | None, schedule: Schedule, plans: dict[str, bytes]) -> None:
     from tieline.study import Result, write_result  # slow to import
 
-    write_result(out, Result(version, flows_by_tie(flows), plans))
+    write_result(out, Result(version, flows_by_tie(schedule.flows), plans, start_of(schedule)))

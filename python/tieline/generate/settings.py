@@ -8,7 +8,7 @@ import numpy as np
 
 from tieline.arrays import Floats
 from tieline.study import InputError
-from tieline.study.grid_file import MOST_PERIODS
+from tieline.study.fields import MOST_PERIODS
 
 
 class Networks(StrEnum):

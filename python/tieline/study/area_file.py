@@ -2,11 +2,25 @@
 
 from typing import Any, Self
 
+import numpy as np
 from pydantic import Field, ValidationInfo, field_validator, model_validator
 
+from tieline.arrays import Bools
 from tieline.study.documents import Source, parse
-from tieline.study.errors import FieldError
-from tieline.study.fields import Amount, Count, Flag, Model, Name, Number, Series, forbid
+from tieline.study.errors import FieldError, InputError
+from tieline.study.fields import (
+    MOST_PERIODS,
+    Amount,
+    Count,
+    Flag,
+    Model,
+    Moment,
+    Name,
+    Number,
+    Series,
+    Time,
+    forbid,
+)
 from tieline.study.network import Network
 from tieline.study.own_file import OwnFile
 from tieline.v1 import border_pb2
@@ -42,6 +56,7 @@ class ThermalGenerator(Model):
     unit_on_t0: Flag
     time_up_t0: Count
     time_down_t0: Count
+    reserve_t0: Amount = Field(default=0.0, exclude=True)  # ours: it counts against a shut-down
     startup: list[StartupCategory] = Field(min_length=1)
     piecewise_production: list[CurvePoint] = Field(min_length=1)
 
@@ -66,15 +81,47 @@ class RenewableGenerator(Model):
         return self
 
 
+class Outage(Model):
+    """When a thermal unit is out of service: by the numbers of the file's periods, or by time."""
+
+    since: Moment = Field(alias="from")
+    until: Moment | None = None  # when it is back
+
+    @model_validator(mode="after")
+    def _check(self) -> Self:
+        if self.until is not None and type(self.until) is not type(self.since):
+            raise FieldError("must be a period if `from` is, and a time if that is", "until")
+        if self.until is not None and self.until <= self.since:  # type: ignore[operator]
+            raise FieldError("must be after `from`", "until")
+        return self
+
+
 class AreaFile(Model):
     """Everything that one operator keeps to itself."""
 
+    start: Time | None = None  # when its series begin; they may then have any length
     time_periods: Count
     demand: Series
     reserves: Series
     thermal_generators: dict[Name, ThermalGenerator]
     renewable_generators: dict[Name, RenewableGenerator] = Field(default_factory=dict)
     network: Network | None = None
+    outages: dict[Name, Outage] = Field(default_factory=dict)
+
+    @model_validator(mode="after")
+    def _check(self) -> Self:
+        for name in sorted(self.outages.keys() - self.thermal_generators.keys()):
+            raise FieldError("is not one of thermal_generators", "outages", name)
+        return self
+
+    def out(self, unit: str) -> Bools:
+        """The periods of a unit's outage, in a file that has been placed in time."""
+        out = np.zeros(self.time_periods, dtype=bool)
+        if outage := self.outages.get(unit):
+            assert isinstance(outage.since, int)
+            assert isinstance(outage.until, int | None)
+            out[outage.since : outage.until] = True
+        return out
 
     @field_validator("time_periods")
     @classmethod
@@ -87,6 +134,14 @@ class AreaFile(Model):
     @classmethod
     def _take_empty_as_absent(cls, network: object) -> object:
         return None if network == {} else network
+
+
+class _Start(Model):
+    start: Time | None = None
+
+
+class _Length(Model):
+    time_periods: Count = Field(ge=1, le=MOST_PERIODS)
 
 
 def parse_area(
@@ -109,11 +164,22 @@ def parse_area_sources(
             own = OwnFile(document)
             own.open(brief, past={})
             return own
-        area = AreaFile.model_validate(document, context={"periods": brief.periods})
+        timed = document.get("start") is not None
+        periods = _Length.model_validate(document).time_periods if timed else brief.periods
+        area = AreaFile.model_validate(document, context={"periods": periods})
         if area.network is not None:
             area.network.check_placed("generator_bus", area.thermal_generators)
             area.network.check_placed("generator_bus", area.renewable_generators)
             area.network.check_placed("tie_bus", tie_names)
         return area
 
+    if patch:
+        check_same_start(source, patch)
     return parse(validate, source, patch)
+
+
+def check_same_start(source: Source, patch: Source) -> None:
+    """A patch's series line up with its file's. It may name the `start` that it was written for."""
+    stated = parse(_Start.model_validate, patch).start
+    if stated and stated != parse(_Start.model_validate, source).start:
+        raise InputError(patch.name, "start", f"differs from that of {source.name}")

@@ -1,5 +1,6 @@
 """The kinds of value that study files hold."""
 
+from datetime import datetime
 from typing import Annotated, Any
 
 import numpy as np
@@ -15,8 +16,10 @@ from pydantic import (
 
 from tieline.arrays import Bools, Floats
 from tieline.study.errors import FieldError
+from tieline.study.times import read_time
 
 LARGEST_NUMBER = 1e15  # solvers refuse coefficients beyond this
+MOST_PERIODS = 100_000  # so that a slip of the finger cannot exhaust memory
 LONGEST_NAME_BYTES = 200  # leaves room for a suffix within the usual 255
 
 
@@ -80,6 +83,16 @@ def _flag(value: object) -> bool:
     return bool(value)
 
 
+def _moment(value: object) -> int | datetime:
+    if isinstance(value, str):
+        return read_time(value)
+    if isinstance(period := _whole(value), int) and not isinstance(period, bool) and period >= 0:
+        return period
+    raise FieldError("must be a period's number, or a time")
+
+
+Time = Annotated[datetime, PlainValidator(read_time)]
+Moment = Annotated[int | datetime, PlainValidator(_moment)]
 Number = Annotated[float, Field(ge=-LARGEST_NUMBER, le=LARGEST_NUMBER)]
 Amount = Annotated[float, Field(ge=0, le=LARGEST_NUMBER)]
 Count = Annotated[int, Field(ge=0, lt=2**31), BeforeValidator(_whole)]

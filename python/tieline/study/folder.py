@@ -10,6 +10,7 @@ from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import check_file_name
 from tieline.study.grid_file import GridFile, parse_grid
 from tieline.study.own_file import OwnFile
+from tieline.study.times import unix_ms
 from tieline.v1 import border_pb2
 
 
@@ -39,7 +40,8 @@ def _brief(grid: GridFile, area: str, scenario: str = "", from_period: int = 0) 
     return border_pb2.Brief(
         scenario=scenario,
         periods=grid.periods,
-        period_ms=round(grid.period_minutes * 60_000),
+        start_unix_ms=unix_ms(grid.start),
+        period_ms=grid.period_ms,
         from_period=from_period,
         ties=grid.ties_of(area),
     )

@@ -1,15 +1,27 @@
 """grid.json: the public part of a study."""
 
+from datetime import datetime
 from typing import Annotated, Any, Literal, Self
 
+import numpy as np
 from pydantic import Field, model_validator
 
 from tieline.study.documents import Source, parse
 from tieline.study.errors import FieldError, InputError
-from tieline.study.fields import AmountSeries, Count, FileName, Model, Name, Number, Series, forbid
+from tieline.study.fields import (
+    MOST_PERIODS,
+    AmountSeries,
+    Count,
+    FileName,
+    Model,
+    Name,
+    Number,
+    Series,
+    Time,
+    forbid,
+)
+from tieline.study.times import unix_ms
 from tieline.v1 import border_pb2, coordinator_pb2
-
-MOST_PERIODS = 100_000  # so that a slip of the finger cannot exhaust memory
 
 
 class Tie(Model):
@@ -58,6 +70,11 @@ class Frame(Model):
     periods: Annotated[Count, Field(ge=1, le=MOST_PERIODS)]
     period_minutes: Annotated[Number, Field(gt=0)] = 60.0
     areas: list[FileName] = Field(min_length=1)
+    start: Time | None = None
+
+    @property
+    def period_ms(self) -> int:
+        return min(round(self.period_minutes * 60_000), 2**63 - 1)
 
 
 class GridFile(Frame):
@@ -74,15 +91,34 @@ class GridFile(Frame):
             for end, area in (("from", tie.from_area), ("to", tie.to_area)):
                 if area not in self.areas:
                     raise FieldError(f"{area!r} is not one of the grid's areas", "ties", name, end)
+        if self.start and (not self.period_ms or unix_ms(self.start) % self.period_ms):
+            raise FieldError("must be a whole number of periods after midnight UTC", "start")
         return self
 
+    def at(self, start: datetime | None) -> Self:
+        """The grid over a horizon. Beyond its series, their first and last numbers hold."""
+        if start is None or self.start is None:
+            return self.model_copy(update={"start": start})
+        shift = (unix_ms(start) - unix_ms(self.start)) // self.period_ms
+        periods = np.clip(np.arange(self.periods) + shift, 0, self.periods - 1)
+        ties = {
+            name: tie.model_copy(
+                update={key: mw[periods] for key, mw in tie if isinstance(mw, np.ndarray)}
+            )
+            for name, tie in self.ties.items()
+        }
+        return self.model_copy(update={"start": start, "ties": ties})
+
     def message(self) -> coordinator_pb2.Grid:
-        return coordinator_pb2.Grid(
+        grid = coordinator_pb2.Grid(
             periods=self.periods,
             period_minutes=self.period_minutes,
             areas=self.areas,
             ties=[self.ties[name].message(name) for name in sorted(self.ties)],
         )
+        if self.start:
+            grid.start.FromDatetime(self.start)
+        return grid
 
     def ties_of(self, area: str) -> list[border_pb2.Tie]:
         """The ties that end in an area, sorted by name."""

@@ -10,6 +10,7 @@ from pydantic import ValidationError
 from tieline.adapter import Area, Solver
 from tieline.arrays import Floats
 from tieline.study.errors import FieldError
+from tieline.study.times import start_of
 from tieline.v1 import border_pb2
 
 SHIPPED = {"pypsa": "tieline.adapter.pypsa:PypsaSolver"}
@@ -34,6 +35,7 @@ class OwnFile:
             from_period=brief.from_period,
             period_hours=brief.period_ms / 3_600_000,
             past=past,
+            start=start_of(brief),
         )
         try:
             solver = find_solver(self.solver)(area)

@@ -3,12 +3,14 @@
 import json
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
 
 from tieline.arrays import Floats
 from tieline.study.documents import Source, parse, write_json, write_whole
 from tieline.study.errors import InputError
-from tieline.study.fields import Count, Model, Number
+from tieline.study.fields import Count, Model, Number, Time
+from tieline.study.times import time_text
 
 
 @dataclass(frozen=True)
@@ -18,6 +20,7 @@ class Result:
     version: int | None
     flows_mw: Mapping[str, Sequence[float] | Floats]  # by tie
     plan_json: Mapping[str, bytes]  # by area, as its gateway serves it
+    start: datetime | None = None  # of period 0, in a study with times
 
 
 class _Versioned(Model):
@@ -26,6 +29,7 @@ class _Versioned(Model):
 
 class _Schedule(_Versioned):
     flows: dict[str, list[Number]]
+    start: Time | None = None
 
 
 def write_result(folder: Path, result: Result) -> None:
@@ -38,7 +42,8 @@ def write_result(folder: Path, result: Result) -> None:
     for file, document in documents.items():
         write_whole(folder / file, document)
     flows = {tie: [float(mw) for mw in flow] for tie, flow in result.flows_mw.items()}
-    write_json(folder / "schedule.json", {"version": result.version, "flows": flows})
+    start = {"start": time_text(result.start)} if result.start else {}
+    write_json(folder / "schedule.json", {"version": result.version, **start, "flows": flows})
 
 
 def _with_version(plan: Source, version: int | None) -> bytes:
@@ -57,4 +62,5 @@ def read_result(folder: Path) -> Result:
     for plan in plans.values():
         if parse(_Versioned.model_validate, plan).version != schedule.version:
             raise InputError(plan.name, "version", "differs from the version of schedule.json")
-    return Result(schedule.version, schedule.flows, {a: plan.content for a, plan in plans.items()})
+    plan_json = {area: plan.content for area, plan in plans.items()}
+    return Result(schedule.version, schedule.flows, plan_json, schedule.start)

@@ -26,6 +26,7 @@ class _Fleet:
     was_on: Bools
     was_output_mw: Floats
     was_reserve_mw: Floats
+    out: Bools  # on outage, in the periods that the run may change
 
     def column(self, figure: Callable[[ThermalGenerator], float]) -> Floats:
         return np.array([figure(generator) for generator in self.generators], dtype=float)[:, None]
@@ -34,10 +35,12 @@ class _Fleet:
 def check_units(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
     if not inputs.file.thermal_generators:
         return
-    fleet = _tabulate(inputs, plan)
-    if inputs.brief.from_period > 0:
-        _allow_for_events(fleet, inputs.brief.from_period)
-    _check_commitment(findings, fleet, inputs.brief.from_period)
+    fleet, start = _tabulate(inputs, plan), inputs.brief.from_period
+    if start > 0:
+        _allow_for_events(fleet, start)
+    tripped = _tripped_by_outage(fleet, start)
+    _check_commitment(findings, fleet, start, tripped)
+    fleet.was_on[tripped, start], fleet.was_output_mw[tripped, start] = False, 0
     _check_output(findings, fleet)
     _check_ramps(findings, fleet)
 
@@ -48,6 +51,8 @@ def _tabulate(inputs: AreaInputs, plan: Plan) -> _Fleet:
     on = np.array([unit.on for unit in plans], dtype=bool)
     output = np.array([unit.output_mw for unit in plans], dtype=float)
     reserve = np.array([unit.reserve_mw for unit in plans], dtype=float)
+    out = np.array([inputs.file.out(name) for name in generators])
+    out[:, : inputs.brief.from_period] = False
 
     def earlier(table: NDArray[Any], initial: list[Any]) -> NDArray[Any]:
         return np.column_stack([initial, table[:, :-1]])
@@ -60,7 +65,8 @@ def _tabulate(inputs: AreaInputs, plan: Plan) -> _Fleet:
         reserve,
         earlier(on, [unit.unit_on_t0 for unit in generators.values()]),
         earlier(output, [unit.power_output_t0 * unit.unit_on_t0 for unit in generators.values()]),
-        earlier(reserve, [0.0] * len(plans)),
+        earlier(reserve, [unit.reserve_t0 for unit in generators.values()]),
+        out,
     )
 
 
@@ -79,18 +85,47 @@ def _allow_for_events(fleet: _Fleet, start: int) -> None:
             )
 
 
-def _check_commitment(findings: Findings, fleet: _Fleet, start: int) -> None:
+def _earlier_began(fleet: _Fleet) -> Floats:
+    """When the spell on or off began that each period's predecessor was in."""
+    period = np.arange(fleet.on.shape[1])
+    first = -fleet.column(lambda g: g.time_up_t0 if g.unit_on_t0 else g.time_down_t0)
+    began = np.maximum.accumulate(np.where(fleet.on != fleet.was_on, period, first), axis=1)
+    return np.hstack([first, began[:, :-1]])
+
+
+def _tripped_by_outage(fleet: _Fleet, start: int) -> Bools:
+    """The units that stop at once, and could not have shut down in good order for their outage."""
+    tripped = fleet.out.any(axis=1) & fleet.was_on[:, start] & ~fleet.on[:, start]
+    began = _earlier_began(fleet)[:, start]
+    for row in np.flatnonzero(tripped):
+        unit, deadline = fleet.generators[row], int(fleet.out[row].argmax())
+        fallen_mw = fleet.was_output_mw[row, start] - (deadline - start) * unit.ramp_down_limit
+        last_mw = max(fallen_mw, unit.power_output_minimum)
+        tripped[row] = (
+            deadline == start
+            or deadline - began[row] < unit.time_up_minimum
+            or last_mw > unit.ramp_shutdown_limit
+            or last_mw > unit.power_output_minimum + unit.ramp_down_limit
+        )
+    return tripped
+
+
+def _check_commitment(findings: Findings, fleet: _Fleet, start: int, tripped: Bools) -> None:
     on, was_on, items = fleet.on, fleet.was_on, fleet.items
-    period = np.arange(on.shape[1])
-    first_began = -fleet.column(lambda g: g.time_up_t0 if g.unit_on_t0 else g.time_down_t0)
-    began = np.maximum.accumulate(np.where(on != was_on, period, first_began), axis=1)
-    earlier_began = np.hstack([first_began, began[:, :-1]])  # the spell that the last period was in
+    period, earlier_began = np.arange(on.shape[1]), _earlier_began(fleet)
+    rest = fleet.column(lambda g: g.time_down_minimum)
     warming = was_on & (period - earlier_began < fleet.column(lambda g: g.time_up_minimum))
-    resting = ~was_on & (period - earlier_began < fleet.column(lambda g: g.time_down_minimum))
+    warming[tripped, start] = False
+    resting = ~was_on & (period - earlier_began < rest)
     findings.forbid("min_up", items, warming & ~on, "stops too soon after starting")  # (4), (13)
     findings.forbid("min_down", items, resting & on, "starts too soon after stopping")  # (5), (14)
+    findings.forbid("outage", items, fleet.out & on, "runs during its outage")
 
     excused = resting & (earlier_began < start) & (start > 0)  # the past left it no choice
+    for row in np.flatnonzero(fleet.out.any(axis=1)):
+        begins, running = fleet.out[row].argmax(), was_on[row, start] and not tripped[row]
+        resumes = begins + rest[row]
+        excused[row] |= fleet.out[row] | (period >= (begins if running else 0)) & (period < resumes)
     obliged = fleet.column(lambda g: g.must_run) == 1
     findings.forbid("must_run", items, obliged & ~on & ~excused, "must run but is off")  # (11)
 

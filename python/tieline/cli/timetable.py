@@ -1,0 +1,101 @@
+"""`timetable`."""
+
+import json
+from datetime import datetime, timedelta
+from typing import Annotated
+
+from google.protobuf.duration_pb2 import Duration
+from typer import Option
+
+from tieline.cli import options
+from tieline.client import Access, BadRequestError, Coordinator
+from tieline.v1.coordinator_pb2 import GetTimetableResponse, Slot, Timetable
+
+
+def timetable(
+    folder: options.Dir,
+    day_ahead: Annotated[
+        str, Option(metavar="HH:MM", help="Set a day-ahead run that closes then, in UTC.")
+    ] = "",
+    takes: Annotated[
+        str, Option(metavar="TIME", help="How long before that the day-ahead run starts.")
+    ] = "15m",
+    every: Annotated[
+        str, Option(metavar="TIME", help="Set intraday runs this often, such as 15m.")
+    ] = "",
+    stop: Annotated[bool, Option("--stop", help="Start no more runs.")] = False,
+    date: Annotated[str, Option(metavar="YYYY-MM-DD", help="List this day's slots.")] = "",
+    limit: Annotated[int, Option(min=0, max=10_000, help="List this many; by default 20.")] = 0,
+    as_json: options.Json = False,
+) -> None:
+    """Show the timetable and what became of its slots, or set it with --day-ahead and --every."""
+    if stop and (day_ahead or every):
+        raise BadRequestError("--stop: goes with neither --day-ahead nor --every")
+    wanted = Timetable()
+    if every:
+        wanted.intraday_every.FromTimedelta(_length("--every", every))
+    if day_ahead:
+        wanted.day_ahead_closes.FromTimedelta(_time_of_day(day_ahead))
+        wanted.day_ahead_takes.FromTimedelta(_length("--takes", takes))
+    with Coordinator(Access.open(folder).endpoint()) as coordinator:
+        if stop or day_ahead or every:
+            coordinator.timetable(1, date)  # a bad date must change nothing
+            coordinator.set_timetable(None if stop else wanted)
+        found = coordinator.timetable(limit or (0 if date else 20), date)
+    if as_json:
+        print(json.dumps(_report_of(found)))
+        return
+    from tieline.cli import screen
+
+    if found.slots:
+        columns = ["opens", "kind", "state", "version", "run", "reason"]
+        screen.show_table([_slot_report(slot) for slot in found.slots], columns)
+    print(_summary_of(found))
+
+
+def _length(option: str, text: str) -> timedelta:
+    return timedelta(seconds=options.seconds(option, text))
+
+
+def _time_of_day(text: str) -> timedelta:
+    try:
+        return datetime.strptime(text, "%H:%M") - datetime.strptime("0", "%H")
+    except ValueError:
+        raise BadRequestError(f"--day-ahead: {text!r} is not a time of day, like 12:00") from None
+
+
+def _report_of(found: GetTimetableResponse) -> dict[str, object]:
+    lengths_s = {f"{key.name}_s": _seconds(value) for key, value in found.timetable.ListFields()}
+    return {
+        "timetable": lengths_s or None,
+        "next": _slot_report(found.next) if found.HasField("next") else None,
+        "slots": [_slot_report(slot) for slot in found.slots],
+    }
+
+
+def _slot_report(slot: Slot) -> dict[str, object]:
+    return {
+        "kind": "day-ahead" if slot.kind == Slot.KIND_DAY_AHEAD else "intraday",
+        "opens": slot.opens.ToJsonString(),
+        "closes": slot.closes.ToJsonString(),
+        "state": Slot.State.Name(slot.state).removeprefix("STATE_").lower() if slot.state else None,
+        "run": slot.run or None,
+        "version": slot.version or None,
+        "reason": slot.reason or None,
+    }
+
+
+def _summary_of(found: GetTimetableResponse) -> str:
+    if not found.HasField("timetable"):
+        return "There is no timetable. Set one with --day-ahead 12:00 --every 15m."
+    rules, lines, upcoming = found.timetable, [], _slot_report(found.next)
+    if rules.HasField("day_ahead_takes"):
+        closes, takes = rules.day_ahead_closes.ToTimedelta(), rules.day_ahead_takes.ToTimedelta()
+        lines.append(f"The day-ahead run closes at {closes} UTC, and has {takes}.")
+    if rules.HasField("intraday_every"):
+        lines.append(f"An intraday run starts every {rules.intraday_every.ToTimedelta()}.")
+    return "\n".join([*lines, f"Next: {upcoming['kind']}, at {upcoming['opens']}."])
+
+
+def _seconds(length: Duration) -> float:
+    return length.ToTimedelta().total_seconds()

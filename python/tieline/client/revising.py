@@ -1,0 +1,73 @@
+"""Changing an area's file at its gateway while the service runs.
+
+The gateway cannot read a model, so each change is made and checked here. It is stored only if the
+file is still the one that it was made from. Runs under way keep the revision that they began with.
+"""
+
+import json
+from typing import Any
+
+from tieline.client.errors import BadRequestError
+from tieline.client.gateway import Gateway
+from tieline.study.area_file import parse_area_sources
+from tieline.study.documents import Source, merge_patch
+from tieline.v1.border_pb2 import Brief
+
+
+def replace_file(gateway: Gateway, file: Source) -> int:
+    """Loads a whole file, and returns its revision. Without `outages`, those in force stay."""
+    held = gateway.area()
+    if held.json:
+        file = keeping_outages(file, Source("the gateway's file", held.json))
+    _check(file, None, held.json or file.content)
+    return gateway.load_area(file.content, replaces=held.revision)
+
+
+def patch_file(gateway: Gateway, patch: Source) -> int:
+    """Applies a JSON Merge Patch to the file for good, and returns the new revision."""
+    revision, file = _held(gateway)
+    _check(file, patch, file.content)
+    patched = merge_patch(file.decode(), patch.decode())
+    return gateway.load_area(json.dumps(patched).encode(), replaces=revision)
+
+
+def load_patch(gateway: Gateway, scenario: str, patch: Source) -> int:
+    """Loads the area's part of a scenario, and returns the revision that it was checked against."""
+    revision, file = _held(gateway)
+    _check(file, patch, file.content)
+    gateway.load_area(patch.content, scenario)
+    return revision
+
+
+def keeping_outages(file: Source, earlier: Source) -> Source:
+    """A new forecast must not put a broken unit back in service."""
+    if b'"outages"' not in earlier.content:
+        return file
+    new, old = file.decode(), earlier.decode()
+    same_periods, units = new.get("start") == old.get("start"), new.get("thermal_generators")
+    if "outages" in new or not isinstance(units, dict):
+        return file
+    kept = {
+        unit: outage
+        for unit, outage in old.get("outages", {}).items()
+        if unit in units and (same_periods or isinstance(outage["from"], str))
+    }
+    return Source(file.name, json.dumps(new | {"outages": kept}).encode()) if kept else file
+
+
+def _held(gateway: Gateway) -> tuple[int, Source]:
+    held = gateway.area()
+    if not held.json:
+        raise BadRequestError("the gateway has no file to patch: load a whole one first")
+    return held.revision, Source(f"revision {held.revision} at the gateway", held.json)
+
+
+def _check(file: Source, patch: Source | None, earlier: bytes) -> None:
+    """The grid is not at hand, but a file without `start` has as many periods as the last such."""
+    new: dict[str, Any] = file.decode()
+    if "solver" in new:
+        return  # only a run can tell the operator's own solver its ties and periods
+    old = json.loads(earlier)
+    periods = (new if old.get("start") else old).get("time_periods")
+    brief = Brief(periods=periods if isinstance(periods, int) and 0 < periods < 2**17 else 0)
+    parse_area_sources(brief, file, patch)

@@ -1,0 +1,89 @@
+"""Placing an area's file in time: from its own series to those of a run's horizon."""
+
+from datetime import datetime
+
+import numpy as np
+
+from tieline.arrays import Ints
+from tieline.study.area_file import AreaFile, Outage, RenewableGenerator
+from tieline.study.errors import InputError
+from tieline.study.times import MS, start_of, time_text
+from tieline.v1 import border_pb2
+
+
+def place(name: str, file: AreaFile, brief: border_pb2.Brief) -> AreaFile:
+    """Return the file with one number for each of the run's periods, and outages by period.
+
+    A file must reach over all the periods that the run may change: no forecast is ever made up.
+    One without `start` is a typical profile, and is laid on every horizon as it is.
+    """
+    if file.start is None and not file.outages:
+        return file
+    source = f"areas/{name}.json"
+    offset = _offset(source, file, brief)
+    outages = {
+        unit: _by_period(source, unit, outage, brief, offset)
+        for unit, outage in file.outages.items()
+    }
+    periods = np.clip(np.arange(brief.periods) + offset, 0, file.time_periods - 1)
+    return _at(file, periods).model_copy(update={"start": start_of(brief), "outages": outages})
+
+
+def _offset(source: str, file: AreaFile, brief: border_pb2.Brief) -> int:
+    """Which of the file's periods is the run's period 0."""
+    start, period = start_of(brief), brief.period_ms * MS
+    if file.start is None or start is None:
+        if file.time_periods != brief.periods:
+            reason = f"is {file.time_periods}, but a run without times needs {brief.periods}"
+            raise InputError(source, "time_periods", reason)
+        return 0
+    offset, rest = divmod(start - file.start, period)
+    if rest:
+        raise InputError(source, "start", "is not the beginning of one of the grid's periods")
+    if offset + brief.from_period < 0 or offset + brief.periods > file.time_periods:
+        needed = _span(start + brief.from_period * period, start + brief.periods * period)
+        reason = f"{time_text(file.start)} and {file.time_periods} periods do not cover {needed}"
+        raise InputError(source, "start", f"{reason}: load a forecast that does")
+    return offset
+
+
+def _span(begins: datetime, ends: datetime) -> str:
+    return f"{time_text(begins)} to {time_text(ends)}"
+
+
+def _by_period(
+    source: str, unit: str, outage: Outage, brief: border_pb2.Brief, offset: int
+) -> Outage:
+    """A unit is out for the whole of any period that its outage touches."""
+    start, length = start_of(brief), brief.period_ms * MS
+
+    def period(moment: int | datetime, *, later: bool) -> int:
+        if isinstance(moment, int):
+            return max(moment - offset, 0)
+        if start is None:
+            raise InputError(source, f"outages.{unit}", "has a time, but the run has none")
+        whole, rest = divmod(moment - start, length)
+        return max(whole + (later and bool(rest)), 0)
+
+    until = None if outage.until is None else period(outage.until, later=True)
+    return outage.model_copy(update={"since": period(outage.since, later=False), "until": until})
+
+
+def _at(file: AreaFile, periods: Ints) -> AreaFile:
+    farms = {
+        name: RenewableGenerator.model_construct(
+            power_output_minimum=farm.power_output_minimum[periods],
+            power_output_maximum=farm.power_output_maximum[periods],
+        )
+        for name, farm in file.renewable_generators.items()
+    }
+    network = file.network
+    if network:
+        lines = {
+            name: line.model_copy(update={"limit_mw": line.limit_mw[periods]})
+            for name, line in network.lines.items()
+        }
+        network = network.model_copy(update={"lines": lines})
+    series = {"demand": file.demand[periods], "reserves": file.reserves[periods]}
+    rest = {"time_periods": len(periods), "renewable_generators": farms, "network": network}
+    return file.model_copy(update=series | rest)
