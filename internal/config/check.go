@@ -18,6 +18,7 @@ func (n *Node) check() error {
 	return cmp.Or(
 		required("name", n.Name),
 		n.checkRole(),
+		n.Limits.check(),
 		required("data_dir", n.DataDir),
 		address("listen.api", n.Listen.API),
 		address("listen.peer", n.Listen.Peer),

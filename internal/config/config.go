@@ -24,6 +24,7 @@ type Node struct {
 	Listen  Listen        `json:"listen"`
 	TLS     TLS           `json:"tls"`
 	Monitor *Monitor      `json:"monitor,omitempty"`
+	Limits  Limits        `json:"limits,omitzero"`
 
 	// Members and Coordinator, if given, stand in for the trust file's addresses, as behind a proxy.
 	Members     []Member `json:"members,omitempty"`

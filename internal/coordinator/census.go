@@ -10,6 +10,8 @@ import (
 type Census struct {
 	LatestVersion       uint64
 	Publishing, WhatIfs int
+	// Queued counts the what-ifs that have yet to be taken up.
+	Queued int
 	// Urgent is the progress of the publishing run with the earliest deadline, if there is one, and
 	// Left the time that it still has.
 	Urgent *pb.Progress
@@ -20,6 +22,9 @@ type Census struct {
 func (l *Leader) Census() Census {
 	c := Census{LatestVersion: l.latest.Version.GetNumber()}
 	for _, r := range l.runs {
+		if r.queued {
+			c.Queued++
+		}
 		if r.Request.WhatIf {
 			c.WhatIfs++
 			continue

@@ -30,6 +30,7 @@ const (
 type Desk struct {
 	Ledger publish.Ledger
 	Now    publish.Clock
+	Limits Limits
 	// Random returns 64 random bits.
 	Random func() uint64
 }
@@ -108,6 +109,9 @@ func (d Desk) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.
 	grid, err := d.gridFor(ctx, request)
 	if err == nil {
 		grid, err = d.followLatest(ctx, request, grid)
+	}
+	if err == nil {
+		err = d.checkRoom(ctx, request)
 	}
 	if err == nil {
 		err = d.fixShape(ctx, request.Scenario, grid)

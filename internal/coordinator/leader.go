@@ -32,6 +32,7 @@ type Term struct {
 	// Ledger's store must refuse everything once a later epoch has been claimed.
 	Ledger publish.Ledger
 	Method Method
+	Limits Limits
 	// Send must not block. It may lose the instruction.
 	Send func(area string, instruction *pb.Instruction)
 	Log  *slog.Logger
@@ -61,6 +62,11 @@ type Leader struct {
 
 	refreshing, pruning, following machine.Chore
 	nextAgenda, nextSlot           time.Time
+
+	// For the what-ifs.
+	admitting       machine.Chore
+	steps           machine.Turnstile[*run]
+	nextWhatIfWrite time.Time
 }
 
 // Tick says that time has passed. It is also what retries an errand that failed.
@@ -71,6 +77,8 @@ func (l *Leader) Tick() {
 	for _, r := range l.runs {
 		l.guard(r, func() { l.tick(r) })
 	}
+	l.admit()
+	l.saveWhatIf()
 	if !l.Host.Now().Before(l.nextAgenda) {
 		l.announce()
 	}
@@ -131,7 +139,7 @@ func (l *Leader) announce() {
 		return // An empty agenda would make the areas drop their work.
 	}
 	agenda := &pb.Agenda{LatestVersion: l.latest.Version.Number}
-	for _, r := range l.runs {
+	for _, r := range slices.SortedStableFunc(slices.Values(l.runs), byTurn) {
 		agenda.OpenRuns = append(agenda.OpenRuns, r.Id)
 	}
 	for _, area := range l.attending {
@@ -144,7 +152,9 @@ func (l *Leader) announce() {
 type snapshot struct {
 	agenda *pb.Agenda
 	latest publish.Base
-	fresh  []*publish.Work
+	// Of the new runs, the what-ifs join the queue. All is read of the others, which start at once.
+	whatIfs []*pb.Run
+	fresh   []*publish.Work
 }
 
 // refresh returns the errand that brings the leader up to date with the ledger.
@@ -170,7 +180,19 @@ func readSnapshot(ctx context.Context, ledger publish.Ledger, latest publish.Bas
 		}
 	}
 	isKnown := func(id string) bool { return slices.ContainsFunc(known, func(r *run) bool { return r.Id == id }) }
-	s.fresh, err = ledger.Resume(ctx, slices.DeleteFunc(slices.Clone(s.agenda.OpenRuns), isKnown)...)
+	runs, err := ledger.Undecided(ctx, slices.DeleteFunc(slices.Clone(s.agenda.OpenRuns), isKnown))
+	if err != nil {
+		return s, err
+	}
+	var publishing []string
+	for _, record := range runs {
+		if record.Request.WhatIf {
+			s.whatIfs = append(s.whatIfs, record)
+		} else {
+			publishing = append(publishing, record.Id)
+		}
+	}
+	s.fresh, err = ledger.Resume(ctx, publishing...)
 	return s, err
 }
 
@@ -181,11 +203,14 @@ func (l *Leader) adopt(s snapshot) {
 	l.drop(func(r *run) bool { return !slices.Contains(s.agenda.OpenRuns, r.Id) })
 	dropped := len(l.runs) < before
 	for _, work := range s.fresh {
-		r := newRun(work)
+		r := newRun(work.Run)
 		l.runs = append(l.runs, r)
-		l.Log.Info("taking up a run", "run", r.Id, "round", r.progress.GetRound())
-		l.guard(r, func() { l.resume(r, work) })
+		l.takeUp(r, work)
 	}
+	for _, record := range s.whatIfs {
+		l.runs = append(l.runs, newRun(record))
+	}
+	l.admit()
 	if first || dropped {
 		l.announce()
 	}
@@ -201,7 +226,10 @@ func (l *Leader) learn(base publish.Base) {
 
 // drop forgets runs. It copies the list, which an errand may be reading.
 func (l *Leader) drop(over func(*run) bool) {
-	l.runs = slices.DeleteFunc(slices.Clone(l.runs), over)
+	l.runs = slices.DeleteFunc(slices.Clone(l.runs), func(r *run) bool {
+		r.over = over(r)
+		return r.over
+	})
 }
 
 func (l *Leader) prune(ctx context.Context) func() {

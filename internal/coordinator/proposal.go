@@ -130,13 +130,16 @@ func (l *Leader) conclude(r *run, outcome *records.Run) {
 		grid = p.Basis.Grid
 		l.learn(publish.Base{Version: &pb.Version{Number: outcome.Run.Version, Key: p.Key, Flows: p.Flows}, Basis: p.Basis})
 	}
-	for _, area := range grid.Areas {
+	for _, area := range grid.GetAreas() { // A queued run has none.
 		news := publish.News(outcome, publish.TiesOf(area, grid))
 		l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Decisions{Decisions: news}})
 	}
 	l.drop(func(other *run) bool { return other == r })
 	for _, other := range l.runs {
-		l.guard(other, func() { l.advance(other) })
+		if !isWhatIf(other) {
+			l.guard(other, func() { l.advance(other) })
+		}
 	}
+	l.admit()
 	l.announce()
 }

@@ -33,7 +33,7 @@ func Start(ctx context.Context, term Term) (Machine, error) {
 		return nil, err
 	}
 	if !restored {
-		return &Leader{Term: term}, nil
+		return &Leader{Term: term, steps: machine.Turnstile[*run]{Limit: 1}}, nil
 	}
 	latest, err := term.Ledger.Latest(ctx)
 	return &Recovery{Term: term, areas: shape.Areas, latest: latest, replies: map[string]*pb.Recollection{}}, err

@@ -56,24 +56,44 @@ type run struct {
 
 	unsaved bool
 	saving  machine.Chore
+	// over is set once the leader has dropped the run.
+	over bool
+
+	// The rest is for a what-if. While it is queued it has no grid and no negotiation.
+	queued bool
+	// While it is stepping, its negotiation belongs to an errand and answers wait in the inbox.
+	stepping        bool
+	inbox           []arrival
+	nextStep, saved time.Time
 }
 
-func newRun(work *publish.Work) *run {
+func newRun(record *pb.Run) *run {
 	return &run{
-		Run: work.Run, submittedGrid: work.Grid, grid: work.Grid,
-		earlier: &pb.Progress{}, progress: work.Run.Progress, orders: map[string]*pb.Instruction{},
+		Run: record, queued: true,
+		earlier: &pb.Progress{}, progress: record.Progress, orders: map[string]*pb.Instruction{},
 	}
 }
 
 // guard handles an event for one run. A bug in its negotiation refuses that run and no other.
 func (l *Leader) guard(r *run, event func()) {
+	if l.panics(r, event) {
+		r.refuseForPanic()
+	}
+}
+
+func (l *Leader) panics(r *run, work func()) (panicked bool) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			l.Log.Error("a run panicked", "run", r.Id, "cause", cause, "stack", string(debug.Stack()))
-			r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, "the coordinator met an internal error, which its log describes")
+			panicked = true
 		}
 	}()
-	event()
+	work()
+	return false
+}
+
+func (r *run) refuseForPanic() {
+	r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, "the coordinator met an internal error, which its log describes")
 }
 
 func (r *run) refuse(kind pb.Run_Refusal, reason string, areas ...string) {
@@ -84,6 +104,13 @@ func (r *run) refuse(kind pb.Run_Refusal, reason string, areas ...string) {
 // left is the time that the run still has to get its proposal on disk.
 func (l *Leader) left(r *run) time.Duration {
 	return r.Deadline.AsTime().Sub(l.Host.Now()) - publish.SkewAllowance
+}
+
+// takeUp ends a run's time in the queue.
+func (l *Leader) takeUp(r *run, work *publish.Work) {
+	r.queued, r.submittedGrid, r.grid = false, work.Grid, work.Grid
+	l.Log.Info("taking up a run", "run", r.Id, "round", r.progress.GetRound())
+	l.guard(r, func() { l.resume(r, work) })
 }
 
 // resume starts a run, or continues from where an earlier leader left it.
@@ -132,6 +159,10 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 }
 
 func (l *Leader) tick(r *run) {
+	if isWhatIf(r) {
+		l.tickWhatIf(r)
+		return
+	}
 	if r.refusal == nil && r.proposal == nil {
 		r.negotiation.Tick(l.left(r))
 	}
@@ -143,7 +174,13 @@ func (l *Leader) receive(r *run, area string, report *pb.Report) {
 	order := r.orders[area].GetOrder()
 	switch {
 	case order.GetTask() != nil && report.GetAnswer() != nil:
-		l.answer(r, area, order.Round, report.GetAnswer())
+		delete(r.orders, area)
+		if a := (arrival{area, order.Round, report.GetAnswer(), l.left(r)}); isWhatIf(r) {
+			r.inbox = append(r.inbox, a)
+			l.step(r)
+		} else {
+			l.answer(r, a)
+		}
 	case order.GetPrepare() != nil:
 		r.count(area, report.GetVote())
 	}
@@ -153,27 +190,24 @@ func (l *Leader) receive(r *run, area string, report *pb.Report) {
 
 // answer hands an answer to the negotiation. One that is rejected counts as a failure of the area's
 // solver: waiting for a better one would be in vain, since a gateway answers an order only one way.
-func (l *Leader) answer(r *run, area string, round uint32, answer *pb.Answer) {
-	own := round - r.earlier.GetRound()
-	err := r.negotiation.Receive(area, own, answer, l.left(r))
-	if err != nil {
-		l.Log.Warn("rejected an answer", "run", r.Id, "area", area, "round", round, "error", err)
-		err = r.negotiation.Receive(area, own, &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}, l.left(r))
-	}
-	if err == nil {
-		delete(r.orders, area)
+func (l *Leader) answer(r *run, a arrival) {
+	own := a.round - r.earlier.GetRound()
+	if err := r.negotiation.Receive(a.area, own, a.answer, a.left); err != nil {
+		l.Log.Warn("rejected an answer", "run", r.Id, "area", a.area, "round", a.round, "error", err)
+		// This fails only if the negotiation no longer asks the question.
+		_ = r.negotiation.Receive(a.area, own, &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}, a.left)
 	}
 }
 
 // advance does whatever the run's state calls for. Calling it again does no harm.
 func (l *Leader) advance(r *run) {
-	if r.deciding {
+	if r.deciding || r.over || r.unsettled() {
 		return
 	}
 	if r.refusal == nil {
 		l.followBase(r)
 	}
-	if r.refusal == nil && !r.sealed {
+	if r.refusal == nil && !r.sealed && !r.queued {
 		l.askAreas(r)
 	}
 	if r.refusal == nil && !l.Host.Now().Before(r.Deadline.AsTime()) {
@@ -184,8 +218,8 @@ func (l *Leader) advance(r *run) {
 		l.refuse(r)
 	case r.sealed:
 		l.publish(r)
-	default:
-		l.save(r)
+	case !isWhatIf(r):
+		l.save(r, checkpointInterval)
 	}
 }
 
@@ -242,6 +276,9 @@ func (r *run) total(current *pb.Progress) *pb.Progress {
 }
 
 func missedDeadline(progress *pb.Progress) string {
+	if progress.GetStage() == pb.Progress_STAGE_QUEUED {
+		return "the deadline passed while the run was queued"
+	}
 	stage := strings.ToLower(strings.TrimPrefix(progress.GetStage().String(), "STAGE_"))
 	reason := fmt.Sprintf("the deadline passed in the %s stage, at round %d, with a mismatch of %.2f MW",
 		stage, progress.GetRound(), progress.GetMismatchMw())
@@ -252,13 +289,9 @@ func missedDeadline(progress *pb.Progress) string {
 }
 
 // save checkpoints the run if it has moved on and a checkpoint is due.
-func (l *Leader) save(r *run) {
+func (l *Leader) save(r *run, interval time.Duration) {
 	if !r.unsaved || !r.saving.Due(l.Host.Now()) {
 		return
-	}
-	interval := checkpointInterval
-	if r.Request.WhatIf {
-		interval = whatIfCheckpointInterval
 	}
 	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier}
 	interval = max(interval, interval*time.Duration(len(checkpoint.Negotiation))/usualCheckpointBytes)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/pool"
 	"tieline/internal/publish"
 	"tieline/internal/store"
 )
@@ -14,43 +15,34 @@ import (
 // ErrNotBriefed means that a new leader cannot tell yet whether a worker's job is still wanted.
 var ErrNotBriefed = errors.New("the gateway has yet to hear the coordinator's orders")
 
-// Await says that a worker has no job and waits for one. The function that it returns is the event
-// of the worker giving up.
-func (l *Leader) Await(worker string, deliver func(*pb.Job)) (giveUp func()) {
-	w := l.pool.hear(worker, "")
-	w.deliver = deliver
-	w.waits++
-	wait := w.waits
-	l.pool.dispatch()
-	return func() {
-		if w.waits == wait && w.deliver != nil {
-			l.pool.hear(worker, "")
-		}
-	}
+// Await says that a worker has no job and waits for one.
+func (l *Leader) Await(worker string, request *pb.TakeJobRequest, deliver func(*pb.TakeJobResponse)) pool.Call {
+	return l.pool.Await(worker, request, deliver)
 }
 
-// Renew says that a worker is still solving a job, and reports whether it should go on.
-func (l *Leader) Renew(worker, job string) bool {
-	r, err := l.owner(job)
-	if err == nil && (r == nil || r.claim.whatIf && l.pool.short()) {
-		l.pool.release(worker, job)
-		return false
+// Renew says that a worker is still solving a job. If it is to stop, now or before the call ends,
+// recall is called.
+func (l *Leader) Renew(worker, job string, recall func()) pool.Call {
+	if r, err := l.owner(job); err != nil || r != nil {
+		return l.pool.Renew(worker, job, recall)
 	}
-	l.pool.hear(worker, job)
-	return true
+	l.pool.Release(worker, job)
+	recall()
+	return pool.Call{}
 }
 
 // Finish takes a worker's result, if its job is still wanted. It does not matter whose lease it is.
 func (l *Leader) Finish(worker string, request *pb.FinishJobRequest) error {
 	r, err := l.owner(request.Job)
 	if err != nil {
-		l.pool.hear(worker, request.Job)
+		l.pool.Renew(worker, request.Job, nil)
 		return err
 	}
-	if w := l.pool.release(worker, request.Job); r != nil {
-		r.claim.warm = w
+	if r != nil {
+		l.pool.Finish(r.claim, worker)
 		l.finish(r, storable(request))
 	}
+	l.pool.Release(worker, request.Job)
 	return nil
 }
 
@@ -96,9 +88,7 @@ func (l *Leader) Inputs(request *pb.GetInputsRequest) (func(context.Context) (*p
 }
 
 // Workers returns the names of the workers that have been heard from lately.
-func (l *Leader) Workers() (names []string) {
-	for _, w := range l.pool.live() {
-		names = append(names, w.name)
-	}
-	return names
-}
+func (l *Leader) Workers() []string { return l.pool.Workers() }
+
+// Census counts the runs, workers and jobs, for monitoring.
+func (l *Leader) Census() pool.Census { return l.pool.Census() }

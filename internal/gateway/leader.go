@@ -16,6 +16,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/machine"
+	"tieline/internal/pool"
 	"tieline/internal/publish"
 	"tieline/internal/store"
 )
@@ -47,14 +48,17 @@ type Leader struct {
 	epoch, storedEpoch uint64
 	agenda             *pb.Instruction
 	runs               []*run
-	pool               pool
+	pool               pool.Pool
+
+	whatIfErrands machine.Turnstile[*run]
 
 	raising, following machine.Chore
 }
 
 // NewLeader reads what a leader must know before it hears from the coordinator.
 func NewLeader(ctx context.Context, term Term) (*Leader, error) {
-	l := &Leader{Term: term, pool: pool{now: term.Host.Now}}
+	l := &Leader{Term: term, pool: pool.Pool{Now: term.Host.Now}}
+	l.whatIfErrands.Limit = mostWhatIfErrands
 	err := store.Read(ctx, l.Area.Store, store.Count(epochKey, &l.epoch))
 	l.storedEpoch = l.epoch
 	return l, err
@@ -65,7 +69,7 @@ func (l *Leader) Tick() {
 	l.raiseEpoch()
 	l.follow()
 	l.advanceAll()
-	l.pool.dispatch()
+	l.pool.Dispatch()
 }
 
 // Receive takes an instruction from the coordinator.
@@ -125,7 +129,7 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 	l.agenda = instruction
 	l.runs = slices.DeleteFunc(l.runs, func(r *run) bool {
 		if r.over = before(r.order, instruction) && !slices.Contains(agenda.OpenRuns, r.id); r.over {
-			l.pool.close(r.claim)
+			l.pool.Close(r.claim)
 		} else if r.reply == nil && r.order.Epoch == l.epoch {
 			receipt.OrdersInHand = append(receipt.OrdersInHand, r.order.Sequence)
 		}
@@ -133,7 +137,8 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 	})
 	l.Send(&pb.Report{Epoch: instruction.Epoch, Sequence: instruction.Sequence, Body: &pb.Report_Receipt{Receipt: receipt}})
 	l.follow()
-	l.pool.dispatch()
+	l.pool.Rank(agenda)
+	l.pool.Dispatch()
 }
 
 // follow installs the versions and drops the runs that the agenda shows to have been decided.
@@ -152,7 +157,7 @@ func (l *Leader) takeOrder(instruction *pb.Instruction) {
 	order := instruction.GetOrder()
 	r := l.find(order.GetBrief().GetRun())
 	if r == nil {
-		r = &run{id: order.GetBrief().GetRun(), claim: l.pool.open(order)}
+		r = &run{id: order.GetBrief().GetRun(), claim: l.pool.Open(order, l.agenda.GetAgenda())}
 		l.runs = append(l.runs, r)
 	}
 	switch {

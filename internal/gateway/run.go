@@ -11,9 +11,13 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/pool"
 	"tieline/internal/publish"
 	"tieline/internal/store"
 )
+
+// mostWhatIfErrands keeps what-ifs from filling the store's queue ahead of a publishing run.
+const mostWhatIfErrands = 3
 
 // run is an open run in the leader's memory.
 type run struct {
@@ -21,7 +25,7 @@ type run struct {
 	// order is the coordinator's latest, and reply the reply to it once there is one.
 	order *pb.Instruction
 	reply *pb.Report
-	claim *claim
+	claim *pool.Run
 
 	// joined is set once the run's inputs are fixed and its results have been read.
 	joined bool
@@ -62,11 +66,18 @@ func (l *Leader) advance(r *run) {
 
 // errand does I/O for a run, which then advances. After an error it waits for the next tick.
 func (l *Leader) errand(r *run, work func(context.Context) (then func(), err error)) {
+	whatIf := r.order.GetOrder().GetBrief().GetWhatIf()
+	if whatIf && !l.whatIfErrands.Enter(r) {
+		return
+	}
 	r.busy = true
 	l.Host.Go(func(ctx context.Context) func() {
 		then, err := work(ctx)
 		return func() {
 			r.busy = false
+			if whatIf {
+				l.whatIfErrands.Leave(l.advance)
+			}
 			switch {
 			case r.over:
 			case err == nil:
@@ -152,8 +163,8 @@ func (l *Leader) offer(r *run, wanted *records.Result, state []byte) {
 		r.results = append(slices.Delete(r.results, i, i+1), used)
 	}
 	r.solving = wanted
-	r.claim.job = &pb.Job{Id: wanted.Job, Run: r.id, Inputs: inputsName(order.Brief), Task: order.GetTask(), State: state}
-	l.pool.dispatch()
+	l.pool.Offer(r.claim, &pb.Job{Id: wanted.Job, Run: r.id, Inputs: inputsName(order.Brief), Task: order.GetTask(), State: state})
+	l.pool.Dispatch()
 }
 
 func (r *run) indexOf(state uint64) int {
@@ -182,7 +193,7 @@ func (l *Leader) finish(r *run, request *pb.FinishJobRequest) {
 	result.Answer, result.HasPlan = knownFields(request.Answer), len(request.PlanJson) > 0
 	result.Answer.State = l.Random() | 1 // Never 0. A counter or a hash would say something.
 	r.finished = &outcome{result: result, state: request.State, planJSON: request.PlanJson, failure: request.Failure}
-	r.solving, r.claim.job = nil, nil
+	r.solving = nil
 	l.advance(r)
 }
 
@@ -212,7 +223,8 @@ func (l *Leader) keep(r *run) {
 
 func (l *Leader) prepare(r *run) {
 	instruction := r.order
-	r.solving, r.claim.job = nil, nil
+	r.solving = nil
+	l.pool.Offer(r.claim, nil)
 	l.errand(r, func(ctx context.Context) (func(), error) {
 		vote, err := l.vote(ctx, instruction.GetOrder().Brief, instruction.GetOrder().GetPrepare())
 		return func() { l.respond(r, instruction, &pb.Report{Body: &pb.Report_Vote{Vote: vote}}) }, err

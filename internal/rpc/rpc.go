@@ -39,6 +39,7 @@ type Policy map[string][]identity.Role
 // gateway gives its area, to which the caller must then belong; the coordinator gives "".
 func (p Policy) Guard(area string, next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
+	next = throttle(next)
 	return identity.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := identity.FromContext(r.Context())
 		if !caller.Is(p[r.URL.Path]...) || area != "" && caller.Area != area {
@@ -58,7 +59,7 @@ func (p Policy) Guard(area string, next http.Handler) http.Handler {
 func Options(maxRequestBytes int) connect.HandlerOption {
 	bound := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			ctx, cancel := context.WithTimeout(ctx, patience+Wait(request.Any()))
+			ctx, cancel := context.WithDeadline(ctx, answerBy(ctx, Wait(request.Any())))
 			defer cancel()
 			began := time.Now()
 			response, err := next(ctx, request)
@@ -82,6 +83,8 @@ func withCode(err error) error {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	case errors.Is(err, publish.ErrNotFound):
 		return connect.NewError(connect.CodeNotFound, err)
+	case errors.Is(err, publish.ErrNoRoom):
+		return connect.NewError(connect.CodeResourceExhausted, err)
 	}
 	return connect.NewError(connect.CodeUnavailable, err)
 }

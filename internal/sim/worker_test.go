@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -13,7 +15,11 @@ import (
 	"tieline/internal/sim/toy"
 )
 
-const renewEvery = 500 * ms
+const (
+	firstRenewal = 20 * ms
+	renewEvery   = 500 * ms
+	seats        = 3
+)
 
 // worker does what the Python worker does, with a toy for a solver.
 type worker struct {
@@ -21,6 +27,11 @@ type worker struct {
 	world     *world
 	group     *group
 	solveTime time.Duration
+	// scenarioTimes takes its place for some scenarios.
+	scenarioTimes map[string]time.Duration
+	// warm has the runs that it holds in memory, and coldStarts counts those that it has taken up.
+	warm       []string
+	coldStarts int
 	// started has the jobs that it has begun to solve.
 	started []*pb.Job
 	// tamper, unless nil, may change a result.
@@ -71,13 +82,34 @@ func (k *worker) take() (job *pb.Job) {
 		return nil
 	}
 	wake := w.alarm(w.running)
-	giveUp := l.Await(k.name, func(delivered *pb.Job) {
-		job = delivered
+	call := l.Await(k.name, &pb.TakeJobRequest{Seats: seats, WarmRuns: k.warm}, func(reply *pb.TakeJobResponse) {
+		job, k.warm = reply.Job, slices.DeleteFunc(slices.Clone(k.warm), func(run string) bool {
+			return run != reply.Job.GetRun() && !slices.Contains(reply.KeepWarm, run)
+		})
 		wake(w.latency())
 	})
 	w.sleep(time.Second)
-	giveUp()
+	call.Expire()
 	return job
+}
+
+// work lets time pass, and reports whether the worker was left alone for all of it.
+func (k *worker) work(job *pb.Job, left time.Duration) bool {
+	w, recalled := k.world, false
+	end := w.now + left
+	w.sleep(min(left, firstRenewal))
+	for !recalled && w.now < end {
+		if l := k.dial(); l != nil && w.now < end {
+			wake := w.alarm(w.running)
+			call := l.Renew(k.name, job.Id, func() {
+				recalled = true
+				wake(w.latency())
+			})
+			w.sleep(min(end-w.now, renewEvery))
+			call.Expire()
+		}
+	}
+	return !recalled
 }
 
 func (k *worker) solve(job *pb.Job) {
@@ -86,14 +118,13 @@ func (k *worker) solve(job *pb.Job) {
 		return
 	}
 	k.started = append(k.started, job)
-	left := k.solveTime
-	for ; left > renewEvery; left -= renewEvery {
-		w.sleep(renewEvery)
-		if l := k.dial(); l != nil && !l.Renew(k.name, job.Id) {
-			return
-		}
+	takes := cmp.Or(k.scenarioTimes[inputs.Brief.Scenario], k.solveTime)
+	if !slices.Contains(k.warm, job.Run) {
+		k.warm, k.coldStarts = append(k.warm, job.Run), k.coldStarts+1
 	}
-	w.sleep(left)
+	if !k.work(job, takes) {
+		return
+	}
 	result := k.result(inputs, job)
 	w.promises.solved(inputs, result)
 	for l := k.dial(); l == nil || l.Finish(k.name, result) != nil; l = k.dial() {

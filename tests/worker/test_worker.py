@@ -5,6 +5,7 @@ stands for a solver that ignores every interrupt.
 """
 
 import json
+import os
 import subprocess
 import time
 from collections.abc import Iterator
@@ -29,23 +30,32 @@ FLOOR_S = 0.3
 
 class ScriptedGateway(WorkerServiceServicer):
     def __init__(self) -> None:
-        self.jobs: Queue[pb.Job] = Queue()
+        self.jobs: Queue[pb.TakeJobResponse] = Queue()
         self.finished: Queue[pb.FinishJobRequest] = Queue()
         self.inputs_read: list[str] = []
         self.renewed: list[str] = []
         self.unwanted: set[str] = set()
+        self.keep_warm: list[str] = []
+        self.warm_runs: set[str] = set()
         self.asked = 0
         self.results_to_turn_away = 0
 
-    def do(self, job: str, inputs: str = "inputs") -> pb.FinishJobRequest:
-        self.jobs.put(pb.Job(id=job, inputs=inputs))
+    def give(self, job: str, run: str = "run", keep: str = "", background: bool = False) -> None:
+        """Each letter of `keep` is a run to stay warm for."""
+        given = pb.Job(id=job, run=run, inputs=run)
+        self.keep_warm = [*keep, run]
+        self.jobs.put(pb.TakeJobResponse(job=given, background=background, keep_warm=[*keep]))
+
+    def do(self, job: str, run: str = "run", keep: str = "") -> pb.FinishJobRequest:
+        self.give(job, run, keep)
         return self.finished.get(timeout=PATIENCE_S)
 
-    def TakeJob(self, request: object, context: object) -> pb.TakeJobResponse:
+    def TakeJob(self, request: pb.TakeJobRequest, context: object) -> pb.TakeJobResponse:
         self.asked += 1
+        self.warm_runs = set(request.warm_runs)
         with suppress(Empty):
-            return pb.TakeJobResponse(job=self.jobs.get(timeout=0.2))
-        return pb.TakeJobResponse()
+            return self.jobs.get(timeout=0.2)
+        return pb.TakeJobResponse(keep_warm=self.keep_warm)
 
     def GetInputs(self, request: pb.GetInputsRequest, context: object) -> pb.GetInputsResponse:
         self.inputs_read.append(request.inputs)
@@ -70,8 +80,8 @@ class Rig:
     gateway: ScriptedGateway
     worker: psutil.Process
 
-    def solver(self) -> psutil.Process:
-        (child,) = self.worker.children()
+    def solver(self, priority: str = "foreground") -> psutil.Process:
+        (child,) = (child for child in self.worker.children() if priority in child.cmdline())
         return child
 
 
@@ -83,7 +93,6 @@ def rig(tmp_path: Path) -> Iterator[Rig]:
         config = {
             "gateways": ["127.0.0.1:1", address],
             "tls": {"cert": "node.pem", "key": "node.key", "ca": "ca.pem"},
-            "warm_runs": 2,
             "solve_floor_s": FLOOR_S,
         }
         (tmp_path / "worker.json").write_text(json.dumps(config))
@@ -97,9 +106,10 @@ def rig(tmp_path: Path) -> Iterator[Rig]:
 
 
 def test_inputs_are_read_once_while_they_stay_warm(rig: Rig) -> None:
-    for number, inputs in enumerate("abacab"):
-        assert rig.gateway.do(str(number), inputs).job == str(number)
+    for number, run in enumerate("abacab"):
+        assert rig.gateway.do(str(number), run, keep="a").job == str(number)
     assert rig.gateway.inputs_read == ["a", "b", "c", "b"]
+    eventually(lambda: rig.gateway.warm_runs == {"a", "b"})
 
 
 def test_no_job_is_quicker_than_the_floor(rig: Rig) -> None:
@@ -118,7 +128,7 @@ def test_a_solver_that_is_stuck_on_an_unwanted_job_is_killed(rig: Rig) -> None:
     stuck = rig.solver()
     stuck.suspend()
     rig.gateway.unwanted.add("stale")
-    rig.gateway.jobs.put(pb.Job(id="stale", inputs="inputs"))
+    rig.gateway.give("stale")
     assert rig.gateway.do("urgent").job == "urgent"
     assert not stuck.is_running()
 
@@ -126,7 +136,7 @@ def test_a_solver_that_is_stuck_on_an_unwanted_job_is_killed(rig: Rig) -> None:
 def test_a_solver_that_crashes_in_mid_job_is_replaced(rig: Rig) -> None:
     doomed = rig.solver()
     doomed.suspend()
-    rig.gateway.jobs.put(pb.Job(id="long", inputs="inputs"))
+    rig.gateway.give("long")
     eventually(lambda: "long" in rig.gateway.renewed)
     doomed.kill()
     result = rig.gateway.finished.get(timeout=PATIENCE_S)
@@ -139,3 +149,27 @@ def test_the_solver_yields_to_its_worker_and_dies_with_it(rig: Rig) -> None:
     solver.suspend()
     rig.worker.kill()
     eventually(lambda: not processes.is_alive(solver))
+
+
+def test_a_background_solver_gets_only_idle_time(rig: Rig) -> None:
+    rig.gateway.give("what-if", background=True)
+    rig.gateway.finished.get(timeout=PATIENCE_S)
+    assert os.sched_getscheduler(rig.solver("background").pid) == os.SCHED_IDLE
+    assert os.sched_getscheduler(rig.solver().pid) == os.SCHED_OTHER
+
+
+def test_a_pre_empted_call_loses_nothing(rig: Rig) -> None:
+    gateway = rig.gateway
+    gateway.give("first", "w", background=True)
+    gateway.finished.get(timeout=PATIENCE_S)
+    solver = rig.solver("background")
+    solver.suspend()
+    gateway.unwanted.add("second")
+    gateway.give("second", "w", background=True)
+    assert gateway.do("urgent", keep="w").job == "urgent"
+
+    gateway.unwanted.clear()
+    gateway.give("second", "w", background=True)
+    assert gateway.finished.get(timeout=PATIENCE_S).job == "second"
+    assert rig.solver("background") == solver
+    assert gateway.inputs_read == ["w", "run"]

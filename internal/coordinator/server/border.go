@@ -33,6 +33,7 @@ type border struct {
 	replica *replica.Replica
 	ledger  publish.Ledger
 	method  coordinator.Method
+	limits  coordinator.Limits
 	trusted func() []string
 	log     *slog.Logger
 
@@ -63,7 +64,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	defer resign()
 	s := &session{ctx: ctx, loop: machine.NewLoop(ctx), streams: map[string][]*stream{}, epoch: term.Epoch, contacts: map[string]contact{}}
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
-		Epoch: term.Epoch, Host: s.loop, Ledger: publish.Ledger{Store: term}, Method: b.method, Send: s.send, Random: rand.Uint64,
+		Epoch: term.Epoch, Host: s.loop, Ledger: publish.Ledger{Store: term}, Method: b.method, Limits: b.limits, Send: s.send, Random: rand.Uint64,
 		Log: b.log.With("epoch", term.Epoch), TrustedAreas: b.trusted(), RaiseEpoch: term.RaiseEpoch, Resign: resign,
 		Decided: observe,
 	})
@@ -96,8 +97,14 @@ func (s *session) watch(changed <-chan struct{}) {
 }
 
 func (s *session) send(area string, instruction *pb.Instruction) {
+	// The agenda stays behind the what-ifs' orders, or the receipt for it would have them sent again.
+	yields := instruction.GetOrder().GetBrief().GetWhatIf() || instruction.GetAgenda() != nil
 	for _, stream := range s.streams[area] {
-		stream.outbox.Post(instruction)
+		if yields {
+			stream.outbox.PostBehind(instruction)
+		} else {
+			stream.outbox.Post(instruction)
+		}
 	}
 }
 

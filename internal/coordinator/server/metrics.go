@@ -81,6 +81,7 @@ func (s *session) gauges(gauge monitor.Gauge, areas []string) {
 	gauge("latest_version", "The latest committed version.", float64(c.LatestVersion))
 	gauge("open_runs", "Runs without an outcome.", float64(c.Publishing), "kind", publishing)
 	gauge("open_runs", "Runs without an outcome.", float64(c.WhatIfs), "kind", whatIf)
+	gauge("queued_what_ifs", "Open what-ifs that wait for a place among those that run.", float64(c.Queued))
 	if c.Publishing == 0 {
 		return
 	}

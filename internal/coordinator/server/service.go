@@ -29,6 +29,9 @@ const (
 	maxInquiryBytes = 64 << 10
 	runsListed      = 100
 	maxRunsListed   = 1000
+
+	submissionsPerSecond = 100
+	submissionsWaiting   = 256
 )
 
 var (
@@ -64,24 +67,30 @@ type Service struct {
 	replica *replica.Replica
 	desk    coordinator.Desk
 	border  *border
-	room    *controlroom.Service
+	// submissions has a lane for what-ifs and one for the rest, so that neither waits for the other.
+	submissions map[bool]*rpc.Lane
+	room        *controlroom.Service
 }
 
 // NewService returns a service that does nothing until its Handler is served and it is Run.
 func NewService(node *config.Node, r *replica.Replica, method coordinator.Method, log *slog.Logger) *Service {
 	startCounting()
-	ledger := publish.Ledger{Store: store.Reconciled(r)}
+	ledger, limits := publish.Ledger{Store: store.Reconciled(r)}, coordinator.Limits(node.Limits)
 	s := &Service{
 		node: node, replica: r,
-		desk: coordinator.Desk{Ledger: ledger, Now: time.Now, Random: rand.Uint64},
+		desk:        coordinator.Desk{Ledger: ledger, Limits: limits, Now: time.Now, Random: rand.Uint64},
+		submissions: map[bool]*rpc.Lane{true: newSubmissionLane(), false: newSubmissionLane()},
 		border: &border{
-			replica: r, ledger: ledger, method: method, log: log,
+			replica: r, ledger: ledger, method: method, limits: limits, log: log,
 			trusted: node.Credentials.Areas, began: make(chan struct{}),
 		},
 	}
 	s.room = controlroom.NewService(controlroom.Replica{Node: node, Desk: s.desk, Ready: r.Ready, Attendance: s.border.attendance})
 	return s
 }
+
+// newSubmissionLane serves one at a time, so that each sees the last when it looks for room.
+func newSubmissionLane() *rpc.Lane { return rpc.NewLane(1, submissionsPerSecond, submissionsWaiting) }
 
 // Handler serves the clients and the gateways, over gRPC and plain JSON.
 func (s *Service) Handler() http.Handler {
@@ -102,8 +111,10 @@ func (s *Service) LoadGrid(ctx context.Context, request *pb.LoadGridRequest) (*p
 }
 
 func (s *Service) SubmitRun(ctx context.Context, request *pb.SubmitRunRequest) (*pb.SubmitRunResponse, error) {
-	run, err := s.desk.Submit(ctx, request)
-	return &pb.SubmitRunResponse{Run: run}, err
+	var run *pb.Run
+	var err error
+	busy := s.submissions[request.WhatIf].Serve(ctx, func(func()) { run, err = s.desk.Submit(ctx, request) })
+	return &pb.SubmitRunResponse{Run: run}, cmp.Or(busy, err)
 }
 
 func (s *Service) GetRun(ctx context.Context, request *pb.GetRunRequest) (*pb.GetRunResponse, error) {

@@ -21,6 +21,7 @@ func (s *Service) Gauges(gauge monitor.Gauge) {
 		c := l.Census()
 		gauge("coordinator_heard", "Whether a stream to the coordinator's leader is open.", monitor.Flag(current.uplink.heard()))
 		gauge("area_runs", "Open runs that this area has joined.", float64(c.Runs))
+		gauge("unseated_runs", "Runs that wait for a worker to have room for them.", float64(c.UnseatedRuns))
 		gauge("waiting_jobs", "Solver calls that no worker has taken.", float64(c.WaitingJobs))
 		gauge("workers", "Workers heard from lately.", float64(c.BusyWorkers), "state", "busy")
 		gauge("workers", "Workers heard from lately.", float64(c.IdleWorkers), "state", "idle")

@@ -13,15 +13,19 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/identity"
 	"tieline/internal/machine"
+	"tieline/internal/pool"
 	"tieline/internal/publish"
 	"tieline/internal/replica"
 	"tieline/internal/rpc"
 )
 
-// takeWait is how long TakeJob waits. A worker that waits at a paused leader is idle that long.
-const takeWait = time.Second
+// longestHold is how long a worker's call waits for news. At a paused leader it is idle that long.
+const longestHold = time.Second
 
-var errNotLeader = errors.New("this replica does not lead its group")
+var (
+	errNotLeader = errors.New("this replica does not lead its group")
+	errOvertaken = errors.New("a later call of the same worker has taken this one's place")
+)
 
 // office runs a Leader during each of this replica's terms, and serves the workers from it.
 type office struct {
@@ -69,31 +73,45 @@ func (s *session) do(event func(*gateway.Leader) error) error {
 	return err
 }
 
-func (o *office) TakeJob(ctx context.Context, _ *pb.TakeJobRequest) (*pb.TakeJobResponse, error) {
-	s, delivered := o.current.Load(), make(chan *pb.Job, 1)
-	var giveUp func()
+// hold keeps a worker's call open until `open` has put a reply in the channel, or for so long.
+// The reply is nil if there is none by then.
+func hold[Reply any](ctx context.Context, s *session, wait time.Duration, open func(*gateway.Leader, chan<- *Reply) pool.Call) (*Reply, error) {
+	var call pool.Call
+	replies := make(chan *Reply, 1)
 	err := s.do(func(l *gateway.Leader) error {
-		giveUp = l.Await(identity.FromContext(ctx).Name, func(job *pb.Job) { delivered <- job })
+		call = open(l, replies)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
 	select {
-	case job := <-delivered:
-		return &pb.TakeJobResponse{Job: job}, nil
+	case reply := <-replies:
+		return reply, nil
 	case <-s.loop.Done():
 		return nil, errNotLeader
 	case <-ctx.Done():
-	case <-time.After(takeWait):
+		s.loop.Do(call.Break)
+		return nil, ctx.Err()
+	case <-time.After(wait):
 	}
-	s.loop.Do(giveUp)
+	s.loop.Do(call.Expire)
 	select {
-	case job := <-delivered: // It came at the last moment.
-		return &pb.TakeJobResponse{Job: job}, nil
+	case reply := <-replies:
+		return reply, nil
 	default:
-		return &pb.TakeJobResponse{}, nil
+		return nil, nil
 	}
+}
+
+func (o *office) TakeJob(ctx context.Context, request *pb.TakeJobRequest) (*pb.TakeJobResponse, error) {
+	reply, err := hold(ctx, o.current.Load(), longestHold, func(l *gateway.Leader, replies chan<- *pb.TakeJobResponse) pool.Call {
+		return l.Await(identity.FromContext(ctx).Name, request, func(reply *pb.TakeJobResponse) { replies <- reply })
+	})
+	if reply == nil && err == nil {
+		err = errOvertaken
+	}
+	return reply, err
 }
 
 func (o *office) GetInputs(ctx context.Context, request *pb.GetInputsRequest) (*pb.GetInputsResponse, error) {
@@ -109,11 +127,11 @@ func (o *office) GetInputs(ctx context.Context, request *pb.GetInputsRequest) (*
 }
 
 func (o *office) KeepJob(ctx context.Context, request *pb.KeepJobRequest) (*pb.KeepJobResponse, error) {
-	response := &pb.KeepJobResponse{}
-	return response, o.current.Load().do(func(l *gateway.Leader) error {
-		response.Wanted = l.Renew(identity.FromContext(ctx).Name, request.Job)
-		return nil
+	wait := min(rpc.Wait(request), longestHold)
+	recalled, err := hold(ctx, o.current.Load(), wait, func(l *gateway.Leader, recalls chan<- *struct{}) pool.Call {
+		return l.Renew(identity.FromContext(ctx).Name, request.Job, func() { recalls <- &struct{}{} })
 	})
+	return &pb.KeepJobResponse{Wanted: recalled == nil}, err
 }
 
 func (o *office) FinishJob(ctx context.Context, request *pb.FinishJobRequest) (*pb.FinishJobResponse, error) {

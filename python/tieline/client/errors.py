@@ -1,4 +1,4 @@
-"""The two ways in which a request can fail. A refused run is an outcome, not an error."""
+"""The ways in which a request can fail. A refused run is an outcome, not an error."""
 
 
 class BadRequestError(Exception):
@@ -7,3 +7,7 @@ class BadRequestError(Exception):
 
 class UnavailableError(Exception):
     """No replica gave an answer in time. A write may or may not have happened."""
+
+
+class TurnedAwayError(UnavailableError):
+    """The service has all the runs of this kind that it will take. Submit again later."""

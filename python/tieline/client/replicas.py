@@ -18,7 +18,7 @@ from typing import Any, Generic, Self, TypeVar
 import grpc
 
 from tieline.client.endpoint import Endpoint
-from tieline.client.errors import BadRequestError, UnavailableError
+from tieline.client.errors import BadRequestError, TurnedAwayError, UnavailableError
 
 Stub = TypeVar("Stub")
 Request = TypeVar("Request")
@@ -127,6 +127,9 @@ class _Race:
         except grpc.RpcError as error:
             if error.code() in _FINAL_CODES:
                 raise BadRequestError(error.details()) from None
+            # An attempt that is still open may be the very one that took the last place.
+            if error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED and not self._open:
+                raise TurnedAwayError(error.details()) from None
             self._excuses[replica] = excuse(error)
         # While another attempt is open it may well succeed, so there is less hurry.
         self._resting_until[replica] = time.monotonic() + (self._hedge_s if self._open else RETRY_S)

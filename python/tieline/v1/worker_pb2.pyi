@@ -3,8 +3,11 @@
 isort:skip_file
 A gateway's API for its own area's workers. None of this leaves the area."""
 
+from collections import abc as _abc
 from google.protobuf import descriptor as _descriptor
+from google.protobuf import duration_pb2 as _duration_pb2
 from google.protobuf import message as _message
+from google.protobuf.internal import containers as _containers
 from tieline.v1 import border_pb2 as _border_pb2
 import builtins as _builtins
 import sys
@@ -57,12 +60,23 @@ Global___Job: _TypeAlias = Job  # noqa: Y015
 class TakeJobRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    SEATS_FIELD_NUMBER: _builtins.int
+    WARM_RUNS_FIELD_NUMBER: _builtins.int
+    seats: _builtins.int
+    """How many runs the worker can keep warm in the background."""
+    @_builtins.property
+    def warm_runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The runs that it is warm for."""
+
     def __init__(
         self,
+        *,
+        seats: _builtins.int = ...,
+        warm_runs: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["seats", b"seats", "warm_runs", b"warm_runs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -73,18 +87,28 @@ class TakeJobResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     JOB_FIELD_NUMBER: _builtins.int
+    BACKGROUND_FIELD_NUMBER: _builtins.int
+    KEEP_WARM_FIELD_NUMBER: _builtins.int
+    background: _builtins.bool
+    """The job is to use only processor time that nothing else wants, and may be pre-empted."""
     @_builtins.property
     def job(self) -> Global___Job:
         """Unset if there was no work."""
+
+    @_builtins.property
+    def keep_warm(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The runs to stay warm for, besides the job's. The worker forgets all others."""
 
     def __init__(
         self,
         *,
         job: Global___Job | None = ...,
+        background: _builtins.bool = ...,
+        keep_warm: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["job", b"job"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["job", b"job"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["background", b"background", "job", b"job", "keep_warm", b"keep_warm"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -151,15 +175,21 @@ class KeepJobRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     JOB_FIELD_NUMBER: _builtins.int
+    WAIT_FIELD_NUMBER: _builtins.int
     job: _builtins.str
+    @_builtins.property
+    def wait(self) -> _duration_pb2.Duration:
+        """How long the gateway may hold the call, so that it can recall the worker without delay."""
+
     def __init__(
         self,
         *,
         job: _builtins.str = ...,
+        wait: _duration_pb2.Duration | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["wait", b"wait"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["job", b"job"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["job", b"job", "wait", b"wait"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -171,7 +201,7 @@ class KeepJobResponse(_message.Message):
 
     WANTED_FIELD_NUMBER: _builtins.int
     wanted: _builtins.bool
-    """False if the worker should abandon the job."""
+    """False if the worker should leave the job and ask for another. It may be given this one again."""
     def __init__(
         self,
         *,

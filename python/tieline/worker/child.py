@@ -1,34 +1,29 @@
 """The process in which a worker solves.
 
 A solver may overrun its time limit, ignore an interrupt or crash, so it gets a process of its own
-that the worker can kill. The conversation, after READY: the worker sends a Job; the child sends
-NEED_INPUTS and is sent them, unless it is still warm for them; the child sends the result,
-with the seconds that it spent solving.
+that the worker can kill. The conversation, after READY: the worker sends a job, its inputs unless
+the child is warm for them, and the inputs to stay warm for; the child sends the result, with the
+seconds that it spent solving.
 """
 
 import ctypes
 import gc
-import os
 import signal
 import sys
 import time
 from contextlib import suppress
-from functools import lru_cache
 from multiprocessing.connection import Connection
-from pathlib import Path
+
+from tieline.worker.priority import Priority, assume
 
 READY = "ready"
-NEED_INPUTS = "need inputs"
 
-# Low enough for the replicas on the same machine to keep their heartbeats, and not so low that
-# any other busy program starves the solver.
-NICENESS = 5
 _PR_SET_PDEATHSIG = 1
 
 
-def main(descriptor: int, solver: str, warm_runs: int) -> None:
+def main(descriptor: int, solver: str, priority: Priority) -> None:
     _die_with_parent()
-    _yield_to_daemons()
+    assume(priority)
     # Imported here because they are slow, and because the worker imports this module too.
     from tieline.area.paperwork import paperwork
     from tieline.area.responder import Responder
@@ -39,34 +34,26 @@ def main(descriptor: int, solver: str, warm_runs: int) -> None:
     # Or each full collection would spend a tenth of a second on what has been imported.
     gc.freeze()
     worker = Connection(descriptor)
-
-    @lru_cache(maxsize=warm_runs)
-    def responder(_inputs_name: str) -> Responder:
-        worker.send(NEED_INPUTS)
-        return Responder(worker.recv(), solver)
-
-    # If the worker died before we could ask to die with it, the pipe is closed.
-    with suppress(EOFError, BrokenPipeError):
-        worker.send(READY)
-        while True:
-            job = worker.recv()
-            answer = responder(job.inputs).answer
-            started, paperwork.seconds = time.monotonic(), 0.0
-            result = answer(job)
-            worker.send((result, time.monotonic() - started - paperwork.seconds))
+    warm: dict[str, Responder] = {}
+    worker.send(READY)
+    while True:
+        job, inputs, keep = worker.recv()
+        warm = {name: responder for name, responder in warm.items() if name in keep}
+        if inputs is not None:
+            warm[job.inputs] = Responder(inputs, solver)
+        started, paperwork.seconds = time.monotonic(), 0.0
+        result = warm[job.inputs].answer(job)
+        worker.send((result, time.monotonic() - started - paperwork.seconds))
 
 
 def _die_with_parent() -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
-def _yield_to_daemons() -> None:
-    os.nice(NICENESS)
-    # Where Linux shares the processor among sessions first, it is the session's niceness that
-    # counts: see "The autogroup feature" in sched(7). This process has a session to itself.
-    with suppress(OSError):
-        Path("/proc/self/autogroup").write_text(str(NICENESS))
-
-
 if __name__ == "__main__":
-    main(int(sys.argv[1]), sys.argv[2], int(sys.argv[3]))
+    # An interrupt ends the process, since nothing is known of a solver's state after one, but by
+    # an exception, so that the solver can give back its licence.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    # If the worker died before we could ask to die with it, the pipe is closed.
+    with suppress(EOFError, BrokenPipeError, KeyboardInterrupt):
+        main(int(sys.argv[1]), sys.argv[2], Priority(sys.argv[3]))

@@ -32,7 +32,7 @@ class WorkerConfig(BaseModel, extra="forbid"):
     tls: Tls
     monitor: Monitor | None = None
     solver: str = "default"
-    warm_runs: int = Field(default=4, ge=1)
+    warm_runs: int = Field(default=3, ge=1)
     solve_floor_s: float = Field(default=0.0, ge=0, allow_inf_nan=False)
 
     @classmethod

@@ -1,13 +1,14 @@
 """Keeping a job for as long as we work on it."""
 
-import math
 import threading
 import time
+from concurrent.futures import Future
 from contextlib import suppress
+from datetime import timedelta
 from typing import Self
 
 from tieline.client import BadRequestError, UnavailableError
-from tieline.client.replicas import Replicas
+from tieline.client.replicas import HEDGE_S, Replicas
 from tieline.v1.worker_pb2 import KeepJobRequest
 from tieline.v1.worker_pb2_grpc import WorkerServiceStub
 
@@ -16,14 +17,19 @@ _PATIENCE_S = 5.0
 
 
 class Lease:
-    """Renews a job in the background. Only the gateway's word ends a lease, never silence."""
+    """Renews a job in the background. Only the gateway's word ends a lease, never silence.
 
-    def __init__(self, gateway: Replicas[WorkerServiceStub], job_id: str) -> None:
+    The gateway holds each renewal until the next is due. So it can recall us at once, and knows at
+    once if we die. A job that is over within `after_s` is spared the call.
+    """
+
+    def __init__(self, gateway: Replicas[WorkerServiceStub], job_id: str, after_s: float) -> None:
         self._gateway = gateway
         self._request = KeepJobRequest(job=job_id)
+        self._request.wait.FromTimedelta(timedelta(seconds=RENEW_S))
         self._released = threading.Event()
-        self._lost_at = math.inf
-        self.lost = threading.Event()
+        self._due = time.monotonic() + after_s
+        self.lost: Future[None] = Future()
 
     def __enter__(self) -> Self:
         threading.Thread(target=self._keep, daemon=True).start()
@@ -32,19 +38,19 @@ class Lease:
     def __exit__(self, *_: object) -> None:
         self._released.set()
 
-    def lost_for(self, seconds: float) -> bool:
-        return time.monotonic() - self._lost_at >= seconds
-
     def _keep(self) -> None:
-        while not self._released.wait(RENEW_S):
+        while not self._released.wait(self._due - time.monotonic()):
+            self._due = time.monotonic() + RENEW_S
             with suppress(UnavailableError):
                 if not self._wanted():
-                    self._lost_at = time.monotonic()
-                    self.lost.set()
+                    self.lost.set_result(None)
                     return
 
     def _wanted(self) -> bool:
         try:
-            return self._gateway.call(lambda stub: stub.KeepJob, self._request, _PATIENCE_S).wanted
+            renewal = self._gateway.call(
+                lambda stub: stub.KeepJob, self._request, _PATIENCE_S, RENEW_S + HEDGE_S
+            )
         except BadRequestError:
             return False
+        return renewal.wanted

@@ -2,16 +2,18 @@
 
 import logging
 import time
-from contextlib import suppress
-from typing import NoReturn
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from typing import Any, NoReturn
 
 from tieline.client import BadRequestError, UnavailableError
 from tieline.v1 import worker_pb2 as pb
-from tieline.v1.border_pb2 import Answer, Task
+from tieline.v1.border_pb2 import Task
 from tieline.worker import monitor, renewal
 from tieline.worker.config import WorkerConfig
+from tieline.worker.lane import Lane
 from tieline.worker.lease import Lease
-from tieline.worker.solver_process import AbandonedError, CrashedError, Solved, SolverProcess
+from tieline.worker.priority import Priority
+from tieline.worker.solver_process import CrashedError
 
 log = logging.getLogger(__name__)
 
@@ -19,13 +21,13 @@ log = logging.getLogger(__name__)
 PATIENCE_S = 30.0
 # A leader with no work is as silent as a paused one. This often we ask whether another leads.
 IDLE_HEDGE_S = 1.0
-# How long a solve that is no longer wanted may go on. Killing it costs all the warm state.
-GRACE_S = 1.0
-# A job that crashes this many solver processes is reported as failed.
-CRASHES = 2
+# How soon a job's lease is first renewed. Until then the gateway cannot recall us.
+RECALLABLE_AFTER_S = {Priority.FOREGROUND: 0.25, Priority.BACKGROUND: 0.02}
 # A gateway's leader answers a worker at least every second, and an election takes two.
 OUT_OF_TOUCH_S = 5.0
 _PAUSE_AFTER_ERROR_S = 1.0
+# A what-if that is cancelled at the wrong moment must not keep us from a publishing run.
+_PAUSE_AFTER_JOB_S = 0.1
 
 
 class Worker:
@@ -34,7 +36,8 @@ class Worker:
     def __init__(self, config: WorkerConfig) -> None:
         self._config = config
         self._gateway = renewal.connect(config)
-        self._process: SolverProcess | None = None
+        self._foreground = Lane(config.solver, Priority.FOREGROUND, self._read_inputs)
+        self._background = Lane(config.solver, Priority.BACKGROUND, self._read_inputs)
 
     def serve(self) -> NoReturn:
         """Never returns: whatever goes wrong, the gateway gives the job out again."""
@@ -47,72 +50,55 @@ class Worker:
                 log.warning("no gateway leads", extra={"error": error})
             except (BadRequestError, CrashedError) as error:
                 log.warning("cannot do a job", extra={"error": error})
-                time.sleep(_PAUSE_AFTER_ERROR_S)
+                time.sleep(_PAUSE_AFTER_JOB_S)
             except Exception:
                 log.exception("unexpected error")
                 time.sleep(_PAUSE_AFTER_ERROR_S)
 
     def step(self) -> None:
-        """Waits a few seconds for a job, and does it."""
+        """Waits a second for a job, and does it."""
         # Asking for a job tells the gateway that we are ready for one.
-        self._solver()
-        request = pb.TakeJobRequest()
+        self._foreground.make_ready()
+        warm_runs = self._foreground.warm_runs() + self._background.warm_runs()
+        request = pb.TakeJobRequest(seats=self._config.warm_runs, warm_runs=warm_runs)
         taken = self._gateway.call(lambda stub: stub.TakeJob, request, PATIENCE_S, IDLE_HEDGE_S)
-        if not taken.HasField("job"):
-            return
-        started, solving_s, fate = time.monotonic(), 0.0, "dropped"
-        with Lease(self._gateway, taken.job.id) as lease, suppress(AbandonedError):
-            result, solving_s = self._solve(taken.job, lease)
-            padding_s = max(0.0, started + self._config.solve_floor_s - time.monotonic())
-            if not lease.lost.wait(padding_s):
+        # A call that was pre-empted is kept for as long as its run may come back.
+        self._background.abandon(unless_for=[*taken.keep_warm, taken.job.run])
+        if taken.background:
+            self._do(taken, self._background)
+        elif taken.HasField("job"):
+            with self._background.paused():
+                try:
+                    self._do(taken, self._foreground)
+                finally:
+                    self._foreground.abandon()
+
+    def _do(self, taken: pb.TakeJobResponse, lane: Lane) -> None:
+        """Returns once the job is handed in, or the gateway recalls us from it."""
+        job, started, solving_s, fate = taken.job, time.monotonic(), 0.0, "dropped"
+        call = lane.start(job, taken.keep_warm)
+        with Lease(self._gateway, job.id, RECALLABLE_AFTER_S[lane.priority]) as lease:
+            either: list[Future[Any]] = [call.solved, lease.lost]
+            wait(either, return_when=FIRST_COMPLETED)
+            padding_s = max(0.0, call.started + self._config.solve_floor_s - time.monotonic())
+            if not wait([lease.lost], padding_s).done:
+                lane.abandon()  # The same job again is meant to be solved again.
+                result, solving_s = call.solved.result()
                 solving_s += padding_s
-                result.job = taken.job.id
+                result.job = job.id
                 self._gateway.call(lambda stub: stub.FinishJob, result, PATIENCE_S)
                 fate = "done"
-        _report(taken.job, fate, time.monotonic() - started, solving_s)
+        _report(job, fate, time.monotonic() - started, solving_s)
+
+    def _read_inputs(self, job: pb.Job) -> pb.GetInputsResponse:
+        request = pb.GetInputsRequest(run=job.run, inputs=job.inputs)
+        return self._gateway.call(lambda stub: stub.GetInputs, request, PATIENCE_S)
 
     def _obstacle(self) -> str | None:
         """Why this worker is of no use to its area just now."""
         if time.monotonic() - self._gateway.answered_at > OUT_OF_TOUCH_S:
             return "no gateway has answered lately, or the solver has yet to start"
         return None
-
-    def _solve(self, job: pb.Job, lease: Lease) -> Solved:
-        for _ in range(CRASHES):
-            try:
-                return self._call_solver(job, lease)
-            except CrashedError as error:
-                log.warning("the solver crashed", extra={"run": job.run, "error": error})
-                failure = str(error)
-        failed = Answer(status=Answer.STATUS_SOLVER_FAILED)
-        return Solved(pb.FinishJobRequest(answer=failed, failure=failure), solving_s=0.0)
-
-    def _call_solver(self, job: pb.Job, lease: Lease) -> Solved:
-        request = pb.GetInputsRequest(run=job.run, inputs=job.inputs)
-        try:
-            return self._solver().answer(
-                job,
-                inputs=lambda: self._gateway.call(lambda stub: stub.GetInputs, request, PATIENCE_S),
-                give_up=lambda: lease.lost_for(GRACE_S),
-            )
-        except BaseException:
-            self._discard_solver()
-            raise
-
-    def _solver(self) -> SolverProcess:
-        if self._process is None:
-            self._process = SolverProcess(self._config.solver, self._config.warm_runs)
-            try:
-                self._process.wait_until_ready()
-            except CrashedError:
-                self._discard_solver()
-                raise
-        return self._process
-
-    def _discard_solver(self) -> None:
-        if self._process is not None:
-            self._process.kill()
-            self._process = None
 
 
 def _report(job: pb.Job, fate: str, took_s: float, solving_s: float) -> None:

@@ -20,7 +20,9 @@ JOB_SECONDS = Histogram(
 )
 INPUT_READS = Counter("tieline_input_reads", "Jobs for which the worker was not warm.")
 SOLVER_STARTS = Counter("tieline_solver_starts", "Solver processes started, the first included.")
-SOLVER_MEMORY = Gauge("tieline_solver_resident_memory_bytes", "Of the solver's process.")
+SOLVER_MEMORY = Gauge(
+    "tieline_solver_resident_memory_bytes", "Of a solver's process.", ["priority"]
+)
 
 
 class _Server(ThreadingTCPServer):

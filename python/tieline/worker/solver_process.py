@@ -4,14 +4,17 @@ import logging
 import os
 import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from contextlib import suppress
 from multiprocessing import Pipe
+from signal import SIGKILL
 from typing import Any, NamedTuple
 
 import psutil
 
 from tieline.v1 import worker_pb2 as pb
 from tieline.worker import child, monitor
+from tieline.worker.priority import Priority
 
 log = logging.getLogger(__name__)
 
@@ -19,15 +22,13 @@ log = logging.getLogger(__name__)
 ONE_THREAD = dict.fromkeys(
     ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS"), "1"
 )
-_POLL_S = 0.05
+_EXIT_S = 1.0
+
+ReadInputs = Callable[[pb.Job], pb.GetInputsResponse]
 
 
 class CrashedError(Exception):
     """The process ended in the middle of a call."""
-
-
-class AbandonedError(Exception):
-    """The call was given up, and the process is in no state to take another."""
 
 
 class Solved(NamedTuple):
@@ -38,67 +39,59 @@ class Solved(NamedTuple):
 
 
 class SolverProcess:
-    """One child process. It dies with the thread that made it, so make it on the main thread."""
+    """One child process. It dies with the thread that made it."""
 
-    def __init__(self, solver: str, warm_runs: int) -> None:
+    def __init__(self, solver: str, priority: Priority) -> None:
         self._pipe, theirs = Pipe()
         with theirs:
             self._process = subprocess.Popen(
-                [
-                    sys.executable,
-                    "-Pm",
-                    child.__name__,
-                    str(theirs.fileno()),
-                    solver,
-                    str(warm_runs),
-                ],
+                [sys.executable, "-Pm", child.__name__, str(theirs.fileno()), solver, priority],
                 pass_fds=[theirs.fileno()],
                 env=os.environ | ONE_THREAD,
                 start_new_session=True,
             )
+        # For each run that the process is warm for, the name of its inputs.
+        self.warm: dict[str, str] = {}
         monitor.SOLVER_STARTS.inc()
-        monitor.SOLVER_MEMORY.set_function(self._resident_bytes)
 
     def wait_until_ready(self) -> None:
-        self._receive(give_up=lambda: False)
+        self._receive()
         log.info("the solver is ready", extra={"pid": self._process.pid})
 
-    def answer(
-        self, job: pb.Job, inputs: Callable[[], pb.GetInputsResponse], give_up: Callable[[], bool]
-    ) -> Solved:
-        """Makes one solver call. After any exception the process must be killed."""
-        self._send(job)
-        if (reply := self._receive(give_up)) == child.NEED_INPUTS:
+    def answer(self, job: pb.Job, keep_warm: Collection[str], read_inputs: ReadInputs) -> Solved:
+        """Makes one solver call, and forgets every other run but those named."""
+        inputs = None
+        if self.warm.get(job.run) != job.inputs:
             monitor.INPUT_READS.inc()
-            self._send(inputs())
-            reply = self._receive(give_up)
-        return Solved(*reply)
+            inputs = read_inputs(job)
+        kept = {run: name for run, name in self.warm.items() if run in keep_warm}
+        self.warm = kept | {job.run: job.inputs}
+        try:
+            self._pipe.send((job, inputs, set(self.warm.values())))
+        except OSError:
+            raise self._crashed() from None
+        return Solved(*self._receive())
 
-    def kill(self) -> None:
-        self._process.kill()
-        self._process.wait()
-        self._pipe.close()
+    def signal(self, number: int) -> None:
+        """Signals the process, and any program that its solver has started."""
+        with suppress(ProcessLookupError):
+            os.killpg(self._process.pid, number)
 
-    def _resident_bytes(self) -> float:
+    def resident_bytes(self) -> float:
         try:
             return psutil.Process(self._process.pid).memory_info().rss
         except psutil.Error:
             return 0
 
-    def _send(self, message: object) -> None:
-        try:
-            self._pipe.send(message)
-        except OSError:
-            raise self._crashed() from None
-
-    def _receive(self, give_up: Callable[[], bool]) -> Any:
-        while not self._pipe.poll(_POLL_S):
-            if give_up():
-                raise AbandonedError
+    def _receive(self) -> Any:
         try:
             return self._pipe.recv()
         except (EOFError, OSError):
             raise self._crashed() from None
 
     def _crashed(self) -> CrashedError:
+        self._pipe.close()
+        with suppress(subprocess.TimeoutExpired):
+            self._process.wait(_EXIT_S)
+        self.signal(SIGKILL)
         return CrashedError(f"the solver process ended with status {self._process.wait()}")

@@ -11,6 +11,7 @@ package tielinev1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -103,7 +104,11 @@ func (x *Job) GetState() []byte {
 }
 
 type TakeJobRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many runs the worker can keep warm in the background.
+	Seats uint32 `protobuf:"varint,1,opt,name=seats,proto3" json:"seats,omitempty"`
+	// The runs that it is warm for.
+	WarmRuns      []string `protobuf:"bytes,2,rep,name=warm_runs,json=warmRuns,proto3" json:"warm_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,10 +143,28 @@ func (*TakeJobRequest) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *TakeJobRequest) GetSeats() uint32 {
+	if x != nil {
+		return x.Seats
+	}
+	return 0
+}
+
+func (x *TakeJobRequest) GetWarmRuns() []string {
+	if x != nil {
+		return x.WarmRuns
+	}
+	return nil
+}
+
 type TakeJobResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if there was no work.
-	Job           *Job `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Job *Job `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// The job is to use only processor time that nothing else wants, and may be pre-empted.
+	Background bool `protobuf:"varint,2,opt,name=background,proto3" json:"background,omitempty"`
+	// The runs to stay warm for, besides the job's. The worker forgets all others.
+	KeepWarm      []string `protobuf:"bytes,3,rep,name=keep_warm,json=keepWarm,proto3" json:"keep_warm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +202,20 @@ func (*TakeJobResponse) Descriptor() ([]byte, []int) {
 func (x *TakeJobResponse) GetJob() *Job {
 	if x != nil {
 		return x.Job
+	}
+	return nil
+}
+
+func (x *TakeJobResponse) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
+}
+
+func (x *TakeJobResponse) GetKeepWarm() []string {
+	if x != nil {
+		return x.KeepWarm
 	}
 	return nil
 }
@@ -314,8 +351,10 @@ func (x *GetInputsResponse) GetBasePlanJson() []byte {
 }
 
 type KeepJobRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// How long the gateway may hold the call, so that it can recall the worker without delay.
+	Wait          *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,9 +396,16 @@ func (x *KeepJobRequest) GetJob() string {
 	return ""
 }
 
+func (x *KeepJobRequest) GetWait() *durationpb.Duration {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
 type KeepJobResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// False if the worker should abandon the job.
+	// False if the worker should leave the job and ask for another. It may be given this one again.
 	Wanted        bool `protobuf:"varint,1,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -522,16 +568,22 @@ var File_tieline_v1_worker_proto protoreflect.FileDescriptor
 const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"\x17tieline/v1/worker.proto\x12\n" +
-	"tieline.v1\x1a\x17tieline/v1/border.proto\"{\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tieline/v1/border.proto\"{\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
 	"\x06inputs\x18\x03 \x01(\tR\x06inputs\x12$\n" +
 	"\x04task\x18\x04 \x01(\v2\x10.tieline.v1.TaskR\x04task\x12\x14\n" +
-	"\x05state\x18\x05 \x01(\fR\x05state\"\x10\n" +
-	"\x0eTakeJobRequest\"4\n" +
+	"\x05state\x18\x05 \x01(\fR\x05state\"C\n" +
+	"\x0eTakeJobRequest\x12\x14\n" +
+	"\x05seats\x18\x01 \x01(\rR\x05seats\x12\x1b\n" +
+	"\twarm_runs\x18\x02 \x03(\tR\bwarmRuns\"q\n" +
 	"\x0fTakeJobResponse\x12!\n" +
-	"\x03job\x18\x01 \x01(\v2\x0f.tieline.v1.JobR\x03job\"<\n" +
+	"\x03job\x18\x01 \x01(\v2\x0f.tieline.v1.JobR\x03job\x12\x1e\n" +
+	"\n" +
+	"background\x18\x02 \x01(\bR\n" +
+	"background\x12\x1b\n" +
+	"\tkeep_warm\x18\x03 \x03(\tR\bkeepWarm\"<\n" +
 	"\x10GetInputsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06inputs\x18\x02 \x01(\tR\x06inputs\"\xb2\x01\n" +
@@ -541,9 +593,10 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\tarea_json\x18\x03 \x01(\fR\bareaJson\x12\x1d\n" +
 	"\n" +
 	"patch_json\x18\x04 \x01(\fR\tpatchJson\x12$\n" +
-	"\x0ebase_plan_json\x18\x05 \x01(\fR\fbasePlanJson\"\"\n" +
+	"\x0ebase_plan_json\x18\x05 \x01(\fR\fbasePlanJson\"Q\n" +
 	"\x0eKeepJobRequest\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\tR\x03job\")\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\x12-\n" +
+	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\")\n" +
 	"\x0fKeepJobResponse\x12\x16\n" +
 	"\x06wanted\x18\x01 \x01(\bR\x06wanted\"\x9d\x01\n" +
 	"\x10FinishJobRequest\x12\x10\n" +
@@ -576,37 +629,39 @@ func file_tieline_v1_worker_proto_rawDescGZIP() []byte {
 
 var file_tieline_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tieline_v1_worker_proto_goTypes = []any{
-	(*Job)(nil),               // 0: tieline.v1.Job
-	(*TakeJobRequest)(nil),    // 1: tieline.v1.TakeJobRequest
-	(*TakeJobResponse)(nil),   // 2: tieline.v1.TakeJobResponse
-	(*GetInputsRequest)(nil),  // 3: tieline.v1.GetInputsRequest
-	(*GetInputsResponse)(nil), // 4: tieline.v1.GetInputsResponse
-	(*KeepJobRequest)(nil),    // 5: tieline.v1.KeepJobRequest
-	(*KeepJobResponse)(nil),   // 6: tieline.v1.KeepJobResponse
-	(*FinishJobRequest)(nil),  // 7: tieline.v1.FinishJobRequest
-	(*FinishJobResponse)(nil), // 8: tieline.v1.FinishJobResponse
-	(*Task)(nil),              // 9: tieline.v1.Task
-	(*Brief)(nil),             // 10: tieline.v1.Brief
-	(*Answer)(nil),            // 11: tieline.v1.Answer
+	(*Job)(nil),                 // 0: tieline.v1.Job
+	(*TakeJobRequest)(nil),      // 1: tieline.v1.TakeJobRequest
+	(*TakeJobResponse)(nil),     // 2: tieline.v1.TakeJobResponse
+	(*GetInputsRequest)(nil),    // 3: tieline.v1.GetInputsRequest
+	(*GetInputsResponse)(nil),   // 4: tieline.v1.GetInputsResponse
+	(*KeepJobRequest)(nil),      // 5: tieline.v1.KeepJobRequest
+	(*KeepJobResponse)(nil),     // 6: tieline.v1.KeepJobResponse
+	(*FinishJobRequest)(nil),    // 7: tieline.v1.FinishJobRequest
+	(*FinishJobResponse)(nil),   // 8: tieline.v1.FinishJobResponse
+	(*Task)(nil),                // 9: tieline.v1.Task
+	(*Brief)(nil),               // 10: tieline.v1.Brief
+	(*durationpb.Duration)(nil), // 11: google.protobuf.Duration
+	(*Answer)(nil),              // 12: tieline.v1.Answer
 }
 var file_tieline_v1_worker_proto_depIdxs = []int32{
 	9,  // 0: tieline.v1.Job.task:type_name -> tieline.v1.Task
 	0,  // 1: tieline.v1.TakeJobResponse.job:type_name -> tieline.v1.Job
 	10, // 2: tieline.v1.GetInputsResponse.brief:type_name -> tieline.v1.Brief
-	11, // 3: tieline.v1.FinishJobRequest.answer:type_name -> tieline.v1.Answer
-	1,  // 4: tieline.v1.WorkerService.TakeJob:input_type -> tieline.v1.TakeJobRequest
-	3,  // 5: tieline.v1.WorkerService.GetInputs:input_type -> tieline.v1.GetInputsRequest
-	5,  // 6: tieline.v1.WorkerService.KeepJob:input_type -> tieline.v1.KeepJobRequest
-	7,  // 7: tieline.v1.WorkerService.FinishJob:input_type -> tieline.v1.FinishJobRequest
-	2,  // 8: tieline.v1.WorkerService.TakeJob:output_type -> tieline.v1.TakeJobResponse
-	4,  // 9: tieline.v1.WorkerService.GetInputs:output_type -> tieline.v1.GetInputsResponse
-	6,  // 10: tieline.v1.WorkerService.KeepJob:output_type -> tieline.v1.KeepJobResponse
-	8,  // 11: tieline.v1.WorkerService.FinishJob:output_type -> tieline.v1.FinishJobResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 3: tieline.v1.KeepJobRequest.wait:type_name -> google.protobuf.Duration
+	12, // 4: tieline.v1.FinishJobRequest.answer:type_name -> tieline.v1.Answer
+	1,  // 5: tieline.v1.WorkerService.TakeJob:input_type -> tieline.v1.TakeJobRequest
+	3,  // 6: tieline.v1.WorkerService.GetInputs:input_type -> tieline.v1.GetInputsRequest
+	5,  // 7: tieline.v1.WorkerService.KeepJob:input_type -> tieline.v1.KeepJobRequest
+	7,  // 8: tieline.v1.WorkerService.FinishJob:input_type -> tieline.v1.FinishJobRequest
+	2,  // 9: tieline.v1.WorkerService.TakeJob:output_type -> tieline.v1.TakeJobResponse
+	4,  // 10: tieline.v1.WorkerService.GetInputs:output_type -> tieline.v1.GetInputsResponse
+	6,  // 11: tieline.v1.WorkerService.KeepJob:output_type -> tieline.v1.KeepJobResponse
+	8,  // 12: tieline.v1.WorkerService.FinishJob:output_type -> tieline.v1.FinishJobResponse
+	9,  // [9:13] is the sub-list for method output_type
+	5,  // [5:9] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_worker_proto_init() }

@@ -1,0 +1,138 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// What-ifs get what publishing runs leave of the leader. They are taken up one at a time, their
+// negotiations step outside its events, and they share one slow stream of checkpoints.
+const (
+	whatIfTickInterval = 500 * time.Millisecond
+	// The pause between any two what-ifs' checkpoints, and that while a run publishes.
+	whatIfWritePause         = 100 * time.Millisecond
+	yieldingWhatIfWritePause = time.Second
+	// turnRounds is more than most runs need. A what-if that has had so many goes behind those that
+	// have not, so that a few that never converge cannot hold every worker.
+	turnRounds = 150
+)
+
+// arrival is an answer that a what-if's negotiation has yet to see.
+type arrival struct {
+	area   string
+	round  uint32
+	answer *pb.Answer
+	left   time.Duration
+}
+
+func isWhatIf(r *run) bool { return r.Request.WhatIf }
+
+// byTurn orders the agenda, and with it the what-ifs in every area's pool.
+func byTurn(a, b *run) int {
+	class := func(r *run) uint32 {
+		switch {
+		case r.queued:
+			return 1 << 31
+		case isWhatIf(r):
+			return 1 + r.progress.GetRound()/turnRounds
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(class(a), class(b)), a.Deadline.AsTime().Compare(b.Deadline.AsTime()))
+}
+
+// admit takes up the next what-if in the queue, if there is room for it.
+func (l *Leader) admit() {
+	var next *run
+	running := 0
+	for _, r := range l.runs {
+		if isWhatIf(r) && !r.queued {
+			running++
+		} else if r.queued && r.refusal == nil && (next == nil || byTurn(r, next) < 0) {
+			next = r
+		}
+	}
+	if next == nil || running >= l.Limits.OrDefaults().RunningWhatIfs {
+		return
+	}
+	l.admitting.Start(l.Host, 0, func(ctx context.Context) func() {
+		works, err := l.Ledger.Resume(ctx, next.Id)
+		return func() {
+			switch {
+			case err != nil:
+				l.Log.Warn("cannot read a what-if", "run", next.Id, "error", err)
+			case len(works) == 0 || next.over || next.refusal != nil: // The next refresh drops it.
+			default:
+				l.takeUp(next, works[0])
+				l.admit()
+			}
+		}
+	})
+}
+
+// tickWhatIf is tick for a what-if.
+func (l *Leader) tickWhatIf(r *run) {
+	if r.queued || r.refusal != nil || r.proposal != nil {
+		l.advance(r)
+	} else if !l.Host.Now().Before(r.nextStep) {
+		l.step(r)
+	}
+}
+
+// step has a what-if's negotiation take its answers and the time. That is an errand, one for all
+// what-ifs at a time, so no event of a publishing run waits for a what-if's mathematics.
+func (l *Leader) step(r *run) {
+	if r.stepping || r.over || r.refusal != nil || r.proposal != nil || !l.steps.Enter(r) {
+		return
+	}
+	arrivals, left := r.inbox, l.left(r)
+	r.inbox, r.stepping, r.nextStep = nil, true, l.Host.Now().Add(whatIfTickInterval)
+	l.Host.Go(func(context.Context) func() {
+		failed := l.panics(r, func() {
+			for _, a := range arrivals {
+				l.answer(r, a)
+			}
+			r.negotiation.Tick(left)
+		})
+		return func() {
+			if r.stepping = false; failed {
+				r.refuseForPanic()
+			}
+			l.guard(r, func() { l.advance(r) })
+			l.steps.Leave(l.step)
+			if len(r.inbox) > 0 {
+				l.step(r)
+			}
+		}
+	})
+}
+
+// unsettled reports whether the negotiation is out on an errand, or has answers to see first.
+func (r *run) unsettled() bool { return r.stepping || len(r.inbox) > 0 && r.refusal == nil }
+
+// saveWhatIf checkpoints the what-if that has gone without for longest.
+func (l *Leader) saveWhatIf() {
+	now := l.Host.Now()
+	if now.Before(l.nextWhatIfWrite) {
+		return
+	}
+	var next *run
+	for _, r := range l.runs {
+		due := isWhatIf(r) && r.unsaved && r.refusal == nil && !r.sealed && !r.unsettled() && r.saving.Due(now)
+		if due && (next == nil || r.saved.Before(next.saved)) {
+			next = r
+		}
+	}
+	if next == nil {
+		return
+	}
+	next.saved, l.nextWhatIfWrite = now, now.Add(whatIfWritePause)
+	if slices.ContainsFunc(l.runs, func(r *run) bool { return !isWhatIf(r) }) {
+		l.nextWhatIfWrite = now.Add(yieldingWhatIfWritePause)
+	}
+	l.guard(next, func() { l.save(next, whatIfCheckpointInterval) })
+}

@@ -1,0 +1,102 @@
+package pool
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+const (
+	// roundGap is how long a run without a job is taken to be merely between two rounds. A worker
+	// that filled every such gap with another run's job would delay every round.
+	roundGap = time.Second
+	// lead is how much more of a worker's time a guest may have had than another, and still go on.
+	lead = 5 * time.Second
+)
+
+// Dispatch places the runs, hands jobs to the workers that wait, and recalls those whose owners
+// need them. Call it after each change, and a few times a second.
+func (p *Pool) Dispatch() {
+	live, now := p.live(), p.Now()
+	p.place(live, now)
+	for _, w := range live {
+		switch owner := w.owner; {
+		case owner != nil && w.neededBy(owner, live):
+			if w.deliver != nil {
+				p.start(w, owner)
+			} else {
+				w.interrupt()
+			}
+		case w.deliver == nil, owner != nil && owner.active(now):
+		default:
+			if r := cmp.Or(w.nextGuest(live, now), w.relieve(live)); r != nil {
+				p.start(w, r)
+			}
+		}
+	}
+}
+
+func (p *Pool) start(w *worker, r *Run) {
+	if w != r.spare && w != r.warm {
+		r.warm, r.served = w, w.clock
+	}
+	if w != r.spare && r != w.owner {
+		r.served = max(r.served, w.clock)
+		w.clock = r.served
+	}
+	deliver := w.deliver
+	p.hear(w.name, r.job.Id)
+	deliver(&pb.TakeJobResponse{Job: r.job, Background: r != w.owner, KeepWarm: p.keepWarm(w)})
+}
+
+// neededBy reports whether a run that is placed with the worker has a job for it to start.
+func (w *worker) neededBy(r *Run, live []*worker) bool {
+	if r.job == nil || w.solves(r) {
+		return false
+	}
+	return w == r.spare || !slices.ContainsFunc(live, func(other *worker) bool { return other.solves(r) })
+}
+
+func (r *Run) active(now time.Time) bool { return r.job != nil || now.Sub(r.since) < roundGap }
+
+// nextGuest chooses the guest that has had the least of the worker's time, by start-time fair
+// queueing (Goyal, Vin and Cheng, SIGCOMM 1996). A quick run is between rounds whenever its job has
+// just ended, so it would get one short call for each of a slow run's long ones. The worker
+// therefore waits for it, as in anticipatory scheduling (Iyer and Druschel, SOSP 2001).
+func (w *worker) nextGuest(live []*worker, now time.Time) *Run {
+	ready := where(w.guests, func(r *Run) bool { return w.neededBy(r, live) })
+	if len(ready) == 0 {
+		return nil
+	}
+	served := func(r *Run) time.Duration {
+		if r.warm != w {
+			return w.clock
+		}
+		return max(r.served, w.clock)
+	}
+	next := slices.MinFunc(ready, func(a, b *Run) int { return cmp.Or(last(a.whatIf, b.whatIf), cmp.Compare(served(a), served(b))) })
+	awaited := func(r *Run) bool { return r.job == nil && r.active(now) && served(r)+lead < served(next) }
+	if next.whatIf && slices.ContainsFunc(w.guests, awaited) {
+		return nil
+	}
+	return next
+}
+
+// relieve chooses a waiting guest of a worker that has at least two more than this one. With a
+// difference of one, runs would move to and fro and be cold each time.
+func (w *worker) relieve(live []*worker) *Run {
+	if w.owner != nil || !w.hasRoom() {
+		return nil
+	}
+	for _, other := range live {
+		if other.deliver != nil || len(other.guests) < len(w.guests)+2 {
+			continue
+		}
+		if i := slices.IndexFunc(other.guests, func(r *Run) bool { return w.neededBy(r, live) }); i >= 0 {
+			return other.guests[i]
+		}
+	}
+	return nil
+}

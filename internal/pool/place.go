@@ -1,0 +1,141 @@
+package pool
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A job gets a spare once it has taken raceFactor times as long as the other workers' longest calls.
+const (
+	raceFactor = 3
+	// A spare starts cold, and would not catch up with a shorter call.
+	shortestRace = 3 * time.Second
+	// blindRace applies while no other worker has solved anything. Only a race can then tell a slow
+	// worker from a slow solver, and one race settles it.
+	blindRace = 10 * time.Second
+)
+
+// place gives each run its worker, as far as they go round.
+func (p *Pool) place(live []*worker, now time.Time) {
+	for _, w := range p.workers {
+		w.owner, w.guests = nil, w.guests[:0]
+	}
+	owners := 0
+	for owners < min(len(live), len(p.runs)) && !p.runs[owners].whatIf {
+		owners++
+	}
+	reserve(p.runs[:owners], live, now)
+	hosts := where(live, unowned)
+	if len(hosts) == 0 {
+		hosts = live // Guests must make do with what the owners lend.
+	}
+	seat(p.runs[owners:], hosts)
+	// While a run publishes, a what-if is slow because it is meant to be.
+	if owners == 0 {
+		raceGuests(live, now)
+	}
+}
+
+func unowned(w *worker) bool { return w.owner == nil }
+
+// reserve gives each of the runs a worker of its own, and then a second if it is overdue.
+func reserve(runs []*Run, live []*worker, now time.Time) {
+	var homeless []*Run
+	for _, r := range runs {
+		if slices.Contains(live, r.warm) && unowned(r.warm) {
+			r.warm.owner, r.warm.lastOwned = r, now
+		} else {
+			homeless = append(homeless, r)
+		}
+	}
+	for _, r := range homeless {
+		w := slices.MinFunc(where(live, unowned), r.asOwner)
+		w.owner, w.lastOwned = r, now
+	}
+	for _, r := range runs {
+		free := where(live, unowned)
+		if !slices.Contains(free, r.spare) {
+			r.spare = nil
+		}
+		if r.spare == nil && len(free) > 0 && r.overdue(r.since, live, now) {
+			r.spare = slices.MinFunc(free, r.asOwner)
+		}
+		if r.spare != nil {
+			r.spare.owner = r
+		}
+	}
+}
+
+// seat seats the first of the runs. They keep their workers if they can.
+func seat(runs []*Run, hosts []*worker) {
+	seats := 0
+	for _, w := range hosts {
+		seats += w.seats
+	}
+	var homeless []*Run
+	for _, r := range runs[:min(seats, len(runs))] {
+		if slices.Contains(hosts, r.warm) && r.warm.hasRoom() {
+			r.warm.guests = append(r.warm.guests, r)
+		} else {
+			homeless = append(homeless, r)
+		}
+	}
+	for _, r := range homeless {
+		w := slices.MinFunc(where(hosts, (*worker).hasRoom), r.asGuest)
+		w.guests = append(w.guests, r)
+	}
+}
+
+func (w *worker) hasRoom() bool { return len(w.guests) < w.seats }
+
+// raceGuests gives overdue guests the workers that have nothing else to do.
+func raceGuests(live []*worker, now time.Time) {
+	idle := where(live, func(w *worker) bool { return len(w.guests) == 0 })
+	for _, w := range live {
+		for _, r := range w.guests {
+			if len(idle) == 0 || r.spare == w || !w.solves(r) || !r.overdue(w.since, live, now) {
+				continue
+			}
+			if !slices.Contains(idle, r.spare) {
+				r.spare = slices.MinFunc(idle, r.asGuest)
+			}
+			r.spare.guests = append(r.spare.guests, r)
+			idle = where(idle, func(other *worker) bool { return other != r.spare })
+		}
+	}
+}
+
+// overdue reports whether a job that began at some time deserves a spare.
+func (r *Run) overdue(began time.Time, live []*worker, now time.Time) bool {
+	taken := now.Sub(began)
+	if r.job == nil || taken < max(shortestRace, raceFactor*r.outran) {
+		return false
+	}
+	var longest []time.Duration
+	for _, w := range live {
+		if w != r.warm && len(w.took) > 0 {
+			longest = append(longest, slices.Max(w.took))
+		}
+	}
+	if len(longest) == 0 {
+		return taken >= blindRace
+	}
+	slices.Sort(longest)
+	return taken >= raceFactor*longest[len(longest)/2]
+}
+
+// asOwner ranks workers for a publishing run. One after another, such runs use the same worker,
+// which what-ifs take last.
+func (r *Run) asOwner(a, b *worker) int {
+	return cmp.Or(r.byWarmth(a, b), b.lastOwned.Compare(a.lastOwned), last(a.deliver == nil, b.deliver == nil))
+}
+
+// asGuest ranks workers for a guest.
+func (r *Run) asGuest(a, b *worker) int {
+	return cmp.Or(r.byWarmth(a, b), cmp.Compare(len(a.guests), len(b.guests)), a.lastOwned.Compare(b.lastOwned))
+}
+
+func (r *Run) byWarmth(a, b *worker) int {
+	return cmp.Or(last(!a.solves(r), !b.solves(r)), last(!slices.Contains(a.warmFor, r.id), !slices.Contains(b.warmFor, r.id)))
+}

@@ -1,0 +1,131 @@
+// Package pool decides which of an area's workers solves which job. It is pure: it reads no clock
+// but the one it is given, and it is all in memory, since workers tell a new leader what they hold.
+//
+// A run has one job at a time, and each continues from the last, so the pool places runs, not jobs:
+//
+//   - Each publishing run, earliest deadline first, owns a worker until it ends.
+//   - The other runs are guests. A worker has a few seats, one for each run that it can keep warm,
+//     and divides its time evenly among its guests. A guest without a seat waits.
+//   - A job that takes far longer than the other workers' calls is given to a spare as well.
+//
+// docs/scheduling.md says what an operator sees of this, and journal/scheduling.md why it is so.
+package pool
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// Pool is one gateway leader's view of its area's runs and workers.
+type Pool struct {
+	Now func() time.Time
+
+	// runs is in order of rank.
+	runs    []*Run
+	workers []*worker
+}
+
+// Run is an open run's place in the pool.
+type Run struct {
+	id             string
+	whatIf         bool
+	deadlineUnixMs int64
+	// place is a what-if's position in the coordinator's agenda.
+	place int
+
+	// job is the one job that the run wants solved, or nil. Either has been so `since`.
+	job   *pb.Job
+	since time.Time
+	// warm is the worker that last took its job, unless as a spare, or last finished one.
+	warm *worker
+	// spare is a second worker for this job, and outran the longest call that has beaten a spare.
+	spare  *worker
+	outran time.Duration
+	// served is where the run stands on its worker's clock: see nextGuest.
+	served time.Duration
+}
+
+// byRank is the same in every area. If two areas could seat different runs, each run might wait for
+// ever in the area that had not seated it.
+func byRank(a, b *Run) int {
+	return cmp.Or(last(a.whatIf, b.whatIf), cmp.Compare(a.place, b.place),
+		cmp.Compare(a.deadlineUnixMs, b.deadlineUnixMs), cmp.Compare(a.id, b.id))
+}
+
+// last compares two conditions so that true comes after false.
+func last(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+// unplaced ranks a what-if whose order has overtaken the agenda.
+const unplaced = 1 << 30
+
+// Open adds the run that an order belongs to.
+func (p *Pool) Open(order *pb.Order, agenda *pb.Agenda) *Run {
+	brief := order.GetBrief()
+	r := &Run{id: brief.GetRun(), whatIf: brief.GetWhatIf(), deadlineUnixMs: order.DeadlineUnixMs, since: p.Now()}
+	p.runs = append(p.runs, r)
+	p.Rank(agenda)
+	return r
+}
+
+// Rank puts the what-ifs in the agenda's order.
+func (p *Pool) Rank(agenda *pb.Agenda) {
+	for _, r := range p.runs {
+		if !r.whatIf {
+			continue
+		}
+		if r.place = slices.Index(agenda.GetOpenRuns(), r.id); r.place < 0 {
+			r.place = unplaced
+		}
+	}
+	slices.SortFunc(p.runs, byRank)
+}
+
+// Close removes a run that is over.
+func (p *Pool) Close(r *Run) {
+	p.Offer(r, nil)
+	p.runs = slices.DeleteFunc(p.runs, func(other *Run) bool { return other == r })
+}
+
+// Offer replaces a run's job, with nil if it has none. Whoever is solving the old one is recalled.
+func (p *Pool) Offer(r *Run, job *pb.Job) {
+	for _, w := range p.workers {
+		if w.solves(r) {
+			w.interrupt()
+		}
+	}
+	r.job, r.since, r.spare = job, p.Now(), nil
+}
+
+// Finish notes that a worker is the first to have solved a run's job.
+func (p *Pool) Finish(r *Run, name string) {
+	w := p.worker(name)
+	if w.solves(r) {
+		took := w.seen.Sub(w.since)
+		w.record(took)
+		r.served += took
+		if r.spare != nil && r.spare != w { // The call was long, not the worker slow.
+			r.spare.record(took)
+			r.outran = max(r.outran, took)
+		}
+	}
+	r.warm = w
+	p.Offer(r, nil)
+}
+
+func (p *Pool) find(id string) *Run {
+	if i := slices.IndexFunc(p.runs, func(r *Run) bool { return r.id == id }); i >= 0 {
+		return p.runs[i]
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package pool
+
+import (
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+const (
+	// lease is how long a worker may be silent before its runs move to others. It keeps its job all
+	// the same, and the first result wins, so a worker that is merely starved loses nothing.
+	lease = 2 * time.Second
+	// forgetAfter removes a worker that has left.
+	forgetAfter = time.Minute
+	// callsRemembered is about one run's worth, so that the longest of them is a run's hardest.
+	callsRemembered = 50
+)
+
+type worker struct {
+	name string
+	seen time.Time
+	// seats and warmFor are what it last said of itself.
+	seats   int
+	warmFor []string
+
+	// job is the id of the job that it has been solving `since`, or empty.
+	job   string
+	since time.Time
+	// It may have one call held open: deliver answers a call for a job, and recall a renewal.
+	deliver func(*pb.TakeJobResponse)
+	recall  func()
+	// calls counts its calls, so that the end of one is not mistaken for the end of the next.
+	calls int
+
+	// took has the lengths of its latest solves.
+	took []time.Duration
+	// clock is how far its guests have been served: see nextGuest.
+	clock time.Duration
+	// lastOwned is when it last had an owner.
+	lastOwned time.Time
+
+	// Each Dispatch decides these afresh.
+	owner  *Run
+	guests []*Run
+}
+
+// Call is a worker's call that the gateway holds open until there is news for it.
+type Call struct {
+	pool   *Pool
+	worker *worker
+	number int
+}
+
+// Await says that a worker has no job and waits for one.
+func (p *Pool) Await(name string, request *pb.TakeJobRequest, deliver func(*pb.TakeJobResponse)) Call {
+	call := p.hear(name, "")
+	w := call.worker
+	w.deliver, w.seats, w.warmFor = deliver, max(1, int(request.GetSeats())), request.GetWarmRuns()
+	p.Dispatch()
+	return call
+}
+
+// Renew says that a worker is still solving a job. If it is to stop, now or before the call ends,
+// recall is called.
+func (p *Pool) Renew(name, job string, recall func()) Call {
+	call := p.hear(name, job)
+	call.worker.recall = recall
+	p.Dispatch()
+	return call
+}
+
+// Release says that a worker is done with a job. The call may have been overtaken by its next.
+func (p *Pool) Release(name, job string) {
+	if w := p.worker(name); w.job == job {
+		w.interrupt()
+		w.job = ""
+	}
+}
+
+// Expire ends a call that has waited long enough. A call for a job is answered, without one.
+func (c Call) Expire() {
+	if w := c.worker; w != nil && w.calls == c.number {
+		if w.deliver != nil {
+			w.deliver(&pb.TakeJobResponse{KeepWarm: c.pool.keepWarm(w)})
+			w.seen = c.pool.Now()
+		}
+		w.deliver, w.recall = nil, nil
+	}
+}
+
+// Break says that the worker hung up, as one that dies does. Its runs need not wait for the lease.
+func (c Call) Break() {
+	if w := c.worker; w != nil && w.calls == c.number {
+		w.deliver, w.recall, w.seen = nil, nil, c.pool.Now().Add(-lease)
+		c.pool.Dispatch()
+	}
+}
+
+// Workers returns the names of the workers that are waiting for a job or have called lately.
+func (p *Pool) Workers() (names []string) {
+	for _, w := range p.live() {
+		names = append(names, w.name)
+	}
+	return names
+}
+
+func (p *Pool) live() []*worker {
+	now := p.Now()
+	silent := func(w *worker, d time.Duration) bool { return w.deliver == nil && now.Sub(w.seen) >= d }
+	p.workers = slices.DeleteFunc(p.workers, func(w *worker) bool { return silent(w, forgetAfter) })
+	return where(p.workers, func(w *worker) bool { return !silent(w, lease) })
+}
+
+// worker returns a worker that has just been heard from. One that is new thereby joins.
+func (p *Pool) worker(name string) *worker {
+	i := slices.IndexFunc(p.workers, func(w *worker) bool { return w.name == name })
+	if i < 0 {
+		i, p.workers = len(p.workers), append(p.workers, &worker{name: name, seats: 1})
+	}
+	p.workers[i].seen = p.Now()
+	return p.workers[i]
+}
+
+// hear notes the job that a worker holds, if any.
+func (p *Pool) hear(name, job string) Call {
+	w := p.worker(name)
+	if w.job != job {
+		w.job, w.since = job, w.seen
+	}
+	w.deliver, w.recall = nil, nil
+	w.calls++
+	return Call{p, w, w.calls}
+}
+
+func (w *worker) solves(r *Run) bool { return r.job != nil && w.job == r.job.Id }
+
+// interrupt tells a worker to drop its job, if it has a renewal open. If not, its next will do.
+func (w *worker) interrupt() {
+	if w.recall != nil {
+		w.recall()
+		w.job, w.recall = "", nil
+	}
+}
+
+func (w *worker) record(took time.Duration) {
+	w.took = append(w.took[max(0, len(w.took)+1-callsRemembered):], took)
+}
+
+// keepWarm lists the runs that a worker should hold in memory: those that are placed with it and,
+// while it has seats to spare, others that may come back.
+func (p *Pool) keepWarm(w *worker) (ids []string) {
+	runs := slices.Clone(w.guests)
+	for _, id := range w.warmFor {
+		if r := p.find(id); r != nil && r != w.owner && len(runs) < w.seats && !slices.Contains(runs, r) {
+			runs = append(runs, r)
+		}
+	}
+	if w.owner != nil {
+		runs = append(runs, w.owner)
+	}
+	for _, r := range runs {
+		ids = append(ids, r.id)
+	}
+	return ids
+}
+
+func where[T any](all []T, holds func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(one T) bool { return !holds(one) })
+}
