@@ -1,0 +1,219 @@
+"""Times deadline runs beside what-ifs, and the what-ifs themselves. See README.md.
+
+deadline    publishing runs alone, and then the same beside what-ifs and readers
+throughput  what-ifs that are all submitted at once, beside readers
+load        what-ifs and readers for a while, as a background for something else
+"""
+
+import argparse
+import json
+import os
+import random
+import shutil
+import signal
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass, field
+from datetime import timedelta
+from pathlib import Path
+from statistics import median, quantiles
+from tempfile import TemporaryDirectory
+from typing import Any
+
+from tieline.client import Access, Coordinator
+from tieline.client.coordinator import seconds_taken
+from tieline.study import load_study
+from tieline.v1.coordinator_pb2 import Run
+
+from bench.main_job import GENERATE_OPTIONS, UP_OPTIONS, given, peak_memory_mb, tieline
+from bench.traffic import Traffic, add_scenarios, load_scenarios
+
+Figures = dict[str, Any]
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("figures", nargs="+", choices=FIGURES)
+    add("--dir", type=Path, help="use this running service, as for `tieline run`, with --study")
+    add("--study", type=Path, help="a generated study, instead of generating one")
+    for name in GENERATE_OPTIONS:
+        add(f"--{name}", help="as for `tieline generate`")
+    for name in UP_OPTIONS:
+        add(f"--{name}", help="as for `tieline up`")
+    add("--solve-floor", action="append", default=[], metavar="[AREA=]SECONDS")
+    add("--cores", type=int, help="run on so many cores; with --dir, the cores that it has")
+    add("--what-ifs", type=int, default=40, metavar="N")
+    add("--reads", type=float, default=100, metavar="N", help="a second, by all readers")
+    add("--deadline", type=float, default=3600, metavar="SECONDS", help="of every run")
+    add("--warm-up", type=float, default=10, metavar="SECONDS", help="of load, before `deadline`")
+    add("--seconds", type=float, default=600, help="for `load`, which SIGTERM also ends")
+    add("--keep", type=Path, help="keep study/ and results/ in a new folder")
+    arguments = parser.parse_args()
+    if arguments.dir and not arguments.study:
+        parser.error("--dir needs --study, the study that the service has loaded")
+    return arguments
+
+
+@dataclass
+class Bench:
+    """A study with its scenarios, and what has been found so far on every service that ran it."""
+
+    arguments: argparse.Namespace
+    folder: Path
+    scenarios: list[str]
+    checked: int = 0
+    faults: list[str] = field(default_factory=list)
+    memory_mb: dict[str, float] = field(default_factory=dict)
+
+    @property
+    def study(self) -> Path:
+        return self.folder / "study"
+
+    @contextmanager
+    def traffic(self) -> Iterator[Traffic]:
+        """For the service that was named, or else for a fresh one."""
+        arguments = self.arguments
+        with ExitStack() as stack:
+            access = Access.open(arguments.dir or stack.enter_context(self._cluster()))
+            if arguments.dir:
+                load_scenarios(access, self.study, self.scenarios)
+            traffic = Traffic(access, self.scenarios, timedelta(seconds=arguments.deadline), seed=1)
+            yield traffic
+            self.checked += traffic.check_runs(self.study, self.folder / "results")
+            self.faults += traffic.faults
+
+    @contextmanager
+    def _cluster(self) -> Iterator[Path]:
+        cluster = self.folder / "cluster"
+        floors = [f"--solve-floor={floor}" for floor in self.arguments.solve_floor]
+        try:
+            tieline("up", self.study, "--dir", cluster, *given(self.arguments, UP_OPTIONS), *floors)
+            yield cluster
+            for role, mb in peak_memory_mb(cluster).items():
+                self.memory_mb[role] = round(max(mb, self.memory_mb.get(role, 0)))
+        finally:
+            if cluster.exists():
+                tieline("down", "--dir", cluster)
+                shutil.rmtree(cluster)
+
+    def cores(self, areas: int) -> int:
+        """Those that the workers can use."""
+        if self.arguments.dir:
+            return int(self.arguments.cores or 0)
+        return min(len(os.sched_getaffinity(0)), areas * int(self.arguments.workers or 1))
+
+
+def publish(bench: Bench, traffic: Traffic) -> dict[str, Run]:
+    """A day-ahead run, which is cold on a fresh service, then a new forecast and its withdrawal."""
+    now = load_study(bench.study, only=[]).grid.periods // 4
+    runs = {"day_ahead": ("", 0), "forecast": ("wind-forecast", now), "withdrawn": ("", now)}
+    with Coordinator(traffic.access.endpoint()) as coordinator:
+        return {name: traffic.run(coordinator, *options) for name, options in runs.items()}
+
+
+def deadline(bench: Bench) -> Figures:
+    with bench.traffic() as traffic:
+        if bench.arguments.dir:
+            publish(bench, traffic)  # So that both series start from the same kind of version.
+        alone = publish(bench, traffic)
+    with bench.traffic() as traffic, loaded(bench, traffic):
+        time.sleep(bench.arguments.warm_up)
+        before = what_if_rounds(traffic)
+        beside = publish(bench, traffic)
+        rounds = what_if_rounds(traffic) - before
+    alone_s, beside_s = ([seconds_taken(run) for run in runs.values()] for runs in (alone, beside))
+    return {
+        "runs": list(alone),
+        "alone_s": [round(seconds, 2) for seconds in alone_s],
+        "beside_s": [round(seconds, 2) for seconds in beside_s],
+        "alone_rounds": [run.progress.round for run in alone.values()],
+        "beside_rounds": [run.progress.round for run in beside.values()],
+        "what_if_rounds_meanwhile": rounds,
+        "ratio": round(sum(beside_s) / sum(alone_s), 3),
+    }
+
+
+def what_if_rounds(traffic: Traffic) -> int:
+    """As of their last checkpoints."""
+    with Coordinator(traffic.access.endpoint()) as coordinator:
+        return sum(run.progress.round for run in coordinator.runs(1000) if run.request.what_if)
+
+
+@contextmanager
+def loaded(bench: Bench, traffic: Traffic) -> Iterator[None]:
+    with traffic.what_ifs_open(bench.arguments.what_ifs), traffic.readers(bench.arguments.reads):
+        yield
+
+
+def throughput(bench: Bench) -> Figures:
+    with bench.traffic() as traffic:
+        with Coordinator(traffic.access.endpoint()) as coordinator:
+            if not coordinator.schedule().version:
+                traffic.run(coordinator)
+        with traffic.readers(bench.arguments.reads):
+            started = time.monotonic()
+            runs = traffic.what_ifs(bench.arguments.what_ifs)
+            seconds = time.monotonic() - started
+        figures = describe(runs, traffic.read_s)
+    per_hour, cores = 3600 * len(runs) / seconds, bench.cores(len(traffic.access.areas))
+    per_core = (
+        {"cores": cores, "runs_an_hour_per_core": round(per_hour / cores, 1)} if cores else {}
+    )
+    return figures | {"seconds": round(seconds, 1), "runs_an_hour": round(per_hour)} | per_core
+
+
+def load(bench: Bench) -> Figures:
+    with bench.traffic() as traffic:
+        with loaded(bench, traffic), suppress(KeyboardInterrupt):
+            time.sleep(bench.arguments.seconds)
+        return describe(traffic.runs, traffic.read_s)
+
+
+def describe(runs: list[Run], read_s: list[float]) -> Figures:
+    figures: Figures = {"what_ifs": len(runs), "reads": len(read_s)}
+    if waits_s := sorted(map(seconds_taken, runs)):
+        figures |= {
+            "shortest_wait_s": round(waits_s[0], 1),
+            "median_wait_s": round(median(waits_s), 1),
+            "longest_wait_s": round(waits_s[-1], 1),
+            "median_rounds": median(run.progress.round for run in runs),
+            "most_rounds": max(run.progress.round for run in runs),
+            "widest_gap_bound": max(run.gap_bound for run in runs),
+        }
+    if len(read_s) > 1:
+        figures["read_p99_ms"] = round(1000 * quantiles(read_s, n=100)[-1])
+    return figures
+
+
+FIGURES = {figure.__name__: figure for figure in (deadline, throughput, load)}
+
+
+def prepare(arguments: argparse.Namespace, folder: Path) -> Bench:
+    if arguments.study:
+        shutil.copytree(arguments.study, folder / "study")
+    else:
+        tieline("generate", folder / "study", *given(arguments, GENERATE_OPTIONS))
+    if arguments.cores and not arguments.dir:
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: arguments.cores])
+    return Bench(arguments, folder, add_scenarios(folder / "study", random.Random(1)))
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    # Being told to stop must stop the cluster too.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with TemporaryDirectory(prefix="tieline-bench-") as scratch:
+        bench = prepare(arguments, arguments.keep or Path(scratch))
+        for name in arguments.figures:
+            print(json.dumps({name: FIGURES[name](bench)}), flush=True)
+    print(json.dumps({"checked": bench.checked, "faults": bench.faults} | bench.memory_mb))
+    return 1 if bench.faults else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
