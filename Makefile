@@ -16,7 +16,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
 .PHONY: install demo test simulate fuzz faults planted lint format bench bench-failover proto \
-	requirements clean go
+	requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
@@ -60,12 +60,14 @@ lint: install ## Check formats, types, tidiness, and that the generated code is 
 	ruff format --check
 	ruff check
 	mypy
+	biome ci --colors=off
 
 format: go ## Rewrite the sources as the formatters would have them
 	$(GOFMT) -w bench cmd internal tests
 	buf format --write
 	ruff check --fix-only
 	ruff format
+	biome check --write
 
 bench: install ## Time the main job on a fresh cluster; pass options in ARGS
 	python bench/main_job.py $(ARGS)
@@ -79,6 +81,9 @@ proto: go ## Regenerate the Go and Python code from proto/
 requirements: ## Pin the dependencies in pyproject.toml (needs uv)
 	uv pip compile pyproject.toml --extra analysis --extra dev --extra pglib --python-version 3.11 \
 		--no-header --no-annotate --quiet --output-file requirements.txt
+
+page-libraries: ## Fetch the page's libraries again, at the versions in the script (needs npm)
+	internal/controlroom/fetch-libraries
 
 clean: ## Remove all that was installed or built
 	rm -rf .venv build

@@ -81,12 +81,7 @@ func (r *Run) worthAnotherPass() bool {
 }
 
 func (r *Run) publishable(found *agreement) *Agreement {
-	result := &Agreement{
-		States: map[string]uint64{}, GapBound: found.GapBound, WarmStart: r.warmStart(), Multipliers: map[string][]float64{},
-	}
-	for k, multipliers := range r.Pricing.Prices {
-		result.Multipliers[r.Ties[k].Name] = multipliers
-	}
+	result := &Agreement{States: map[string]uint64{}, GapBound: found.GapBound, WarmStart: r.warmStart(), Prices: r.tiePrices()}
 	for i, a := range r.Areas {
 		result.States[a.Name] = found.States[i]
 	}

@@ -30,8 +30,8 @@ type Agreement struct {
 	States    map[string]uint64
 	GapBound  float64
 	WarmStart []byte
-	// Multipliers has those of each tie from FromPeriod on, at which the areas proved their bounds.
-	Multipliers map[string][]float64
+	// Prices has each tie's, by name, unless time ran out while they were being found again.
+	Prices map[string]TiePrices
 }
 
 // Failure says why a run cannot reach agreement.

@@ -26,6 +26,7 @@ func (n *Node) check() error {
 		required("tls.key", n.TLS.Key),
 		required("tls.trust", n.TLS.Trust),
 		n.Monitor.check(),
+		n.Page.check(n.Area),
 	)
 }
 

@@ -25,6 +25,7 @@ type Node struct {
 	TLS     TLS           `json:"tls"`
 	Monitor *Monitor      `json:"monitor,omitempty"`
 	Limits  Limits        `json:"limits,omitzero"`
+	Page    *Page         `json:"page,omitempty"`
 
 	// Members and Coordinator, if given, stand in for the trust file's addresses, as behind a proxy.
 	Members     []Member `json:"members,omitempty"`
@@ -107,6 +108,9 @@ func (n *Node) resolvePaths(folder string) {
 	}
 	for _, path := range []*string{&n.DataDir, &n.TLS.Cert, &n.TLS.Key, &n.TLS.Trust} {
 		*path = resolve(*path)
+	}
+	if n.Page != nil && n.Page.Cert != "" {
+		n.Page.Cert, n.Page.Key = resolve(n.Page.Cert), resolve(n.Page.Key)
 	}
 	if n.Monitor != nil {
 		n.Monitor.TokenFile = resolve(n.Monitor.TokenFile)

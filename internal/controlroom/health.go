@@ -2,6 +2,7 @@ package controlroom
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,16 +28,29 @@ func (s *Service) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.Ge
 		}
 	}
 	for i, member := range s.Node.Group() {
-		state := pb.GetHealthResponse_Replica_STATE_UNREACHABLE
+		replica := &pb.GetHealthResponse_Replica{Name: member.Name, State: pb.GetHealthResponse_Replica_STATE_UNREACHABLE}
 		if view := views[i]; len(view.GetReplicas()) == 1 {
-			state = view.Replicas[0].State
+			replica = view.Replicas[0]
 			if 0 < view.Epoch && view.Epoch < health.Epoch { // It has been replaced, and does not know it yet.
-				state = pb.GetHealthResponse_Replica_STATE_FOLLOWING
+				replica.State = pb.GetHealthResponse_Replica_STATE_FOLLOWING
 			}
 		}
-		health.Replicas = append(health.Replicas, &pb.GetHealthResponse_Replica{Name: member.Name, State: state, PageUrl: member.Page})
+		health.Replicas = append(health.Replicas, replica)
 	}
 	return health, nil
+}
+
+// pages lists where the replicas that answer serve the page, this one first.
+func (s *Service) pages(ctx context.Context) (urls []string) {
+	own := s.ownView()
+	for _, view := range append([]*pb.GetHealthResponse{own}, s.views(ctx, own)...) {
+		for _, replica := range view.GetReplicas() {
+			if replica.PageUrl != "" && !slices.Contains(urls, replica.PageUrl) {
+				urls = append(urls, replica.PageUrl)
+			}
+		}
+	}
+	return urls
 }
 
 // views has each member's view of itself, or nil if it gives none in time.
@@ -59,6 +73,9 @@ func (s *Service) views(ctx context.Context, own *pb.GetHealthResponse) []*pb.Ge
 func (s *Service) ownView() *pb.GetHealthResponse {
 	epoch, areas := s.Attendance()
 	self := &pb.GetHealthResponse_Replica{Name: s.Node.Name, State: pb.GetHealthResponse_Replica_STATE_FOLLOWING}
+	if s.Node.Page != nil {
+		self.PageUrl = s.Node.Page.URL
+	}
 	if epoch > 0 {
 		self.State = pb.GetHealthResponse_Replica_STATE_LEADING
 	} else if s.Ready() != nil {

@@ -10,8 +10,10 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	records "tieline/internal/gen/tieline/records/v1"
@@ -31,13 +33,20 @@ const (
 // logins issues and checks logins. They are in the store, so every replica knows them. A login is
 // "<organisation's tag>.<secret>", and only a hash of the secret is kept.
 type logins struct {
-	store  store.Store
-	verify func([]*x509.Certificate) (identity.Identity, error)
-	now    func() time.Time
+	store   store.Store
+	verify  func([]*x509.Certificate) (identity.Identity, error)
+	now     func() time.Time
+	guesses *rate.Limiter
+
+	mu    sync.Mutex
+	known map[string]session // by key
 }
 
 func newLogins(s store.Store, verify func([]*x509.Certificate) (identity.Identity, error), now func() time.Time) *logins {
-	return &logins{store: s, verify: verify, now: now}
+	return &logins{
+		store: s, verify: verify, now: now,
+		guesses: rate.NewLimiter(guessesPerSecond, guessesPerSecond), known: map[string]session{},
+	}
 }
 
 func (s *Service) CreateLogin(ctx context.Context, request *pb.CreateLoginRequest) (*pb.CreateLoginResponse, error) {
@@ -45,9 +54,9 @@ func (s *Service) CreateLogin(ctx context.Context, request *pb.CreateLoginReques
 	if lifetime < 0 || lifetime > longestLifetime {
 		return nil, input.Errorf("lifetime: must be positive and at most %v, not %v", longestLifetime, lifetime)
 	}
-	pages := s.pages()
+	pages := s.pages(ctx)
 	if len(pages) == 0 {
-		return nil, input.Errorf("no replica of the coordinator serves the page: see members[].page in its configuration")
+		return nil, input.Errorf("no replica of the coordinator that answers serves the page: see `page` in its node.json")
 	}
 	login, expires, err := s.logins.create(ctx, identity.FromContext(ctx), chainOf(ctx), lifetime)
 	if err != nil {
@@ -59,17 +68,6 @@ func (s *Service) CreateLogin(ctx context.Context, request *pb.CreateLoginReques
 		response.Links = append(response.Links, page+"/#login="+login)
 	}
 	return response, nil
-}
-
-// pages lists where the page is served, this replica first.
-func (s *Service) pages() []string {
-	pages := []string{s.Node.Self().Page}
-	for _, member := range s.Node.Group() {
-		if member.Name != s.Node.Name {
-			pages = append(pages, member.Page)
-		}
-	}
-	return slices.DeleteFunc(pages, func(page string) bool { return page == "" })
 }
 
 func (l *logins) create(
@@ -96,6 +94,11 @@ func (l *logins) create(
 func locate(login string) (prefix, name string) {
 	tag, _, _ := strings.Cut(login, ".")
 	return "login/" + digest(tag)[:16] + "/", digest(login)
+}
+
+func keyOf(login string) string {
+	prefix, name := locate(login)
+	return prefix + name
 }
 
 func digest(text string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(text))) }

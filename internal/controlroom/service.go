@@ -18,7 +18,6 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/identity"
-	"tieline/internal/publish"
 	"tieline/internal/rpc"
 )
 
@@ -73,12 +72,20 @@ func (s *Service) GetOverview(ctx context.Context, _ *pb.GetOverviewRequest) (*p
 	if err != nil {
 		return nil, err
 	}
+	timetable, err := s.Desk.Timetable(ctx, &pb.GetTimetableRequest{})
+	if err != nil {
+		return nil, err
+	}
+	overview.NextSlot = timetable.Next
+	overview.MissedSlots = slices.DeleteFunc(timetable.Slots, func(slot *pb.Slot) bool { return slot.State != pb.Slot_STATE_MISSED })
+	Redact(identity.FromContext(ctx).Area, slices.Concat(overview.OpenRuns, overview.Refusals, overview.WhatIfs)...)
 	overview.Now = timestamppb.New(s.Desk.Now())
 	return overview, nil
 }
 
 func (s *Service) ListVersions(ctx context.Context, request *pb.ListVersionsRequest) (*pb.ListVersionsResponse, error) {
 	runs, err := s.Desk.Ledger.Committed(ctx, request.Before, int(min(cmp.Or(request.Limit, versionsListed), maxVersionsListed)))
+	Redact(identity.FromContext(ctx).Area, runs...)
 	return &pb.ListVersionsResponse{Runs: runs}, err
 }
 
@@ -87,9 +94,9 @@ func (s *Service) GetDetail(ctx context.Context, request *pb.GetDetailRequest) (
 	if err != nil {
 		return nil, err
 	}
-	if area := identity.FromContext(ctx).Area; area != "" {
-		detail.Prices = pricesOn(publish.TiesOf(area, detail.Grid), detail.Prices)
-	}
+	area := identity.FromContext(ctx).Area
+	detail.Prices = ownPrices(area, detail.Grid, detail.Prices)
+	Redact(area, detail.Run)
 	return detail, nil
 }
 
@@ -108,10 +115,4 @@ func (s *Service) detail(ctx context.Context, request *pb.GetDetailRequest) (det
 		return &pb.GetDetailResponse{Grid: grid}, err
 	}
 	return s.Desk.Ledger.VersionDetail(ctx, number)
-}
-
-func pricesOn(ties []*pb.Tie, prices []*pb.Price) []*pb.Price {
-	return slices.DeleteFunc(prices, func(price *pb.Price) bool {
-		return !slices.ContainsFunc(ties, func(tie *pb.Tie) bool { return tie.Name == price.Tie })
-	})
 }

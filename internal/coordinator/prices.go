@@ -4,27 +4,33 @@ import (
 	"math"
 	"slices"
 
+	"tieline/internal/admm"
 	pb "tieline/internal/gen/tieline/v1"
 )
 
-// borderPrices turns an agreement's multipliers into prices over the whole horizon. The periods
-// before them keep the prices that the base version had, like its flows.
-func borderPrices(grid *pb.Grid, multipliers map[string][]float64, base []*pb.Price) []*pb.Price {
-	var prices []*pb.Price
+// borderPrices gives an agreement's prices for a MWh, over the whole horizon. The periods before
+// them keep the prices that the base version had, like its flows.
+func borderPrices(grid *pb.Grid, agreed map[string]admm.TiePrices, base []*pb.Price) (prices []*pb.Price) {
+	join := func(past, perPeriod []float64) []float64 {
+		perMWh := slices.Repeat([]float64{math.NaN()}, int(grid.Periods)-len(perPeriod))
+		copy(perMWh, past)
+		for _, price := range perPeriod {
+			perMWh = append(perMWh, price*60/grid.PeriodMinutes)
+		}
+		return perMWh
+	}
 	for _, tie := range grid.Ties {
-		own := multipliers[tie.Name]
-		if len(own) == 0 {
+		own, found := agreed[tie.Name]
+		if !found {
 			continue
 		}
-		perMWh := slices.Repeat([]float64{math.NaN()}, int(grid.Periods)-len(own))
+		var was *pb.Price
 		if i := slices.IndexFunc(base, func(price *pb.Price) bool { return price.Tie == tie.Name }); i >= 0 {
-			copy(perMWh, base[i].PerMwh)
+			was = base[i]
 		}
-		for _, multiplier := range own {
-			// A multiplier is what an area pays to export a MW for one period.
-			perMWh = append(perMWh, -multiplier*60/grid.PeriodMinutes)
-		}
-		prices = append(prices, &pb.Price{Tie: tie.Name, PerMwh: perMWh})
+		prices = append(prices, &pb.Price{
+			Tie: tie.Name, PerMwh: join(was.GetPerMwh(), own.Middle), SpreadPerMwh: join(was.GetSpreadPerMwh(), own.Spread),
+		})
 	}
 	return prices
 }

@@ -49,7 +49,7 @@ func (l *Leader) propose(r *run, agreement *admm.Agreement) {
 			Key: key, Flows: agreement.Flows, GapBound: agreement.GapBound, Progress: proto.CloneOf(r.progress),
 			Basis: &records.Basis{
 				Grid: r.grid, WarmStart: admm.Backfill(agreement.WarmStart, l.inherited(r)),
-				Prices: borderPrices(r.grid, agreement.Multipliers, l.latest.PricesIn(r.horizon())),
+				Prices: borderPrices(r.grid, agreement.Prices, l.latest.PricesIn(r.horizon())),
 			},
 		}
 		r.prepared = map[string]bool{}

@@ -43,7 +43,14 @@ func Serve(ctx context.Context, node *config.Node, method coordinator.Method, lo
 
 	var s service
 	if node.Role == identity.Coordinator {
-		s = coordinatorserver.NewService(node, r, method, log)
+		coordination := coordinatorserver.NewService(node, r, method, log)
+		if s = coordination; node.Page != nil {
+			page, err := servePage(node, coordination.Page(), log)
+			if err != nil {
+				return err
+			}
+			defer page.Close()
+		}
 	} else {
 		s = gatewayserver.NewService(node, r, log)
 	}

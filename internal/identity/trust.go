@@ -29,7 +29,6 @@ type Replica struct {
 	Name string `json:"name"`
 	API  string `json:"api"`
 	Peer string `json:"peer"`
-	Page string `json:"page,omitempty"` // the control room's URL, if it serves one
 }
 
 // Trust is a party's trust.json: its own card and those that it has admitted, signed with its

@@ -79,7 +79,8 @@ func (b Base) FlowsIn(h Horizon) (flows []*pb.Flow) {
 func (b Base) PricesIn(h Horizon) (prices []*pb.Price) {
 	if shift, leadsIn := b.Shift(h); leadsIn {
 		for _, price := range b.Basis.GetPrices() {
-			prices = append(prices, &pb.Price{Tie: price.Tie, PerMwh: price.PerMwh[shift:]})
+			rolled := func(series []float64) []float64 { return series[min(shift, len(series)):] }
+			prices = append(prices, &pb.Price{Tie: price.Tie, PerMwh: rolled(price.PerMwh), SpreadPerMwh: rolled(price.SpreadPerMwh)})
 		}
 	}
 	return prices

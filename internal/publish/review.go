@@ -49,8 +49,8 @@ func (l Ledger) Overview(ctx context.Context) (*pb.GetOverviewResponse, error) {
 	return overview, err
 }
 
-// summaries reads runs without their flows, and the decided ones without their history. One that
-// is not found stays nil.
+// summaries reads runs without their flows. Only one that may yet publish keeps its history. One
+// that is not found stays nil.
 func (l Ledger) summaries(ctx context.Context, ids []string) ([]*pb.Run, error) {
 	found, progress := make([]*records.Run, len(ids)), make([]*pb.Progress, len(ids))
 	var queries []store.Query
@@ -65,6 +65,9 @@ func (l Ledger) summaries(ctx context.Context, ids []string) ([]*pb.Run, error) 
 		if record != nil {
 			runs[i] = summary(record.Run)
 			runs[i].Progress = cmp.Or(progress[i], runs[i].Progress)
+			if runs[i].Request.WhatIf {
+				summary(runs[i])
+			}
 		}
 	}
 	return runs, nil

@@ -207,4 +207,4 @@ def test_nothing_else_listens(cluster: Cluster) -> None:
             s for s in sockets if s.status == psutil.CONN_LISTEN or (s.laddr and not s.raddr)
         ]
         addresses = {":".join(map(str, socket.laddr)) for socket in open_to_calls}
-        assert addresses == {node.api, node.peer, node.monitor} - {None}
+        assert addresses == {node.api, node.peer, node.monitor, node.page} - {None}

@@ -103,6 +103,9 @@ func (s *Service) Handler() http.Handler {
 	return policy.Guard("", mux)
 }
 
+// Page serves browsers.
+func (s *Service) Page() http.Handler { return s.room.Page() }
+
 // Run leads whenever this replica is elected, until the context ends.
 func (s *Service) Run(ctx context.Context) { s.replica.Lead(ctx, s.border.lead) }
 
@@ -125,6 +128,7 @@ func (s *Service) GetRun(ctx context.Context, request *pb.GetRunRequest) (*pb.Ge
 		last := waiting.Err() != nil
 		run, err := s.desk.Ledger.Run(ctx, request.Run)
 		if err != nil || last || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED {
+			controlroom.Redact(identity.FromContext(ctx).Area, run)
 			return &pb.GetRunResponse{Run: run}, err
 		}
 		select {
@@ -136,6 +140,7 @@ func (s *Service) GetRun(ctx context.Context, request *pb.GetRunRequest) (*pb.Ge
 
 func (s *Service) ListRuns(ctx context.Context, request *pb.ListRunsRequest) (*pb.ListRunsResponse, error) {
 	runs, err := s.desk.Ledger.Runs(ctx, int(min(cmp.Or(request.Limit, runsListed), maxRunsListed)))
+	controlroom.Redact(identity.FromContext(ctx).Area, runs...)
 	return &pb.ListRunsResponse{Runs: runs}, err
 }
 

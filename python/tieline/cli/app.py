@@ -4,7 +4,18 @@ from collections.abc import Callable
 
 import typer
 
-from tieline.cli import demo, nodes, parties, revisions, runs, schedules, studies, timetable, views
+from tieline.cli import (
+    demo,
+    login,
+    nodes,
+    parties,
+    revisions,
+    runs,
+    schedules,
+    studies,
+    timetable,
+    views,
+)
 
 app = typer.Typer(
     help="Independent grid operators agree on one jointly cheapest schedule.",
@@ -15,7 +26,7 @@ app = typer.Typer(
 )
 
 PANELS: dict[str, tuple[Callable[..., None], ...]] = {
-    "Runs": (runs.run, runs.follow, runs.runs, runs.cancel),
+    "Runs": (runs.run, runs.follow, runs.runs, runs.cancel, login.login),
     "Schedules": (schedules.schedule, views.diff, views.export, views.report),
     "Daily operation": (timetable.timetable, revisions.revise, revisions.outage),
     "Clusters": (nodes.up, nodes.status, nodes.load, nodes.down, nodes.worker, demo.demo),

@@ -2,15 +2,16 @@
 
 import signal
 import sys
-from contextlib import redirect_stdout
+from contextlib import redirect_stdout, suppress
 from datetime import timedelta
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import Annotated
 
-from typer import Exit
+from typer import Exit, Option
 
-from tieline.cli import options
+from tieline.cli import login, options
 from tieline.cli.exits import Status, tell
 from tieline.cli.outcome import report_of, summary_of
 from tieline.cli.runs import await_outcome
@@ -21,7 +22,10 @@ GENERATORS = (20, 40)
 DEADLINE = timedelta(minutes=15)
 
 
-def demo(as_json: options.Json = False) -> None:
+def demo(
+    stay: Annotated[bool, Option("--stay", help="Keep the cluster up until Ctrl-C.")] = False,
+    as_json: options.Json = False,
+) -> None:
     """Start a cluster, commit a schedule for twelve small areas, show it, and stop."""
     from tieline import generate
     from tieline.cli import screen, studies
@@ -41,12 +45,19 @@ def demo(as_json: options.Json = False) -> None:
             lifecycle.running(folder, Settings(str(study))) as cluster,
             Coordinator(cluster.endpoint()) as coordinator,
         ):
+            say(login.invitation(login.link_to(cluster.endpoint())))
             say("Agreeing on the flows of 30 ties in 48 periods.")
             run = await_outcome(coordinator, coordinator.submit(DEADLINE))
             if run.version and not as_json:
                 screen.show_schedule(coordinator.schedule())
             if run.version:
                 results.save_run(cluster.access(), run, out)
+            if stay:
+                say(f"The control room is open until Ctrl-C. Commands take --dir {folder}")
+                with suppress(KeyboardInterrupt):
+                    signal.pause()
+            else:
+                say("Stopping. `tieline demo --stay` would leave the control room open.")
         tell(summary_of(run), report_of(run), as_json=as_json)
         if not run.version:
             raise Exit(Status.REFUSED)

@@ -6,7 +6,7 @@ from typing import Annotated
 
 from typer import Argument, Exit, Option
 
-from tieline.cli import options
+from tieline.cli import login, options
 from tieline.cli.exits import Status, tell
 from tieline.client import Access, BadRequestError
 from tieline.cluster import Cluster, Settings, loading
@@ -34,9 +34,11 @@ def up(
     floors_s = options.solve_floors(solve_floor or [])
     settings = Settings(str(study.resolve()), replicas, workers, solver, floors_s)
     cluster = lifecycle.up(folder, settings)
+    link = login.link_to(cluster.endpoint())
     tell(
-        f"{len(cluster.nodes)} nodes are running. {folder / 'cluster.json'} lists them.",
-        {"nodes": len(cluster.nodes), "areas": cluster.areas},
+        f"{len(cluster.nodes)} nodes are running. {folder / 'cluster.json'} lists them.\n"
+        + login.invitation(link),
+        {"nodes": len(cluster.nodes), "areas": cluster.areas, "page": link},
         as_json=as_json,
     )
 

@@ -41,6 +41,10 @@ class Endpoint:
     def only(self, replica: str) -> "Endpoint":
         return replace(self, addresses={replica: self.addresses[replica]})
 
+    def called_with(self, keys: Credentials) -> "Endpoint":
+        """The same group, as the holder of another organisation's certificate calls it."""
+        return replace(self, credentials=replace(keys, ca=self.credentials.ca))
+
     def channels(self) -> dict[str, grpc.Channel]:
         """A mutual-TLS channel to each replica. None connects until it is used."""
         try:

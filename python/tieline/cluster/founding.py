@@ -80,6 +80,8 @@ def _enrol(cluster: Cluster, party: Party, area: str | None, solver: str) -> Non
 
 def _settings(cluster: Cluster, node: Node, solver: str) -> dict[str, object]:
     settings: dict[str, object] = {"monitor": monitor_at(str(node.monitor))}
+    if node.page:
+        settings["page"] = {"listen": node.page, "url": f"http://{node.page}"}
     if node.role != "worker":
         return settings | {"listen": {"api": node.api, "peer": node.peer}}
     floors_s = cluster.settings.solve_floor_s

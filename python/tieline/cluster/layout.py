@@ -20,6 +20,7 @@ Role = Literal["coordinator", "gateway", "worker"]
 # Ports count up from here, well below those that Linux gives to outgoing connections.
 FIRST_PORT = 17400
 FIRST_MONITOR_PORT = 20400
+FIRST_PAGE_PORT = 17380
 
 
 @dataclass(frozen=True)
@@ -45,6 +46,7 @@ class Node:
     api: str | None = None
     peer: str | None = None
     monitor: str | None = None
+    page: str | None = None
 
     @property
     def config(self) -> Path:
@@ -126,4 +128,5 @@ class Cluster:
 
     def _node(self, role: Role, area: str | None, index: int, *addresses: str) -> Node:
         name = f"{area}-{role}-{index}" if area else f"{role}-{index}"
-        return Node(name, role, area, self.folder / "nodes" / name, *addresses)
+        node = Node(name, role, area, self.folder / "nodes" / name, *addresses)
+        return node if area else replace(node, page=f"{self.host}:{FIRST_PAGE_PORT + index}")

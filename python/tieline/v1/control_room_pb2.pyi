@@ -33,20 +33,28 @@ class Price(_message.Message):
 
     TIE_FIELD_NUMBER: _builtins.int
     PER_MWH_FIELD_NUMBER: _builtins.int
+    SPREAD_PER_MWH_FIELD_NUMBER: _builtins.int
     tie: _builtins.str
     @_builtins.property
     def per_mwh(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """NaN where it is not known: in a kept past that had no such tie, or that a restore rebuilt."""
+
+    @_builtins.property
+    def spread_per_mwh(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """How much more it was worth at the end in `to_area` than in `from_area`. `per_mwh` lies halfway.
+        Unless the tie is congested, this is only what the stopping test let pass.
+        """
 
     def __init__(
         self,
         *,
         tie: _builtins.str = ...,
         per_mwh: _abc.Iterable[_builtins.float] | None = ...,
+        spread_per_mwh: _abc.Iterable[_builtins.float] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["per_mwh", b"per_mwh", "tie", b"tie"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["per_mwh", b"per_mwh", "spread_per_mwh", b"spread_per_mwh", "tie", b"tie"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -69,7 +77,7 @@ Global___GetOverviewRequest: _TypeAlias = GetOverviewRequest  # noqa: Y015
 
 @_typing.final
 class GetOverviewResponse(_message.Message):
-    """The runs in an overview have no flows, and only the open ones have a history."""
+    """The runs in an overview have no flows, and only the open ones that may publish have a history."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -78,6 +86,8 @@ class GetOverviewResponse(_message.Message):
     OPEN_RUNS_FIELD_NUMBER: _builtins.int
     REFUSALS_FIELD_NUMBER: _builtins.int
     WHAT_IFS_FIELD_NUMBER: _builtins.int
+    NEXT_SLOT_FIELD_NUMBER: _builtins.int
+    MISSED_SLOTS_FIELD_NUMBER: _builtins.int
     latest_version: _builtins.int
     @_builtins.property
     def now(self) -> _timestamp_pb2.Timestamp:
@@ -95,6 +105,14 @@ class GetOverviewResponse(_message.Message):
     def what_ifs(self) -> _containers.RepeatedCompositeFieldContainer[_coordinator_pb2.Run]:
         """The last few what-ifs that have an outcome, newest first."""
 
+    @_builtins.property
+    def next_slot(self) -> _coordinator_pb2.Slot:
+        """Unset without a timetable."""
+
+    @_builtins.property
+    def missed_slots(self) -> _containers.RepeatedCompositeFieldContainer[_coordinator_pb2.Slot]:
+        """Those of the last 100 slots that started no run, newest first."""
+
     def __init__(
         self,
         *,
@@ -103,10 +121,12 @@ class GetOverviewResponse(_message.Message):
         open_runs: _abc.Iterable[_coordinator_pb2.Run] | None = ...,
         refusals: _abc.Iterable[_coordinator_pb2.Run] | None = ...,
         what_ifs: _abc.Iterable[_coordinator_pb2.Run] | None = ...,
+        next_slot: _coordinator_pb2.Slot | None = ...,
+        missed_slots: _abc.Iterable[_coordinator_pb2.Slot] | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["now", b"now"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["next_slot", b"next_slot", "now", b"now"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["latest_version", b"latest_version", "now", b"now", "open_runs", b"open_runs", "refusals", b"refusals", "what_ifs", b"what_ifs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["latest_version", b"latest_version", "missed_slots", b"missed_slots", "next_slot", b"next_slot", "now", b"now", "open_runs", b"open_runs", "refusals", b"refusals", "what_ifs", b"what_ifs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -399,7 +419,7 @@ class CreateLoginResponse(_message.Message):
     EXPIRES_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def links(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """One for each replica that serves the page, this one first. Each holds the same secret."""
+        """One for each replica that answers and serves the page, this one first. All hold one secret."""
 
     @_builtins.property
     def expires(self) -> _timestamp_pb2.Timestamp: ...

@@ -27,6 +27,7 @@ if _version_not_supported:
 
 class ControlRoomServiceStub:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
+    An area is not shown prices beyond its own ties, or who was short when there was no agreement.
     """
 
     def __init__(self, channel):
@@ -64,6 +65,7 @@ class ControlRoomServiceStub:
 
 class ControlRoomServiceServicer:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
+    An area is not shown prices beyond its own ties, or who was short when there was no agreement.
     """
 
     def GetOverview(self, request, context):
@@ -139,6 +141,7 @@ def add_ControlRoomServiceServicer_to_server(servicer, server):
  # This class is part of an EXPERIMENTAL API.
 class ControlRoomService:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
+    An area is not shown prices beyond its own ties, or who was short when there was no agreement.
     """
 
     @staticmethod

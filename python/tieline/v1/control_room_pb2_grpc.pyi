@@ -29,7 +29,9 @@ GRPC_GENERATED_VERSION: str
 GRPC_VERSION: str
 
 class ControlRoomServiceStub:
-    """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run."""
+    """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
+    An area is not shown prices beyond its own ties, or who was short when there was no agreement.
+    """
 
     @_typing.overload
     def __new__(cls, channel: _grpc.Channel) -> _Self: ...
@@ -48,7 +50,9 @@ class ControlRoomServiceStub:
 
 @_typing.type_check_only
 class ControlRoomServiceAsyncStub(ControlRoomServiceStub):
-    """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run."""
+    """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
+    An area is not shown prices beyond its own ties, or who was short when there was no agreement.
+    """
 
     def __init__(self, channel: _aio.Channel) -> None: ...
     GetOverview: _aio.UnaryUnaryMultiCallable[_control_room_pb2.GetOverviewRequest, _control_room_pb2.GetOverviewResponse]  # type: ignore[assignment]
@@ -63,7 +67,9 @@ class ControlRoomServiceAsyncStub(ControlRoomServiceStub):
     """CreateLogin lets a browser read what the caller's certificate may. It takes a certificate."""
 
 class ControlRoomServiceServicer(metaclass=_abc_1.ABCMeta):
-    """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run."""
+    """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
+    An area is not shown prices beyond its own ties, or who was short when there was no agreement.
+    """
 
     @_abc_1.abstractmethod
     def GetOverview(

@@ -141,7 +141,10 @@ type Price struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tie   string                 `protobuf:"bytes,1,opt,name=tie,proto3" json:"tie,omitempty"`
 	// NaN where it is not known: in a kept past that had no such tie, or that a restore rebuilt.
-	PerMwh        []float64 `protobuf:"fixed64,2,rep,packed,name=per_mwh,json=perMwh,proto3" json:"per_mwh,omitempty"`
+	PerMwh []float64 `protobuf:"fixed64,2,rep,packed,name=per_mwh,json=perMwh,proto3" json:"per_mwh,omitempty"`
+	// How much more it was worth at the end in `to_area` than in `from_area`. `per_mwh` lies halfway.
+	// Unless the tie is congested, this is only what the stopping test let pass.
+	SpreadPerMwh  []float64 `protobuf:"fixed64,3,rep,packed,name=spread_per_mwh,json=spreadPerMwh,proto3" json:"spread_per_mwh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +193,13 @@ func (x *Price) GetPerMwh() []float64 {
 	return nil
 }
 
+func (x *Price) GetSpreadPerMwh() []float64 {
+	if x != nil {
+		return x.SpreadPerMwh
+	}
+	return nil
+}
+
 type GetOverviewRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -226,7 +236,7 @@ func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{1}
 }
 
-// The runs in an overview have no flows, and only the open ones have a history.
+// The runs in an overview have no flows, and only the open ones that may publish have a history.
 type GetOverviewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The replica's clock, by which to count down to a deadline.
@@ -237,7 +247,11 @@ type GetOverviewResponse struct {
 	// The last few runs that were meant to publish and did not, newest first.
 	Refusals []*Run `protobuf:"bytes,4,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// The last few what-ifs that have an outcome, newest first.
-	WhatIfs       []*Run `protobuf:"bytes,5,rep,name=what_ifs,json=whatIfs,proto3" json:"what_ifs,omitempty"`
+	WhatIfs []*Run `protobuf:"bytes,5,rep,name=what_ifs,json=whatIfs,proto3" json:"what_ifs,omitempty"`
+	// Unset without a timetable.
+	NextSlot *Slot `protobuf:"bytes,6,opt,name=next_slot,json=nextSlot,proto3" json:"next_slot,omitempty"`
+	// Those of the last 100 slots that started no run, newest first.
+	MissedSlots   []*Slot `protobuf:"bytes,7,rep,name=missed_slots,json=missedSlots,proto3" json:"missed_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +317,20 @@ func (x *GetOverviewResponse) GetRefusals() []*Run {
 func (x *GetOverviewResponse) GetWhatIfs() []*Run {
 	if x != nil {
 		return x.WhatIfs
+	}
+	return nil
+}
+
+func (x *GetOverviewResponse) GetNextSlot() *Slot {
+	if x != nil {
+		return x.NextSlot
+	}
+	return nil
+}
+
+func (x *GetOverviewResponse) GetMissedSlots() []*Slot {
+	if x != nil {
+		return x.MissedSlots
 	}
 	return nil
 }
@@ -716,7 +744,7 @@ func (x *CreateLoginRequest) GetLifetime() *durationpb.Duration {
 
 type CreateLoginResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each replica that serves the page, this one first. Each holds the same secret.
+	// One for each replica that answers and serves the page, this one first. All hold one secret.
 	Links         []string               `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
 	Expires       *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expires,proto3" json:"expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -904,17 +932,20 @@ var File_tieline_v1_control_room_proto protoreflect.FileDescriptor
 const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\n" +
 	"\x1dtieline/v1/control_room.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\"2\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\"X\n" +
 	"\x05Price\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x17\n" +
-	"\aper_mwh\x18\x02 \x03(\x01R\x06perMwh\"\x14\n" +
-	"\x12GetOverviewRequest\"\xf1\x01\n" +
+	"\aper_mwh\x18\x02 \x03(\x01R\x06perMwh\x12$\n" +
+	"\x0espread_per_mwh\x18\x03 \x03(\x01R\fspreadPerMwh\"\x14\n" +
+	"\x12GetOverviewRequest\"\xd5\x02\n" +
 	"\x13GetOverviewResponse\x12,\n" +
 	"\x03now\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12%\n" +
 	"\x0elatest_version\x18\x02 \x01(\x04R\rlatestVersion\x12,\n" +
 	"\topen_runs\x18\x03 \x03(\v2\x0f.tieline.v1.RunR\bopenRuns\x12+\n" +
 	"\brefusals\x18\x04 \x03(\v2\x0f.tieline.v1.RunR\brefusals\x12*\n" +
-	"\bwhat_ifs\x18\x05 \x03(\v2\x0f.tieline.v1.RunR\awhatIfs\"C\n" +
+	"\bwhat_ifs\x18\x05 \x03(\v2\x0f.tieline.v1.RunR\awhatIfs\x12-\n" +
+	"\tnext_slot\x18\x06 \x01(\v2\x10.tieline.v1.SlotR\bnextSlot\x123\n" +
+	"\fmissed_slots\x18\a \x03(\v2\x10.tieline.v1.SlotR\vmissedSlots\"C\n" +
 	"\x13ListVersionsRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\";\n" +
@@ -1003,42 +1034,45 @@ var file_tieline_v1_control_room_proto_goTypes = []any{
 	(*GetHealthResponse_Area)(nil),       // 14: tieline.v1.GetHealthResponse.Area
 	(*timestamppb.Timestamp)(nil),        // 15: google.protobuf.Timestamp
 	(*Run)(nil),                          // 16: tieline.v1.Run
-	(*Grid)(nil),                         // 17: tieline.v1.Grid
-	(*Flow)(nil),                         // 18: tieline.v1.Flow
-	(*durationpb.Duration)(nil),          // 19: google.protobuf.Duration
+	(*Slot)(nil),                         // 17: tieline.v1.Slot
+	(*Grid)(nil),                         // 18: tieline.v1.Grid
+	(*Flow)(nil),                         // 19: tieline.v1.Flow
+	(*durationpb.Duration)(nil),          // 20: google.protobuf.Duration
 }
 var file_tieline_v1_control_room_proto_depIdxs = []int32{
 	15, // 0: tieline.v1.GetOverviewResponse.now:type_name -> google.protobuf.Timestamp
 	16, // 1: tieline.v1.GetOverviewResponse.open_runs:type_name -> tieline.v1.Run
 	16, // 2: tieline.v1.GetOverviewResponse.refusals:type_name -> tieline.v1.Run
 	16, // 3: tieline.v1.GetOverviewResponse.what_ifs:type_name -> tieline.v1.Run
-	16, // 4: tieline.v1.ListVersionsResponse.runs:type_name -> tieline.v1.Run
-	16, // 5: tieline.v1.GetDetailResponse.run:type_name -> tieline.v1.Run
-	17, // 6: tieline.v1.GetDetailResponse.grid:type_name -> tieline.v1.Grid
-	18, // 7: tieline.v1.GetDetailResponse.flows:type_name -> tieline.v1.Flow
-	2,  // 8: tieline.v1.GetDetailResponse.prices:type_name -> tieline.v1.Price
-	13, // 9: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
-	14, // 10: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
-	19, // 11: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
-	15, // 12: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
-	0,  // 13: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
-	1,  // 14: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
-	15, // 15: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
-	3,  // 16: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
-	5,  // 17: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
-	7,  // 18: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
-	9,  // 19: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
-	11, // 20: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
-	4,  // 21: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
-	6,  // 22: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
-	8,  // 23: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
-	10, // 24: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
-	12, // 25: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
-	21, // [21:26] is the sub-list for method output_type
-	16, // [16:21] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	17, // 4: tieline.v1.GetOverviewResponse.next_slot:type_name -> tieline.v1.Slot
+	17, // 5: tieline.v1.GetOverviewResponse.missed_slots:type_name -> tieline.v1.Slot
+	16, // 6: tieline.v1.ListVersionsResponse.runs:type_name -> tieline.v1.Run
+	16, // 7: tieline.v1.GetDetailResponse.run:type_name -> tieline.v1.Run
+	18, // 8: tieline.v1.GetDetailResponse.grid:type_name -> tieline.v1.Grid
+	19, // 9: tieline.v1.GetDetailResponse.flows:type_name -> tieline.v1.Flow
+	2,  // 10: tieline.v1.GetDetailResponse.prices:type_name -> tieline.v1.Price
+	13, // 11: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
+	14, // 12: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
+	20, // 13: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
+	15, // 14: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
+	0,  // 15: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
+	1,  // 16: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
+	15, // 17: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
+	3,  // 18: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
+	5,  // 19: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
+	7,  // 20: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
+	9,  // 21: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
+	11, // 22: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
+	4,  // 23: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
+	6,  // 24: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
+	8,  // 25: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
+	10, // 26: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
+	12, // 27: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
+	23, // [23:28] is the sub-list for method output_type
+	18, // [18:23] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_control_room_proto_init() }

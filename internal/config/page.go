@@ -1,0 +1,56 @@
+package config
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"strings"
+)
+
+// Page says where a replica of the coordinator serves the control-room page.
+type Page struct {
+	Listen string `json:"listen"`
+	// URL is where browsers find it.
+	URL string `json:"url"`
+	// Cert and Key name a certificate that browsers trust. Without them it is the node's own.
+	Cert string `json:"cert,omitempty"`
+	Key  string `json:"key,omitempty"`
+}
+
+// Plain reports whether the page is served without TLS, which only loopback allows.
+func (p *Page) Plain() bool { return strings.HasPrefix(p.URL, "http://") }
+
+// Certificate reads Cert and Key.
+func (p *Page) Certificate() (*tls.Certificate, error) {
+	certificate, err := tls.LoadX509KeyPair(p.Cert, p.Key)
+	if err != nil {
+		return nil, fmt.Errorf("page.cert and page.key: %w", err)
+	}
+	return &certificate, nil
+}
+
+func (p *Page) check(area string) error {
+	if p == nil {
+		return nil
+	}
+	if area != "" {
+		return errors.New("page: only the coordinator serves it")
+	}
+	if err := address("page.listen", p.Listen); err != nil {
+		return err
+	}
+	if at, err := url.Parse(p.URL); err != nil || p.URL != "https://"+at.Host && p.URL != "http://"+at.Host || at.Host == "" {
+		return fmt.Errorf("page.url: must be https://host:port with no path, not %q", p.URL)
+	}
+	host, _, _ := net.SplitHostPort(p.Listen)
+	if ip, _ := netip.ParseAddr(host); p.Plain() && !ip.IsLoopback() {
+		return errors.New("page.url: must be https unless page.listen is a loopback address, or logins would travel in the clear")
+	}
+	if (p.Cert == "") != (p.Key == "") {
+		return errors.New("page.cert and page.key: give both or neither")
+	}
+	return nil
+}

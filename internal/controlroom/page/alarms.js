@@ -1,0 +1,89 @@
+// What a dispatcher must not miss: stale data, refused runs and missed slots.
+
+import { html, nothing } from "./lib/lit-html/lit-html.js";
+import { isStale, latestVersion, now, state, update } from "./state.js";
+import { clock, duration, moment, runKind, sentence, slotKind } from "./words.js";
+
+/** A setback that a later version has made good is news for one shift. */
+const NEWS_MS = 12 * 3_600_000;
+
+export const alarms = () => html`${staleness()} ${setback()}`;
+
+/** For the title of a tab that is not in front. */
+export function alarmWord() {
+  if (isStale(state.overviewAt)) return "STALE";
+  return setbacks().find((each) => !each.acknowledged)?.word;
+}
+
+function staleness() {
+  if (!isStale(state.overviewAt)) return nothing;
+  const ageMs = Date.now() - state.overviewAt;
+  const cause =
+    state.health && !isStale(state.healthAt)
+      ? `${state.health.node} answers, but the coordinator cannot confirm what is current`
+      : "No replica of the coordinator answers";
+  return html`<div class="alarm stale" role="alert">
+    <b class="word">STALE</b>
+    <div><strong>${cause}.</strong>
+      <p>What you see is from ${clock(now() - ageMs)} UTC, and a newer version may exist. Still trying.</p></div>
+    <b class="kept">${duration(ageMs)} old</b>
+  </div>`;
+}
+
+/** Refusals and missed slots, newest first. One stands until a version is committed after it. */
+function setbacks() {
+  const { refusals = [], missedSlots = [] } = state.overview ?? {};
+  const committedMs = Date.parse(state.latest?.run?.decided) || 0;
+  const refused = (run) => ({
+    word: "REFUSED",
+    atMs: Date.parse(run.decided),
+    what: `The ${runKind(run)} run${run.request.scenario ? ` (${run.request.scenario})` : ""} was refused`,
+    reason: run.reason,
+    kept: Number(run.latestVersion ?? 0),
+    stands: Number(run.latestVersion ?? 0) === latestVersion(),
+  });
+  const missed = (slot) => ({
+    word: "MISSED",
+    atMs: Date.parse(slot.opens),
+    what: `The timetable missed its ${slotKind(slot)} run`,
+    reason: slot.reason,
+    stands: Date.parse(slot.opens) > committedMs,
+  });
+  const seen = acknowledged();
+  return [...refusals.map(refused), ...missedSlots.map(missed)]
+    .filter((each) => each.stands || now() - each.atMs < NEWS_MS)
+    .map((each) => ({ ...each, acknowledged: seen.includes(each.atMs) }))
+    .sort((a, b) => b.atMs - a.atMs);
+}
+
+const acknowledged = () => JSON.parse(localStorage.getItem("acknowledged") ?? "[]");
+
+function acknowledge(all) {
+  localStorage.setItem("acknowledged", JSON.stringify(all.map((each) => each.atMs)));
+  update();
+}
+
+/** To acknowledge a setback that stands only makes it quieter. */
+function setback() {
+  const all = setbacks();
+  const fresh = all.filter((each) => !each.acknowledged);
+  const first = fresh[0] ?? all.find((each) => each.stands);
+  if (!first) return nothing;
+  const earlier = fresh.length > 1 ? ` ${fresh.length - 1} more before it: see the history.` : "";
+  const look = first.acknowledged ? "quiet" : first.stands ? "standing" : "past";
+  return html`<div class="alarm ${look}" role="alert">
+    <b class="word">${first.word}</b>
+    <div><strong>${first.what} at ${moment(first.atMs, now())} UTC.</strong>
+      <p>${sentence(first.reason ?? "")}.${earlier}</p></div>
+    <b class="kept">${consequence(first)}</b>
+    ${first.acknowledged ? nothing : html`<button @click=${() => acknowledge(all)}>Acknowledge</button>`}
+  </div>`;
+}
+
+function consequence({ stands, kept }) {
+  const latest = latestVersion();
+  if (stands) return latest ? `Version ${latest} stays in force` : "There is no schedule yet";
+  return kept
+    ? `Version ${kept} was kept, and ${latest} is now in force`
+    : `Version ${latest} is now in force`;
+}

@@ -1,0 +1,62 @@
+// Calls to the coordinator, at whichever of its replicas answers.
+
+const PATIENCE_MS = 2500;
+
+export class LoginEnded extends Error {}
+
+const replicas = [location.origin];
+let preferred = location.origin;
+
+/** Moves a link's login out of the address bar. It then lasts as long as this tab. */
+export function takeLogin() {
+  const login = new URLSearchParams(location.hash.slice(1)).get("login");
+  if (login) {
+    sessionStorage.setItem("login", login);
+    history.replaceState(null, "", location.pathname);
+  }
+  return sessionStorage.getItem("login");
+}
+
+export function meetReplica(url) {
+  if (url && !replicas.includes(url)) replicas.push(url);
+}
+
+/** Makes a call of ControlRoomService. Resolves to null if what it asks for is not found. */
+export const call = (method, request = {}) =>
+  ask("POST", `/tieline.v1.ControlRoomService/${method}`, JSON.stringify(request));
+
+export const describeLogin = () => ask("GET", "/login");
+
+export async function logOut() {
+  try {
+    await ask("DELETE", "/login");
+  } finally {
+    sessionStorage.removeItem("login");
+    location.reload();
+  }
+}
+
+async function ask(method, path, body) {
+  for (const replica of new Set([preferred, ...replicas])) {
+    const reply = await attempt(replica + path, method, body).catch(() => null);
+    if (reply?.status === 401) throw new LoginEnded();
+    if (reply?.status === 200 || reply?.status === 404) {
+      preferred = replica;
+      return reply.status === 200 ? JSON.parse(reply.text || "{}") : null;
+    }
+  }
+  throw new Error("no replica of the coordinator answers");
+}
+
+async function attempt(url, method, body) {
+  const response = await fetch(url, {
+    method,
+    body,
+    headers: {
+      Authorization: `Bearer ${sessionStorage.getItem("login")}`,
+      "Content-Type": "application/json",
+    },
+    signal: AbortSignal.timeout(PATIENCE_MS),
+  });
+  return { status: response.status, text: await response.text() };
+}

@@ -1,0 +1,90 @@
+// A version or a what-if as the page reckons with it. Nothing here touches the document.
+
+/** The flows of a settled run lie a little inside a limit that binds. */
+const CONGESTED_LOADING = 0.99;
+/** The two ends of a tie may differ by this much, so less is no flow and no change. */
+export const TOLERANCE_MW = 0.5;
+
+/** Reads a GetDetailResponse. Protobuf's JSON leaves out zeros, and writes NaN as a string. */
+export function readDetail({ run, grid, flows = [], prices = [] }) {
+  const flowsByTie = new Map(flows.map((flow) => [flow.tie, flow.mw]));
+  const pricesByTie = new Map(prices.map((price) => [price.tie, price]));
+  return {
+    run,
+    open: Boolean(run?.id && !run.outcome),
+    areas: grid?.areas ?? [],
+    periods: grid?.periods ?? 0,
+    periodMs: (grid?.periodMinutes ?? 0) * 60_000,
+    startMs: grid?.start ? Date.parse(grid.start) : null,
+    ties: (grid?.ties ?? []).map((tie) => ({
+      ...tie,
+      flowMw: flowsByTie.get(tie.name) ?? [],
+      price: pricesByTie.get(tie.name)?.perMwh.map(Number) ?? [],
+      spread: pricesByTie.get(tie.name)?.spreadPerMwh.map(Number) ?? [],
+    })),
+  };
+}
+
+/** The period that holds a time, which may lie outside the horizon. Null without times. */
+export const periodAt = (detail, ms) =>
+  detail.startMs === null ? null : Math.floor((ms - detail.startMs) / detail.periodMs);
+
+/** The other's period for the same time. Horizons roll, so its number may differ. */
+export function matchingPeriod(shown, other, period) {
+  const timed = shown.startMs !== null && other.startMs !== null;
+  return timed ? period + Math.round((shown.startMs - other.startMs) / shown.periodMs) : period;
+}
+
+/**
+ * Every tie of either schedule in one period. `mw` is what to draw: the flow or, against another
+ * schedule, its change. It is NaN where there is none.
+ */
+export function tiesIn(shown, other, period) {
+  const mine = new Map(shown.ties.map((tie) => [tie.name, tie]));
+  const theirs = new Map(other?.ties.map((tie) => [tie.name, tie]));
+  return [...new Map([...theirs, ...mine]).values()].map((tie) => {
+    const now = standing(shown, mine.get(tie.name), period);
+    if (!other) return { tie, ...now, mw: now.flowMw };
+    const was = standing(other, theirs.get(tie.name), matchingPeriod(shown, other, period));
+    return { tie, ...now, was, mw: now.flowMw - was.flowMw };
+  });
+}
+
+function standing(detail, tie, period) {
+  if (!tie) {
+    const flowMw = period >= 0 && period < detail.periods ? 0 : Number.NaN;
+    return { flowMw, prices: [], limitMw: 0, loading: 0, congested: false, out: true };
+  }
+  const flowMw = tie.flowMw[period] ?? Number.NaN;
+  const [forwardMw, reverseMw] = [tie.limitMw[period], tie.reverseLimitMw[period]];
+  const limitMw = flowMw < 0 ? reverseMw : forwardMw;
+  const loading = limitMw > 0 ? Math.abs(flowMw) / limitMw : 0;
+  const congested = loading >= CONGESTED_LOADING;
+  const out = forwardMw === 0 && reverseMw === 0;
+  const prices = out ? [] : endPrices(tie, period, congested);
+  return { flowMw, prices, limitMw, loading, congested, out };
+}
+
+/** The prices in `fromArea` and in `toArea`, if they may be seen. Only congestion parts them. */
+function endPrices(tie, period, congested) {
+  const half = congested ? tie.spread[period] / 2 : 0;
+  return [tie.price[period] - half, tie.price[period] + half].filter(Number.isFinite);
+}
+
+/** An area's net export, or by default what is drawn of it. */
+export function netExportMw(area, ties, read = ({ mw }) => mw) {
+  const sign = ({ fromArea, toArea }) => (fromArea === area) - (toArea === area);
+  return ties.reduce((sum, each) => (sign(each.tie) ? sum + sign(each.tie) * read(each) : sum), 0);
+}
+
+export const touches = (tie, area) => tie.fromArea === area || tie.toArea === area;
+
+/** The way that a tie is read: 1 or -1, along its flow or else along the one that it had. */
+export const signOf = ({ flowMw, was }) =>
+  (Math.abs(flowMw) >= TOLERANCE_MW ? flowMw : was?.flowMw) < 0 ? -1 : 1;
+
+/** A pair that belongs to `fromArea` and `toArea`, in the order in which the tie is read. */
+export const along = (sign, pair) => (sign < 0 ? pair.toReversed() : pair);
+
+export const routeOf = (each) =>
+  along(signOf(each), [each.tie.fromArea, each.tie.toArea]).join(" → ");

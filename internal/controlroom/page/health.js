@@ -1,0 +1,53 @@
+// Each replica group, as the coordinator's own connections see it.
+
+import { html, nothing } from "./lib/lit-html/lit-html.js";
+import { isStale, now, state } from "./state.js";
+import { count, duration, enumWord, few } from "./words.js";
+
+const isSound = ({ state }) => /^STATE_(LEADING|FOLLOWING|ATTENDING)$/.test(state);
+/** With more areas than this, those that are well are only dots. */
+const MOST_NAMED = 15;
+
+/** How grave things are, and why in a few words. */
+export function healthSummary() {
+  if (!state.health || isStale(state.healthAt)) return { level: "unknown", text: "Health unknown" };
+  const { epoch, replicas, areas = [] } = state.health;
+  const names = (members) => members.filter((each) => !isSound(each)).map(({ name }) => name);
+  const [down, away] = [names(replicas), names(areas)];
+  if (!epoch) return { level: "bad", text: "The coordinator has no leader" };
+  if (away.length) return { level: "bad", text: `${few(away, 1)} not attending` };
+  if (down.length) return { level: "weak", text: `${few(down, 2)} down` };
+  return { level: "good", text: `Coordinator and ${count(areas.length, "area")} in touch` };
+}
+
+export function health() {
+  if (!state.health) return nothing;
+  const { node, replicas, areas = [] } = state.health;
+  const known = !isStale(state.healthAt);
+  const terse = areas.length > MOST_NAMED;
+  const troubled = known ? areas.filter((area) => area.state && !isSound(area)) : [];
+  return html`<section class="card health" aria-label="Health">
+    <header><h3>Health</h3><span class="muted">${known ? `as ${node} sees it` : "unknown"}</span></header>
+    <div class="scroll">
+      <ul class="replicas">${replicas.map((replica) => replicaView(replica, known))}</ul>
+      ${troubled.map(troubleView)}
+      <ul class=${terse ? "dots" : "areas"}>${areas.map((area) => areaView(area, known, terse))}</ul>
+    </div>
+  </section>`;
+}
+
+const replicaView = (replica, known) =>
+  html`<li class="light ${known ? (isSound(replica) ? "good" : "weak") : "unknown"}"
+    >${replica.name}<small>${known ? enumWord(replica.state) : "unknown"}</small></li>`;
+
+function areaView(area, known, terse) {
+  const level = known && area.state ? (isSound(area) ? "good" : "bad") : "unknown";
+  const hint = level === "good" ? `${area.name}: led by ${area.replica}` : area.name;
+  return html`<li class="light ${level}" title=${hint}>${terse ? nothing : area.name}</li>`;
+}
+
+function troubleView({ name, state, lastHeard }) {
+  const how = state === "STATE_SILENT" ? "is connected but silent" : "is not connected";
+  const since = lastHeard ? `, last heard ${duration(now() - Date.parse(lastHeard))} ago` : "";
+  return html`<p class="refused"><b>${name}</b> ${how}${since}</p>`;
+}

@@ -1,0 +1,157 @@
+// The ties of one period as a table, and one tie over the horizon.
+
+import { along, routeOf, signOf, touches } from "./detail.js";
+import { axis, colour, line } from "./elements.js";
+import { html, nothing } from "./lib/lit-html/lit-html.js";
+import { tick, tickEvery } from "./periods.js";
+import { state, update } from "./state.js";
+import { nameOf, prices, scheduleTitle, signed, whole } from "./words.js";
+
+/** The fullest or most changed first, and only the chosen area's if there is one. */
+function ranked({ ties, other }) {
+  const size = ({ mw, loading }) => (other ? Math.abs(mw) : Math.round(100 * loading)) || 0;
+  return ties
+    .filter(({ tie }) => !state.area || touches(tie, state.area))
+    .sort((a, b) => size(b) - size(a) || Math.abs(b.flowMw) - Math.abs(a.flowMw));
+}
+
+const charted = (scene) => scene.ties.find(({ tie }) => tie.name === state.tie) ?? ranked(scene)[0];
+
+export function tieTable(scene) {
+  const titles = scene.other
+    ? ["Was", "Is", "Change", "Price was", "Price is"]
+    : ["MW", "Limit", "Loading", "Price"];
+  const chosen = charted(scene);
+  return html`<section class="card table" aria-label="Ties"><table>
+    <thead><tr>
+      <th>${state.area ? `Ties of ${state.area}` : "Ties"}</th>
+      ${titles.map((title) => html`<th>${title}</th>`)}
+    </tr></thead>
+    <tbody>${ranked(scene).map((each) => row(each, each === chosen))}</tbody>
+  </table></section>`;
+}
+
+function row(each, chosen) {
+  const { tie, was } = each;
+  const choose = () => update({ tie: tie.name });
+  return html`<tr class=${chosen ? "chosen" : ""} data-tie=${tie.name} @click=${choose}>
+    <td title=${tie.name}><button class="plain">${routeOf(each)}</button>
+      <span class="muted">${distinction(tie)}</span></td>
+    ${was ? changeCells(each, signOf(each)) : flowCells(each)}
+  </tr>`;
+}
+
+/** Its kind, and what its name says besides its ends. */
+function distinction({ name, kind, fromArea, toArea }) {
+  const rest = name.replace(`${fromArea}-${toArea}-`, "");
+  return `${kind === "KIND_HVDC" ? "HVDC" : "AC"} ${rest}`;
+}
+
+const priceText = (standing, sign) => prices(along(sign, standing.prices), " → ");
+
+const flowCells = (each) => html`
+  <td class="flow">${whole(Math.abs(each.flowMw))}</td>
+  <td class="muted">${whole(each.limitMw)}</td>
+  <td class=${each.congested ? "congested" : ""}>
+    ${each.out ? "out" : `${whole(100 * each.loading)}%`}<progress value=${each.loading || 0}></progress>
+  </td>
+  <td class="price">${priceText(each, signOf(each))}</td>`;
+
+const changeCells = (each, sign) => html`
+  <td class="muted">${whole(sign * each.was.flowMw)}</td>
+  <td class="flow">${whole(sign * each.flowMw)}</td>
+  <td class="changed">${signed(sign * each.mw)}</td>
+  <td class="muted">${priceText(each.was, sign)}</td>
+  <td class="price">${priceText(each, sign)}</td>`;
+
+export function tieChart(scene) {
+  const chosen = charted(scene);
+  if (!chosen) return html`<section class="card empty">${state.area} has no ties.</section>`;
+  const { tie, was } = chosen;
+  return html`<section class="card chart" aria-label="One tie">
+    <header>
+      <h3 title=${tie.name}>${routeOf(chosen)} <span class="muted">${distinction(tie)}</span></h3>
+      <ul class="legend">
+        <li class="flowing">MW</li>
+        ${was ? html`<li class="changed">${scheduleTitle(scene.other.run)}</li>` : nothing}
+        <li class="limit">limits</li>
+        ${was || !tie.price.length ? nothing : html`<li class="priced">prices</li>`}
+      </ul>
+    </header>
+    <line-chart .chart=${chart(scene, tie, signOf(chosen))}></line-chart>
+  </section>`;
+}
+
+function chart({ shown, other, horizon, period }, tie, sign) {
+  const row = horizon[0].findIndex((each) => each.tie.name === tie.name);
+  // A step needs a point at either end, so the last period is given twice.
+  const times = Array.from({ length: shown.periods + 1 }, (_, t) => t);
+  const series = (read) =>
+    times
+      .map((t) => Math.min(t, shown.periods - 1))
+      .map((t) => read(horizon[t][row], t))
+      .map((value) => (Number.isFinite(value) ? value : null));
+  const data = [
+    times,
+    series((each, t) => (each.out ? 0 : sign * tie.limitMw[t])),
+    series((each, t) => (each.out ? 0 : -sign * tie.reverseLimitMw[t])),
+    ...[0, 1].map((end) => series((each) => (other ? Number.NaN : each.prices[end]))),
+    series((each) => sign * each.was?.flowMw),
+    series((each) => sign * each.flowMw),
+  ];
+  const priced = data[3].some((value) => value !== null);
+  return {
+    key: [nameOf(shown.run), period, priced].join(),
+    data,
+    options: look(shown, period, priced),
+  };
+}
+
+function look(shown, period, priced) {
+  const paths = globalThis.uPlot.paths.stepped({ align: 1 });
+  const limit = line("muted", { paths, width: 1, dash: [4, 3] });
+  const endPrice = line("price", { paths, scale: "price", width: 1 });
+  const labels = (format) => (_, values) => values.map(format);
+  const markPeriod = (plot) => {
+    const [from, to] = [period, period + 1].map((t) => plot.valToPos(t, "x", true));
+    plot.ctx.fillStyle = colour("chosen");
+    plot.ctx.fillRect(from, plot.bbox.top, to - from, plot.bbox.height);
+  };
+  return {
+    padding: [6, priced ? 0 : 16, 0, 0],
+    scales: { x: { time: false } },
+    hooks: { drawClear: [markPeriod] },
+    bands: [
+      { series: [3, 4], fill: colour("spread") },
+      { series: [4, 3], fill: colour("spread") },
+    ],
+    series: [
+      {},
+      limit,
+      limit,
+      endPrice,
+      endPrice,
+      line("changed", { paths, width: 1.5 }),
+      line("flowing", { paths }),
+    ],
+    axes: [
+      axis({
+        size: 22,
+        space: 1,
+        incrs: [2 * tickEvery(shown.periods)],
+        values: labels((t) => tick(shown, t)),
+      }),
+      axis({ size: 48, space: 26, values: labels(whole) }),
+      axis({
+        show: priced,
+        scale: "price",
+        side: 1,
+        size: 46,
+        space: 26,
+        stroke: colour("price"),
+        grid: { show: false },
+        values: labels((price) => prices([price])),
+      }),
+    ],
+  };
+}

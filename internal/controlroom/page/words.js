@@ -1,0 +1,76 @@
+// Numbers, times and runs in words. All times are UTC.
+
+const NONE = "–";
+
+const inDigits = (options) => {
+  const format = new Intl.NumberFormat("en", options);
+  return (x) =>
+    Number.isFinite(x) ? format.format(x).replace("-", "−").replaceAll(",", "\u202f") : NONE;
+};
+
+export const whole = inDigits({ maximumFractionDigits: 0, signDisplay: "negative" });
+export const signed = inDigits({ maximumFractionDigits: 0, signDisplay: "exceptZero" });
+export const rough = inDigits({ maximumSignificantDigits: 2, signDisplay: "negative" });
+/** Prices come in any currency, so it is their size that sets the number of decimals. */
+const price = inDigits({
+  maximumFractionDigits: 0,
+  minimumSignificantDigits: 3,
+  maximumSignificantDigits: 3,
+  roundingPriority: "morePrecision",
+  signDisplay: "negative",
+});
+
+/** One price, or one for each end of a tie. */
+export const prices = (pair, join) => [...new Set(pair.map(price))].join(join) || NONE;
+
+export const count = (n, noun) => `${n} ${noun}${n === 1 ? "" : "s"}`;
+export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1);
+/** STAGE_PRICE is "price". */
+export const enumWord = (name = "") => name.replace(/^[A-Z]+_/, "").toLowerCase();
+
+export const clock = (time) => new Date(time).toISOString().slice(11, 19);
+export const shortClock = (time) => clock(time).replace(/:00$/, "");
+
+const days = new Intl.DateTimeFormat("en-GB", {
+  weekday: "short",
+  day: "numeric",
+  month: "short",
+  timeZone: "UTC",
+});
+export const day = (time) => days.format(new Date(time));
+
+/** The time, and the day unless it is today. */
+export const moment = (time, nowMs) =>
+  day(time) === day(nowMs) ? clock(time) : `${day(time)} ${clock(time).slice(0, 5)}`;
+
+export function duration(ms) {
+  const s = Math.max(0, Math.round(ms / 1000));
+  if (s < 60) return `${s} s`;
+  if (s < 3600) return `${Math.floor(s / 60)} min ${String(s % 60).padStart(2, "0")} s`;
+  return `${Math.floor(s / 3600)} h ${Math.floor((s % 3600) / 60)} min`;
+}
+
+/** The first few of a list. */
+export const few = (names, most) =>
+  names.length > most + 1
+    ? `${names.slice(0, most).join(", ")} and ${names.length - most} more`
+    : names.join(", ");
+
+export const slotKind = (slot) => (slot.kind === "KIND_INTRADAY" ? "intraday" : "day-ahead");
+
+export function runKind({ request, slot }) {
+  if (!request) return "restored from the areas";
+  if (request.whatIf) return "what-if";
+  if (slot) return slotKind(slot);
+  return request.fromPeriod ? "intraday" : "day-ahead";
+}
+
+export const withScenario = (text, run) =>
+  [text, run.request?.scenario].filter(Boolean).join(" · ");
+
+/** What a run is called once it has a schedule. */
+export const scheduleTitle = (run) =>
+  run.version ? `Version ${run.version}` : withScenario("What-if", run);
+
+/** The name under which state.details has it. */
+export const nameOf = (run) => (run.version ? `version/${run.version}` : `run/${run.id}`);
