@@ -1,0 +1,65 @@
+"""What holds for every command, present and future."""
+
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from tieline.cli.app import app
+from typer.main import get_command
+from typer.testing import CliRunner
+
+from tests.cluster.rig import BASIN, NORTH, tieline, tiny_study
+
+DOCS = Path(__file__).parents[2] / "docs"
+
+
+def walk(command: Any, *words: str) -> Iterator[tuple[str, Any]]:
+    if hasattr(command, "commands"):
+        for name, child in command.commands.items():
+            yield from walk(child, *words, name)
+    else:
+        yield " ".join(words), command
+
+
+COMMANDS = dict(walk(get_command(app)))
+
+
+@pytest.mark.parametrize("name", COMMANDS)
+def test_a_command_explains_itself_and_speaks_json(name: str) -> None:
+    command = COMMANDS[name]
+    assert len((command.help or "").split()) >= 3
+    assert [parameter.name for parameter in command.params if not parameter.help] == []
+    shown = CliRunner().invoke(app, [*name.split(), "--help"])
+    assert shown.exit_code == 0
+    assert any("--json" in parameter.opts for parameter in command.params)
+
+
+def test_the_reference_has_every_command() -> None:
+    reference = (DOCS / "command-line.md").read_text()
+    assert [name for name in COMMANDS if f"`tieline {name}" not in reference] == []
+
+
+@pytest.mark.parametrize(
+    ("modules", "unwanted"),
+    [
+        ("tieline.cli.app, tieline.api", {"pandas", "matplotlib", "numpy", "pydantic"}),
+        ("tieline.worker.loop, tieline.area.responder", {"pandas", "matplotlib"}),
+    ],
+)
+def test_a_start_imports_nothing_slow_that_it_can_do_without(
+    modules: str, unwanted: set[str]
+) -> None:
+    script = f"import sys, {modules}; print(*sys.modules)"
+    imported = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+    assert unwanted & set(imported) == set()
+
+
+def test_an_operator_validates_its_own_files_alone(tmp_path: Path) -> None:
+    study = tiny_study(tmp_path, seed=1)
+    (study / f"areas/{BASIN}.json").unlink()
+    assert tieline("validate", study, "--area", NORTH, "--json").json()["valid"]
+    assert f"{BASIN}.json" in tieline("validate", study, "--json").json(2)["error"]
+    tieline("validate", study, "--area", "nowhere").assert_bad_input("grid.json", "nowhere")
