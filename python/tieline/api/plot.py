@@ -24,15 +24,16 @@ def _draw(schedule: Schedule) -> Figure:
         above.stairs(mw, edges, baseline=None, label=area, color=colour, linewidth=1.8)
     above.axhline(0, color="black", linewidth=0.6)
     above.set(title=schedule.name.capitalize(), ylabel="Net export (MW)")
-    if len(schedule.areas) <= _MOST_NAMED_AREAS:
-        figure.legend(loc="outside right upper", frameon=False)
 
     for prices in schedule.prices_per_mwh.values():
         below.stairs(prices, edges, baseline=None, color="dimgray", alpha=0.6, linewidth=1.2)
-    below.set(ylabel="Price on each tie (per MWh)", xlabel="UTC" if schedule.start else "Period")
+    below.set(ylabel="Each tie's price per MWh", xlabel="UTC" if schedule.start else "Period")
     for axes in (above, below):
         axes.grid(alpha=0.25)
         axes.set_xlim(edges[0], edges[-1])
         if schedule.from_period:
-            axes.axvspan(edges[0], edges[schedule.from_period], color="black", alpha=0.06)
+            kept = edges[0], edges[schedule.from_period]
+            axes.axvspan(*kept, color="black", alpha=0.06, label="kept as it was")
+    if len(schedule.areas) <= _MOST_NAMED_AREAS:
+        figure.legend(*above.get_legend_handles_labels(), loc="outside right upper", frameon=False)
     return figure

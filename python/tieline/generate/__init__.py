@@ -9,8 +9,8 @@ from tieline.generate.settings import Fleet, Networks, Settings
 __all__ = ["Fleet", "GeneratedStudy", "Networks", "Settings", "generate"]
 
 
-def generate(out: Path, settings: Settings) -> GeneratedStudy:
+def generate(out: Path | str, settings: Settings) -> GeneratedStudy:
     """Write a study to `out`. The same settings always give the same files."""
     study = finish(draft_study(settings))
-    study.write(out)
+    study.write(Path(out))
     return study
