@@ -13,7 +13,7 @@ in time, so read literally the run is infeasible just when it is needed most.
 | Hold every rule | Refuses the loss of almost any running unit. |
 | Drop the rules at the line for whatever a scenario touched | Lets a unit derated from 500 to 480 MW jump anywhere, although a lawful plan exists. |
 | Clip the last output into the new range | The same fault, smaller: it grants ramp that the unit does not have. |
-| Relax only as far as the contradiction demands | Chosen. `docs/studies.md` has the rules. |
+| Relax only as far as the contradiction demands | Chosen. `docs/formats.md` has the rules. |
 
 None of the allowances applies while today's data admit the past. A result for a scenario that
 leaves the past alone is therefore valid over the whole horizon by pglib-uc's plain rules. For the

@@ -10,9 +10,9 @@ from importlib import import_module
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from tieline.api import Client, RefusedError, Schedule
+    from tieline.api import BadRequestError, Client, RefusedError, Schedule, UnavailableError
 
-__all__ = ["Client", "RefusedError", "Schedule"]
+__all__ = ["BadRequestError", "Client", "RefusedError", "Schedule", "UnavailableError"]
 
 
 def __getattr__(name: str) -> object:

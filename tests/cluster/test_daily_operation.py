@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from tieline import Client
 from tieline.study import read_result
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS, Rig, tieline, write_json
@@ -66,6 +67,14 @@ def test_the_horizon_rolls_once_every_area_has_a_forecast(rig: Rig, tmp_path: Pa
     for tie, mw in read_result(first).flows_mw.items():
         assert list(after.flows_mw[tie][:2]) == list(mw[4:6])
     assert json.loads(after.plan_json[NORTH])["thermal"][unit]["on"][2] == 0
+
+    client = Client(rig.folder)
+    moved = (client.schedule().flows - client.schedule(version).flows).dropna()
+    assert (moved.index[0], len(moved)) == (datetime.fromisoformat(LATER), PERIODS - 4)
+    assert not moved[:2].any(axis=None)
+    report = client.report(area=NORTH)
+    assert report.output[unit].iloc[2] == 0
+    assert report.gain is not None and report.gain >= -report.schedule.gap_bound
 
     file = rig.study / f"areas/{NORTH}.json"
     write_json(file, json.loads(file.read_bytes()) | {"outages": out["outages"]})

@@ -5,5 +5,6 @@ pandas, matplotlib and the solvers are imported only by the methods that use the
 
 from tieline.api.client import Client, RefusedError
 from tieline.api.schedule import Schedule
+from tieline.client import BadRequestError, UnavailableError
 
-__all__ = ["Client", "RefusedError", "Schedule"]
+__all__ = ["BadRequestError", "Client", "RefusedError", "Schedule", "UnavailableError"]

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from datetime import timedelta
+from datetime import datetime, timedelta
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import TYPE_CHECKING, Self
@@ -58,13 +58,14 @@ class Client:
         from_period: int = 0,
         what_if: bool = False,
         key: str = "",
+        start: datetime | None = None,
     ) -> Schedule:
         """Submits a run and waits for its schedule, or raises RefusedError."""
         if scenario and Cluster.is_in(self.access.folder):
             loading.load_scenario(Cluster.open(self.access.folder), scenario)
         with Coordinator(self.access.endpoint()) as coordinator:
             submitted = coordinator.submit(
-                deadline, scenario=scenario, from_period=from_period, what_if=what_if, key=key
+                deadline, scenario=scenario, from_period=from_period, what_if=what_if, key=key, start=start
             )
             decided = coordinator.follow(submitted)
         if decided.outcome == Run.OUTCOME_REFUSED:

@@ -12,13 +12,12 @@ from tieline.client import Access, BadRequestError, Gateway
 from tieline.client.results import start_of
 from tieline.v1.coordinator_pb2 import Schedule
 
-Area = Annotated[str | None, Option(metavar="NAME", help="Needed if you hold several areas' keys.")]
 
 
 def revise(
     path: Annotated[Path, Argument(metavar="FILE", help="The area's file, or a patch on it.")],
     folder: options.Dir,
-    area: Area = None,
+    area: options.Area = None,
     patch: Annotated[
         bool, Option("--patch", help="FILE is a JSON Merge Patch, such as a new wind forecast.")
     ] = False,
@@ -48,7 +47,7 @@ def outage(
     unit: Annotated[
         str | None, Argument(metavar="[UNIT]", help="A thermal unit. Without one, only list.")
     ] = None,
-    area: Area = None,
+    area: options.Area = None,
     since: Annotated[
         str, Option("--from", metavar="WHEN", help="A period of the latest version, or a time.")
     ] = "",

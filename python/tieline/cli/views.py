@@ -7,7 +7,6 @@ import logging
 import math
 import os
 from dataclasses import asdict
-from datetime import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -89,7 +88,7 @@ def export(
     client = Client(folder)
     schedule = _fetch(client, which)
     if start:
-        schedule = schedule.starting(_time("--start", start))
+        schedule = schedule.starting(options.time("--start", start))
     if area is None and client.access.is_one_area():
         area = client.access.own_area()
     if form == "csv":
@@ -143,13 +142,6 @@ def _fetch(client: Client, which: str | None) -> Schedule:
     if not 0 < int(which) < 2**63:
         raise BadRequestError(f"there is no version {which}")
     return client.schedule(int(which))
-
-
-def _time(option: str, text: str) -> datetime:
-    try:
-        return datetime.fromisoformat(text)
-    except ValueError:
-        raise BadRequestError(f"{option}: {text!r} is not a time: 2027-01-05T00:00Z") from None
 
 
 def _name(schedule: Schedule) -> dict[str, object]:

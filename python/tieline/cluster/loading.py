@@ -114,15 +114,17 @@ def load_scenario(cluster: Cluster, name: str) -> None:
 
 def load_own_part(access: Access, folder: Path) -> list[str]:
     """Loads an area's files or else the grid, with every scenario, and says which it was."""
+    from tieline.client import revising
     from tieline.study import load_study, scenario_names
+    from tieline.study.documents import Source
 
     # Bad input must be found before anything is loaded.
     studies = [load_study(folder, name, access.areas) for name in [None, *scenario_names(folder)]]
     for area in access.areas:
         with Gateway(access.endpoint(area)) as gateway:
-            for study in studies:
-                contents = study.patch_json if study.scenario else study.area_json
-                gateway.load_area(contents[area], study.scenario)
+            revising.replace_file(gateway, Source(f"areas/{area}.json", studies[0].area_json[area]))
+            for study in studies[1:]:
+                gateway.load_area(study.patch_json[area], study.scenario)
     if not access.areas:
         with Coordinator(access.endpoint()) as coordinator:
             for study in studies:
