@@ -21,16 +21,19 @@ func TestAnAreaKeepsTheFilesBehindItsLastVersions(t *testing.T) {
 	for version := uint64(1); version <= last; version++ {
 		run := s.submit(dayAhead(time.Minute))
 		s.until(ordersPrepare, carryOn)
-		if err := s.loadArea(s.north); err != nil {
-			t.Fatal(err)
-		}
+		s.do(func() {
+			if err := s.loadArea(s.north); err != nil {
+				t.Error(err)
+			}
+		})
 		s.wantCommitted(run, version)
 	}
 	s.wantLatest(last, s.north)
 
-	read := func(version uint64) (*pb.GetPlanResponse, error) {
+	read := func(version uint64) (response *pb.GetPlanResponse, err error) {
 		request := &pb.GetPlanRequest{Of: &pb.GetPlanRequest_Version{Version: version}, WithInputs: true}
-		return gateway.ReadPlan(ctx, s.gateway(s.north), "north", request)
+		s.do(func() { response, err = gateway.ReadPlan(ctx, s.gateway(s.north), "north", request) })
+		return response, err
 	}
 	if _, err := read(1); !errors.Is(err, publish.ErrNotFound) {
 		t.Errorf("the files behind version 1 should have gone: %v", err)

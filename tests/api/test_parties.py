@@ -110,7 +110,9 @@ def test_an_operator_sees_the_health_and_exports_its_borders(north: Path, dispat
     )
 
     tieline("export", "--dir", north, "--format", "iec").assert_bad_input("--start")
-    exported = tieline("export", 1, "--dir", north, "--format", "iec", "--start", "2030-01-01T00:00Z")
+    exported = tieline(
+        "export", 1, "--dir", north, "--format", "iec", "--start", "2030-01-01T00:00Z"
+    )
     assert exported.stdout.count("<Point>") == 2 * 2 * PERIODS
     assert "<end>2030-01-01T04:00Z</end>" in exported.stdout
 

@@ -14,7 +14,10 @@ _NEXT = "== next block =="
 
 
 def run(command: list[str], folder: Path) -> str:
-    environment = {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}", "MPLBACKEND": "agg"}
+    environment = {
+        "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
+        "MPLBACKEND": "agg",
+    }
     done = subprocess.run(
         command,
         cwd=folder,

@@ -65,7 +65,12 @@ class Client:
             loading.load_scenario(Cluster.open(self.access.folder), scenario)
         with Coordinator(self.access.endpoint()) as coordinator:
             submitted = coordinator.submit(
-                deadline, scenario=scenario, from_period=from_period, what_if=what_if, key=key, start=start
+                deadline,
+                scenario=scenario,
+                from_period=from_period,
+                what_if=what_if,
+                key=key,
+                start=start,
             )
             decided = coordinator.follow(submitted)
         if decided.outcome == Run.OUTCOME_REFUSED:

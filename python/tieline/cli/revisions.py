@@ -13,7 +13,6 @@ from tieline.client.results import start_of
 from tieline.v1.coordinator_pb2 import Schedule
 
 
-
 def revise(
     path: Annotated[Path, Argument(metavar="FILE", help="The area's file, or a patch on it.")],
     folder: options.Dir,
