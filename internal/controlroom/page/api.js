@@ -1,10 +1,12 @@
 // Calls to the coordinator, at whichever of its replicas answers.
 
 const PATIENCE_MS = 2500;
+const GREETING_MS = 30_000;
 
 export class LoginEnded extends Error {}
 
-const replicas = [location.origin];
+/** When each replica was last greeted, by its URL. */
+const replicas = new Map([[location.origin, 0]]);
 let preferred = location.origin;
 
 /** Moves a link's login out of the address bar. It then lasts as long as this tab. */
@@ -17,8 +19,12 @@ export function takeLogin() {
   return sessionStorage.getItem("login");
 }
 
+/** A replica that has seen the login can still report its health when it has lost its majority. */
 export function meetReplica(url) {
-  if (url && !replicas.includes(url)) replicas.push(url);
+  if (url && Date.now() - (replicas.get(url) ?? 0) > GREETING_MS) {
+    replicas.set(url, Date.now());
+    attempt(`${url}/login`, "GET").catch(() => null);
+  }
 }
 
 /** Makes a call of ControlRoomService. Resolves to null if what it asks for is not found. */
@@ -37,7 +43,7 @@ export async function logOut() {
 }
 
 async function ask(method, path, body) {
-  for (const replica of new Set([preferred, ...replicas])) {
+  for (const replica of new Set([preferred, ...replicas.keys()])) {
     const reply = await attempt(replica + path, method, body).catch(() => null);
     if (reply?.status === 401) throw new LoginEnded();
     if (reply?.status === 200 || reply?.status === 404) {

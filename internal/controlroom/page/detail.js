@@ -2,6 +2,8 @@
 
 /** The flows of a settled run lie a little inside a limit that binds. */
 const CONGESTED_LOADING = 0.99;
+/** A spread below this share of the price is what the stopping test let pass. */
+const PRICE_NOISE = 0.03;
 /** The two ends of a tie may differ by this much, so less is no flow and no change. */
 export const TOLERANCE_MW = 0.5;
 
@@ -61,14 +63,29 @@ function standing(detail, tie, period) {
   const loading = limitMw > 0 ? Math.abs(flowMw) / limitMw : 0;
   const congested = loading >= CONGESTED_LOADING;
   const out = forwardMw === 0 && reverseMw === 0;
-  const prices = out ? [] : endPrices(tie, period, congested);
+  const prices = out ? [] : endPrices(tie.price[period], tie.spread[period]);
   return { flowMw, prices, limitMw, loading, congested, out };
 }
 
-/** The prices in `fromArea` and in `toArea`, if they may be seen. Only congestion parts them. */
-function endPrices(tie, period, congested) {
-  const half = congested ? tie.spread[period] / 2 : 0;
-  return [tie.price[period] - half, tie.price[period] + half].filter(Number.isFinite);
+/** The prices in `fromArea` and in `toArea`, if they may be seen. */
+function endPrices(middle, spread) {
+  const half = Math.abs(spread) > PRICE_NOISE * Math.abs(middle) ? spread / 2 : 0;
+  return [middle - half, middle + half].filter(Number.isFinite);
+}
+
+/** Parallel ties as one: their net flow, under the name and prices of the one that carries most. */
+export function acrossBorder(parallel) {
+  const main = parallel.reduce((a, b) => (Math.abs(b.flowMw) > Math.abs(a.flowMw) ? b : a));
+  const net = (read) => netExportMw(main.tie.fromArea, parallel, read);
+  const working = parallel.filter((each) => !each.out);
+  return {
+    ...main,
+    mw: net(({ mw }) => mw),
+    flowMw: net(({ flowMw }) => flowMw),
+    was: main.was && { flowMw: net(({ was }) => was.flowMw) },
+    congested: working.length > 0 && working.every((each) => each.congested),
+    out: working.length === 0,
+  };
 }
 
 /** An area's net export, or by default what is drawn of it. */

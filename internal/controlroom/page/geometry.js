@@ -14,24 +14,26 @@ export function distanceToSegment(p, a, b) {
   return Math.sqrt((p.x - a.x - share * dx) ** 2 + (p.y - a.y - share * dy) ** 2);
 }
 
-export const inside = (p, box, margin = 0) =>
-  Math.abs(p.x - box.x) < box.width / 2 + margin && Math.abs(p.y - box.y) < box.height / 2 + margin;
-
 /** The area that two boxes share. */
 export const overlap = (a, b) =>
   Math.max(0, (a.width + b.width) / 2 - Math.abs(a.x - b.x)) *
   Math.max(0, (a.height + b.height) / 2 - Math.abs(a.y - b.y));
 
-/** Points about `step` apart on an arc from a to b, whose middle is `bow` to one side. */
-export function arc(a, b, bow, step) {
-  const length = Math.hypot(b.x - a.x, b.y - a.y) || 1;
-  const steps = Math.ceil(length / step);
-  return Array.from({ length: steps + 1 }, (_, i) => {
-    const t = i / steps;
-    const aside = (4 * t * (1 - t) * bow) / length;
-    return {
-      x: a.x + t * (b.x - a.x) - aside * (b.y - a.y),
-      y: a.y + t * (b.y - a.y) + aside * (b.x - a.x),
-    };
-  });
+export const distance = (a, b) => Math.hypot(b.x - a.x, b.y - a.y);
+
+/** The point a share of the way from a to b, and so far to the side. */
+export function between(a, b, share, aside = 0) {
+  const [dx, dy] = [b.x - a.x, b.y - a.y];
+  const across = aside / (distance(a, b) || 1);
+  return { x: a.x + share * dx - across * dy, y: a.y + share * dy + across * dx };
+}
+
+/** Where the way from a point inside a box to another point leaves the box. */
+export function leave(box, from, to) {
+  const share = (middle, size, start, end) =>
+    start === end
+      ? 1
+      : (middle + (Math.sign(end - start) * (size + 4)) / 2 - start) / (end - start);
+  const shares = [share(box.x, box.width, from.x, to.x), share(box.y, box.height, from.y, to.y)];
+  return between(from, to, Math.min(...shares));
 }

@@ -8,12 +8,18 @@ const isSound = ({ state }) => /^STATE_(LEADING|FOLLOWING|ATTENDING)$/.test(stat
 /** With more areas than this, those that are well are only dots. */
 const MOST_NAMED = 15;
 
+/** The areas that are known not to be attending. */
+export function awayAreas() {
+  const areas = isStale(state.healthAt) ? [] : (state.health?.areas ?? []);
+  return areas.filter((area) => area.state && !isSound(area)).map((area) => area.name);
+}
+
 /** How grave things are, and why in a few words. */
 export function healthSummary() {
   if (!state.health || isStale(state.healthAt)) return { level: "unknown", text: "Health unknown" };
   const { epoch, replicas, areas = [] } = state.health;
-  const names = (members) => members.filter((each) => !isSound(each)).map(({ name }) => name);
-  const [down, away] = [names(replicas), names(areas)];
+  const down = replicas.filter((replica) => !isSound(replica)).map((replica) => replica.name);
+  const away = awayAreas();
   if (!epoch) return { level: "bad", text: "The coordinator has no leader" };
   if (away.length) return { level: "bad", text: `${few(away, 1)} not attending` };
   if (down.length) return { level: "weak", text: `${few(down, 2)} down` };
@@ -25,20 +31,23 @@ export function health() {
   const { node, replicas, areas = [] } = state.health;
   const known = !isStale(state.healthAt);
   const terse = areas.length > MOST_NAMED;
-  const troubled = known ? areas.filter((area) => area.state && !isSound(area)) : [];
+  const away = awayAreas();
   return html`<section class="card health" aria-label="Health">
     <header><h3>Health</h3><span class="muted">${known ? `as ${node} sees it` : "unknown"}</span></header>
     <div class="scroll">
       <ul class="replicas">${replicas.map((replica) => replicaView(replica, known))}</ul>
-      ${troubled.map(troubleView)}
+      ${areas.filter((area) => away.includes(area.name)).map(troubleView)}
       <ul class=${terse ? "dots" : "areas"}>${areas.map((area) => areaView(area, known, terse))}</ul>
     </div>
   </section>`;
 }
 
+const doing = (replica) =>
+  isSound(replica) && !state.health.epoch ? "without a leader" : enumWord(replica.state);
+
 const replicaView = (replica, known) =>
   html`<li class="light ${known ? (isSound(replica) ? "good" : "weak") : "unknown"}"
-    >${replica.name}<small>${known ? enumWord(replica.state) : "unknown"}</small></li>`;
+    >${replica.name}<small>${known ? doing(replica) : "unknown"}</small></li>`;
 
 function areaView(area, known, terse) {
   const level = known && area.state ? (isSound(area) ? "good" : "bad") : "unknown";

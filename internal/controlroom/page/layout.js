@@ -15,7 +15,12 @@ const EFFORT = 4000;
 export function layOut(areas, ties, aspect) {
   const index = new Map(areas.map((area, i) => [area, i]));
   const pairs = ties.map((tie) => [index.get(tie.fromArea), index.get(tie.toArea)].sort());
-  const edges = [...new Map(pairs.map((pair) => [pair.join(), pair])).values()];
+  const borders = [...Map.groupBy(pairs, String).values()];
+  const edges = borders.map(([[from, to], ...parallel]) => ({
+    from,
+    to,
+    parallel: parallel.length,
+  }));
   const hops = countHops(areas.length, edges);
   const starts = Math.max(1, Math.min(24, Math.round(EFFORT / areas.length ** 1.7)));
   const tried = Array.from({ length: starts }, (_, start) => {
@@ -33,7 +38,7 @@ export function layOut(areas, ties, aspect) {
 /** Floyd and Warshall. Areas that no path joins count as a little further apart than any others. */
 function countHops(size, edges) {
   const hops = Array.from({ length: size }, () => new Array(size).fill(Infinity));
-  for (const [i, j] of edges) hops[i][j] = hops[j][i] = 1;
+  for (const { from, to } of edges) hops[from][to] = hops[to][from] = 1;
   for (let via = 0; via < size; via++) {
     for (const row of hops) {
       for (let j = 0; j < size; j++) row[j] = Math.min(row[j], row[via] + hops[via][j]);
@@ -78,15 +83,19 @@ function fill(nodes, aspect) {
   return xs.map((x, i) => ({ x: x * aspect, y: ys[i] }));
 }
 
+/** Each value goes halfway to where its rank would put it, which thins out the crowded parts. */
 function stretch(values) {
-  const [low, high] = [Math.min(...values), Math.max(...values)];
-  return values.map((value) => (high - low < 0.2 ? 0.5 : (value - low) / (high - low)));
+  const sorted = values.toSorted((a, b) => a - b);
+  const [low, range] = [sorted[0], sorted.at(-1) - sorted[0]];
+  const rank = (value) => sorted.indexOf(value) / (sorted.length - 1);
+  return values.map((value) => (range < 0.2 ? 0.5 : ((value - low) / range + rank(value)) / 2));
 }
 
 /** Moves one area at a time, by ever smaller steps, to wherever it is least in the way. */
 function polish(places, edges, aspect) {
   if (places.length < 3) return;
-  const steps = places.length > 30 ? [0.4, 0.2, 0.1] : [0.8, 0.5, 0.5, 0.3, 0.3, 0.15, 0.15, 0.07];
+  const steps =
+    places.length > 30 ? [0.6, 0.4, 0.4, 0.2, 0.2] : [0.8, 0.5, 0.5, 0.3, 0.3, 0.15, 0.15, 0.07];
   for (const step of steps.map((share) => share * room(places, aspect))) {
     places.forEach((start, i) => {
       let best = { place: start, clutter: clutter(i, places, edges, aspect) };
@@ -111,21 +120,22 @@ function clutter(i, places, edges, aspect) {
   const side = room(places, aspect);
   // A name is wider than it is high, so a level distance counts for less.
   const seen = places.map(({ x, y }) => ({ x: (0.6 * x) / side, y: y / side }));
-  const grazing = (area, [a, b]) =>
-    area === a || area === b
-      ? 0
-      : 30 * Math.max(0, 0.38 - distanceToSegment(seen[area], seen[a], seen[b])) ** 2;
+  const grazing = (area, { from, to, parallel }) => {
+    if (area === from || area === to) return 0;
+    const clearance = 0.4 + 0.06 * parallel;
+    return 30 * Math.max(0, clearance - distanceToSegment(seen[area], seen[from], seen[to])) ** 2;
+  };
   let cost = 0;
   seen.forEach(({ x, y }, j) => {
     if (j !== i) cost += 0.25 / ((x - seen[i].x) ** 2 + (y - seen[i].y) ** 2 + 0.01) ** 2;
   });
   for (const edge of edges) {
     cost += grazing(i, edge);
-    if (!edge.includes(i)) continue;
-    const [a, b] = [seen[edge[0]], seen[edge[1]]];
+    if (edge.from !== i && edge.to !== i) continue;
+    const [a, b] = [seen[edge.from], seen[edge.to]];
     cost += 0.05 * ((a.x - b.x) ** 2 + (a.y - b.y) ** 2);
     for (let j = 0; j < seen.length; j++) cost += grazing(j, edge);
-    for (const [c, d] of edges) cost += crosses(a, b, seen[c], seen[d]);
+    for (const { from, to } of edges) cost += crosses(a, b, seen[from], seen[to]);
   }
   return cost;
 }

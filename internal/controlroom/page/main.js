@@ -12,7 +12,7 @@ import { changes, isStale, latestVersion, now, state, update } from "./state.js"
 import { clock, duration, moment, shortClock, slotKind } from "./words.js";
 
 const page = () => html`
-  ${topBar()} ${alarms()}
+  <div class="overhead">${topBar()} ${alarms()}</div>
   <main class=${isStale(state.overviewAt) ? "stale" : ""}>
     <div class="wide">${schedule()}</div>
     <aside>${runs()} ${history()} ${health()}</aside>

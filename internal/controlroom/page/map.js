@@ -1,27 +1,53 @@
 // The areas and ties in one period.
 
-import { along, netExportMw, routeOf, signOf, TOLERANCE_MW, tiesIn, touches } from "./detail.js";
-import { arrow, draw, LABEL, path } from "./drawing.js";
+import {
+  acrossBorder,
+  along,
+  netExportMw,
+  routeOf,
+  signOf,
+  TOLERANCE_MW,
+  tiesIn,
+  touches,
+} from "./detail.js";
+import { arrow, draw, isDense, path } from "./drawing.js";
 import { remembering } from "./elements.js";
+import { awayAreas } from "./health.js";
 import { html, nothing, svg } from "./lib/lit-html/lit-html.js";
 import { state, update } from "./state.js";
 import { prices, signed, whole } from "./words.js";
 
-const drawingFor = remembering((shape, shown, other, width, height) => {
-  const ties = tiesIn(shown, other, 0).map(({ tie }) => tie);
-  return draw(shape, ties, width, height);
+/** The latest grid gives the map its shape, so that areas stay put between versions. */
+const drawingFor = remembering((latest, shown, other, area, width, height) => {
+  let ties = tiesIn(shown, other, 0).map(({ tie }) => tie);
+  let shape = shown.areas.every((name) => latest.areas.includes(name)) ? latest : shown;
+  const closeUp = area !== null && isDense(shape, width, height);
+  if (closeUp) {
+    ties = ties.filter((tie) => touches(tie, area));
+    shape = { ties, areas: [...new Set([area, ...ties.flatMap((t) => [t.fromArea, t.toArea])])] };
+  }
+  return { closeUp, ...draw(shape, ties, width, height) };
 });
 
-export function map(scene) {
+export function map({ shown, other, ties: all, widestMw }) {
   const view = (width, height) => {
-    const drawing = drawingFor(state.latest, scene.shown, scene.other, width, height);
-    const ties = scene.ties.filter(({ tie }) => drawing.routes.has(tie.name));
-    const labelled = ties.filter(({ tie }) => (drawing.dense ? isChosen(tie) : !isDimmed(tie)));
-    return html`<svg class=${drawing.dense ? "dense" : ""} width=${width} height=${height}
+    const drawing = drawingFor(state.latest, shown, other, state.area, width, height);
+    const { dense, closeUp, boxes, borders, lines } = drawing;
+    const ties = all.filter(({ tie }) => lines.has(tie.name));
+    const label = ({ lines, label: place }) => {
+      const parallel = ties.filter(({ tie }) => lines.has(tie.name));
+      const wanted = parallel.some(({ tie }) => (dense ? isChosen(tie) : !isDimmed(tie)));
+      return wanted ? borderLabel(acrossBorder(parallel), place) : nothing;
+    };
+    const hint = closeUp
+      ? "Click the background for the whole map"
+      : "Click an area for its flows and prices";
+    return html`<svg class=${dense ? "dense" : ""} width=${width} height=${height}
         aria-label="Map" @click=${() => update({ area: null, tie: null })}>
-      ${ties.map((each) => tieLine(each, drawing, scene.widestMw))}
-      ${[...drawing.boxes].map(([area, box]) => areaBox(area, box, scene, drawing.dense))}
-      ${labelled.map((each) => tieLabel(each, drawing.routes.get(each.tie.name).label))}
+      ${ties.map((each) => tieLine(each, drawing, widestMw))}
+      ${[...boxes].map(([area, box]) => areaBox(area, box, all, dense))}
+      ${borders.map(label)}
+      <text class="hint" x=${width - 12} y=${height - 3}>${dense || closeUp ? hint : nothing}</text>
     </svg>`;
   };
   return html`<sized-view class="map" .view=${view}></sized-view>`;
@@ -42,10 +68,10 @@ function look({ tie, mw, was, out, congested }) {
   return [...classes, tie.name === state.tie && "chosen"].filter(Boolean).join(" ");
 }
 
-function tieLine(each, { routes, dense }, widestMw) {
+function tieLine(each, { lines, dense }, widestMw) {
   const { tie, mw } = each;
-  const { points } = routes.get(tie.name);
-  const width = moves(mw) ? 1.2 + (dense ? 3.5 : 7) * Math.min(1, Math.abs(mw) / widestMw) : 1.2;
+  const points = lines.get(tie.name);
+  const width = moves(mw) ? 1.2 + (dense ? 2.5 : 4.5) * Math.min(1, Math.abs(mw) / widestMw) : 1.2;
   const { shaft, head } = moves(mw)
     ? arrow(along(signOf(each), points), width)
     : { shaft: path(points) };
@@ -57,14 +83,14 @@ function tieLine(each, { routes, dense }, widestMw) {
   </g>`;
 }
 
-function tieLabel(each, { x, y }) {
+function borderLabel(each, { x, y }) {
   const { tie, mw, was, out } = each;
   if (Number.isNaN(mw) || (was && !moves(mw) && !out)) return nothing;
   const change = was && moves(mw) && signed(signOf(each) * mw);
   const flow = change || (out ? "out" : whole(Math.abs(mw)));
   const price = was || !each.prices.length ? "" : prices(along(signOf(each), each.prices), "→");
   const width = 10 + Math.max(7.2 * flow.length, 5.9 * price.length);
-  const height = price ? LABEL.height - 2 : 17;
+  const height = price ? 28 : 17;
   return svg`<g class="label ${look(each)}" data-tie=${tie.name} transform="translate(${x} ${y})"
       @click=${choose({ tie: tie.name })}>
     <rect x=${-width / 2} y=${-height / 2} width=${width} height=${height} rx="5" />
@@ -73,9 +99,15 @@ function tieLabel(each, { x, y }) {
   </g>`;
 }
 
-function areaBox(area, { x, y, width, height }, { ties, other }, dense) {
-  const position = other ? changeOfPosition(area, ties) : netPosition(netExportMw(area, ties));
-  const classes = [area === state.area && "chosen", area === state.holder?.area && "own"];
+function areaBox(area, { x, y, width, height }, ties, dense) {
+  const position = ties[0]?.was
+    ? changeOfPosition(area, ties)
+    : netPosition(netExportMw(area, ties));
+  const classes = [
+    area === state.area && "chosen",
+    area === state.holder?.area && "own",
+    awayAreas().includes(area) && "away",
+  ];
   return svg`<g class="area ${classes.filter(Boolean).join(" ")}" transform="translate(${x} ${y})"
       data-area=${area} @click=${choose({ area: area === state.area ? null : area, tie: null })}>
     <title>${area} ${position}</title>
@@ -99,12 +131,13 @@ function netPosition(mw) {
 export function legend({ other }) {
   const own = state.holder?.area ? " on your own ties" : "";
   return html`<ul class="legend">
+    <li class="bars-key">Bars: ${other ? "how much differs" : "ties at their limit"}</li>
     ${
       other
-        ? html`<li class="changed">change of flow in MW</li><li class="idle">unchanged</li>`
-        : html`<li class="flowing">flow in MW</li><li class="congested">at its limit</li>`
+        ? html`<li class="changed">change in MW across the border</li><li class="idle">unchanged</li>`
+        : html`<li class="flowing">MW across the border</li><li class="congested">at its limit</li>`
     }
     <li class="out">out of service</li>
-    ${other ? nothing : html`<li class="price">price per MWh${own}: at each end, if at the limit</li>`}
+    ${other ? nothing : html`<li class="price">price per MWh${own} (sending → receiving end)</li>`}
   </ul>`;
 }

@@ -21,8 +21,7 @@ export function periods({ shown, other, horizon, period }) {
       <strong>${span(shown, period)}</strong>
       <span class="muted">${whereabouts(shown, period, current)}</span>
     </div>
-    <div class="bars" .style=${`--periods: ${shown.periods}`}
-      title=${other ? "How much differs" : "How many ties are at their limit"}>
+    <div class="bars" .style=${`--periods: ${shown.periods}`}>
       ${sizes.map(bar)}
       <input type="range" aria-label="Period" max=${shown.periods - 1} .value=${String(period)}
         @input=${(event) => update({ period: event.target.valueAsNumber })} />
@@ -34,12 +33,15 @@ const startOf = (shown, period) => shown.startMs + period * shown.periodMs;
 
 export const tickEvery = (periods) => [1, 2, 3, 6, 12, 24].find((n) => periods / n <= 12) ?? 48;
 
-export const tick = (shown, period) =>
-  shown.startMs === null ? String(period) : shortClock(startOf(shown, period));
+export function tick(shown, period) {
+  if (shown.startMs === null) return String(period);
+  const start = startOf(shown, period);
+  return shortClock(start) === "00:00" ? day(start) : shortClock(start);
+}
 
 function span(shown, period) {
   if (shown.startMs === null) return `Period ${period}`;
-  return `${tick(shown, period)}–${tick(shown, period + 1)}`;
+  return [period, period + 1].map((t) => shortClock(startOf(shown, t))).join("–");
 }
 
 function whereabouts(shown, period, current) {

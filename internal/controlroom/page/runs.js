@@ -2,6 +2,7 @@
 
 import { TOLERANCE_MW } from "./detail.js";
 import { axis, line } from "./elements.js";
+import { awayAreas } from "./health.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { now, state, update } from "./state.js";
 import {
@@ -82,14 +83,12 @@ function outcome(run) {
 /** The areas that cannot answer come first: they are why a run stands still. */
 function waitingFor({ progress }) {
   const names = progress?.waitingFor ?? [];
-  const away = (state.health?.areas ?? [])
-    .filter((area) => area.state && area.state !== "STATE_ATTENDING" && names.includes(area.name))
-    .map((area) => area.name);
+  const away = awayAreas().filter((name) => names.includes(name));
   const others = names.filter((name) => !away.includes(name));
   return html`<p class="waiting" title=${names.join(", ")}>
     ${names.length ? html`<span class="muted">Waiting for</span>` : nothing}
     ${away.length ? html`<b class="refused">${few(away, 3)} (not attending)</b>` : nothing}
-    ${few(others, 3)}
+    ${few(others, 2)}
   </p>`;
 }
 

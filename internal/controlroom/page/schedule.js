@@ -17,7 +17,7 @@ export function schedule() {
   return html`
     <section class="card schedule" aria-label="Schedule">
       <header>${heading(scene)} ${shown.run ? comparison(shown) : nothing}</header>
-      ${map(scene)} ${legend(scene)} ${shown.run ? periods(scene) : nothing}
+      ${map(scene)} ${shown.run ? [legend(scene), periods(scene)] : nothing}
     </section>
     ${shown.run && scene.ties.length ? html`<div class="ties">${tieTable(scene)} ${tieChart(scene)}</div>` : nothing}`;
 }

@@ -7,12 +7,15 @@ import { tick, tickEvery } from "./periods.js";
 import { state, update } from "./state.js";
 import { nameOf, prices, scheduleTitle, signed, whole } from "./words.js";
 
-/** The fullest or most changed first, and only the chosen area's if there is one. */
+/** The viewer's own first, then the fullest or most changed. Only the chosen area's, if any. */
 function ranked({ ties, other }) {
   const size = ({ mw, loading }) => (other ? Math.abs(mw) : Math.round(100 * loading)) || 0;
+  const own = ({ tie }) => touches(tie, state.holder?.area);
   return ties
     .filter(({ tie }) => !state.area || touches(tie, state.area))
-    .sort((a, b) => size(b) - size(a) || Math.abs(b.flowMw) - Math.abs(a.flowMw));
+    .sort(
+      (a, b) => own(b) - own(a) || size(b) - size(a) || Math.abs(b.flowMw) - Math.abs(a.flowMw),
+    );
 }
 
 const charted = (scene) => scene.ties.find(({ tie }) => tie.name === state.tie) ?? ranked(scene)[0];
@@ -118,7 +121,7 @@ function look(shown, period, priced) {
     plot.ctx.fillRect(from, plot.bbox.top, to - from, plot.bbox.height);
   };
   return {
-    padding: [6, priced ? 0 : 16, 0, 0],
+    padding: [6, priced ? 0 : 32, 0, 0],
     scales: { x: { time: false } },
     hooks: { drawClear: [markPeriod] },
     bands: [
@@ -150,7 +153,7 @@ function look(shown, period, priced) {
         space: 26,
         stroke: colour("price"),
         grid: { show: false },
-        values: labels((price) => prices([price])),
+        values: labels((price) => String(price)),
       }),
     ],
   };
