@@ -27,6 +27,7 @@ func (n *Node) check() error {
 		required("tls.trust", n.TLS.Trust),
 		n.Monitor.check(),
 		n.Page.check(n.Area),
+		n.Archive.check(),
 	)
 }
 

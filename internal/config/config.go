@@ -26,6 +26,7 @@ type Node struct {
 	Monitor *Monitor      `json:"monitor,omitempty"`
 	Limits  Limits        `json:"limits,omitzero"`
 	Page    *Page         `json:"page,omitempty"`
+	Archive *Archive      `json:"archive,omitempty"`
 
 	// Members and Coordinator, if given, stand in for the trust file's addresses, as behind a proxy.
 	Members     []Member `json:"members,omitempty"`
@@ -111,6 +112,9 @@ func (n *Node) resolvePaths(folder string) {
 	}
 	if n.Page != nil && n.Page.Cert != "" {
 		n.Page.Cert, n.Page.Key = resolve(n.Page.Cert), resolve(n.Page.Key)
+	}
+	if n.Archive != nil {
+		n.Archive.Dir = resolve(n.Archive.Dir)
 	}
 	if n.Monitor != nil {
 		n.Monitor.TokenFile = resolve(n.Monitor.TokenFile)

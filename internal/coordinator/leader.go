@@ -7,6 +7,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -233,7 +234,7 @@ func (l *Leader) drop(over func(*run) bool) {
 }
 
 func (l *Leader) prune(ctx context.Context) func() {
-	if err := l.Ledger.Prune(ctx, SpentRunsKept); err != nil {
+	if err := errors.Join(l.Ledger.Prune(ctx, SpentRunsKept), l.Ledger.PruneSlots(ctx, slotsKept)); err != nil {
 		l.Log.Warn("cannot prune old runs", "error", err)
 	}
 	return func() {}

@@ -22,7 +22,8 @@ const (
 	// slotsPerWrite bounds the write that follows a long outage.
 	slotsPerWrite = 500
 	slotsListed   = 100
-	maxSlots      = 10_000
+	// slotsKept is over three months of a slot every 15 minutes.
+	slotsKept = 10_000
 
 	missedForOutage  = "the coordinator was unavailable for as long as the slot was open"
 	missedForRestore = "the coordinator was restored from a backup that is older than the slot, so it may have had a run"
@@ -65,10 +66,10 @@ func (d Desk) Timetable(ctx context.Context, request *pb.GetTimetableRequest) (*
 		if _, err := time.Parse(time.DateOnly, request.Date); err != nil {
 			return nil, input.Errorf("date: must be like 2030-01-31, not %.20q", request.Date)
 		}
-		limit = maxSlots
+		limit = slotsKept
 	}
 	if request.Limit != 0 {
-		limit = int(min(request.Limit, maxSlots))
+		limit = int(min(request.Limit, slotsKept))
 	}
 	read, err := d.Ledger.Timetable(ctx)
 	if err != nil {

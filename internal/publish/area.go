@@ -25,7 +25,7 @@ const (
 	whatIfPrefix = "what-if/"
 )
 
-func planKey(number uint64) string { return fmt.Sprintf("plan/%012d", number) }
+func planKey(number uint64) string { return numbered("plan", number) }
 
 // Scratch is the prefix of the keys that an area deletes when it hears that a run is over.
 func Scratch(run string) string { return "scratch/" + run + "/" }

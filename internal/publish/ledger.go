@@ -32,8 +32,8 @@ func workPrefix(run string) string    { return "work/" + run + "/" }
 func checkpointKey(run string) string { return workPrefix(run) + "checkpoint" }
 func progressKey(run string) string   { return workPrefix(run) + "progress" }
 func proposalKey(run string) string   { return workPrefix(run) + "proposal" }
-func versionKey(number uint64) string { return fmt.Sprintf("version/%012d", number) }
-func basisKey(number uint64) string   { return fmt.Sprintf("basis/%012d", number) }
+func versionKey(number uint64) string { return numbered("version", number) }
+func basisKey(number uint64) string   { return numbered("basis", number) }
 
 // Ledger is the coordinator's side: the runs and the versions.
 type Ledger struct {

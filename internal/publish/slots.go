@@ -79,3 +79,18 @@ func (l Ledger) Slots(ctx context.Context, date string, limit int) (slots []*pb.
 	slices.SortFunc(slots, func(a, b *pb.Slot) int { return b.Opens.AsTime().Compare(a.Opens.AsTime()) })
 	return slots, err
 }
+
+// PruneSlots forgets all but the last `keep` slots, or comes a little nearer to that.
+func (l Ledger) PruneSlots(ctx context.Context, keep int) error {
+	var names []string
+	if err := store.Read(ctx, l.Store, store.Names(slotPrefix, &names)); err != nil || len(names) <= keep {
+		return err
+	}
+	slices.Sort(names)
+	var change store.Change
+	for _, name := range names[:min(len(names)-keep, keep)] {
+		change.Delete = append(change.Delete, store.Key(slotPrefix+name))
+	}
+	_, err := l.Store.Write(ctx, change)
+	return err
+}

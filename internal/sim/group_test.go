@@ -28,6 +28,9 @@ type group struct {
 	// deafUntil and muteUntil are when an area's links from and to the coordinator come back.
 	deafUntil, muteUntil time.Duration
 
+	// shelf is nil unless the group archives its versions.
+	shelf shelf
+
 	// leaders has the processes that believe they lead. Only the last can be right.
 	leaders []*leader
 }

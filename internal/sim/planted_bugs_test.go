@@ -38,6 +38,10 @@ var plantedBugs = []struct {
 		"a decision does not compare the base version", "publish/decide.go",
 		", store.CounterAt(latestKey, latest)}", "}", "BROKEN",
 	},
+	{
+		"a slot is started without comparing the timetable", "publish/slots.go",
+		"If: []store.Condition{unchanged}", "If: []store.Condition{unchanged}[:0]", onceASlot,
+	},
 }
 
 func TestTheSchedulesCatchPlantedBugs(t *testing.T) {
@@ -47,7 +51,11 @@ func TestTheSchedulesCatchPlantedBugs(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			overlay := plant(t, filepath.Join("..", bug.file), bug.sound, bug.buggy)
-			output, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", "^TestSchedules$", ".").CombinedOutput()
+			test := "^TestSchedules$"
+			if bug.breaks == onceASlot {
+				test = "^TestSchedulesWithATimetable$"
+			}
+			output, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", test, ".").CombinedOutput()
 			for line := range strings.Lines(string(output)) {
 				if strings.Contains(line, "BROKEN") && strings.Contains(line, bug.breaks) {
 					t.Log(strings.TrimSpace(line))

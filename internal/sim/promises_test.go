@@ -54,6 +54,9 @@ type promises struct {
 	obeyed    map[string]uint64
 	revisions map[areaRun]string
 	confirmed map[string]bool
+	// runOfSlot and slotRuns are what has reached the coordinator's disk: starts, and outcomes.
+	runOfSlot map[time.Time]string
+	slotRuns  []*pb.Run
 }
 
 type (
@@ -74,6 +77,7 @@ func newPromises(w *world) promises {
 		world: w, flows: map[versionTie][]float64{}, runOfKey: map[string]string{}, outcomes: map[string]*pb.Run{},
 		deadlines: map[string]time.Time{}, sealed: map[string]time.Time{}, tasks: map[roundName]*pb.Task{},
 		obeyed: map[string]uint64{}, revisions: map[areaRun]string{}, confirmed: map[string]bool{},
+		runOfSlot: map[time.Time]string{},
 	}
 }
 
@@ -89,6 +93,7 @@ func amnesia(g *group) bool { return g.life > 0 }
 
 func (p *promises) stored(g *group, change store.Change) {
 	for _, entry := range change.Put {
+		p.opened(entry)
 		if run, found := strings.CutSuffix(entry.Key, "/proposal"); found && g.area == "" {
 			if run = strings.TrimPrefix(run, "work/"); p.sealed[run].IsZero() {
 				p.sealed[run] = dawn.Add(p.world.now)

@@ -29,6 +29,7 @@ const storm = 2 * time.Second
 // schedule is one simulation: clients and faults at random for a while, then calm, then an audit.
 type schedule struct {
 	*world
+	isADMM      bool
 	submissions []*submission
 	// restore, once there is a backup, loses its group and restores it.
 	restore func()
@@ -36,15 +37,14 @@ type schedule struct {
 	aftermath time.Duration
 }
 
-func simulate(seed uint64, planRestores func(*schedule), trace func(string, ...any)) *schedule {
+func newSchedule(seed uint64, trace func(string, ...any)) *schedule {
 	areas := []string{"north", "south", "west"}[:2+seed%2]
 	// The toy negotiation is cheap, and its flows differ from run to run, so a mix-up shows.
 	method, isADMM := toy.Method(int(seed/2%3)+1), seed%5 == 0
 	if isADMM {
 		method = coordinator.ADMM
 	}
-	s := &schedule{world: newWorld(seed, method, areas...), restore: func() {}}
-	defer s.close()
+	s := &schedule{world: newWorld(seed, method, areas...), restore: func() {}, isADMM: isADMM}
 	s.trace = trace
 	for _, g := range s.areas {
 		for range 1 + s.IntN(2) {
@@ -52,13 +52,19 @@ func simulate(seed uint64, planRestores func(*schedule), trace func(string, ...a
 		}
 	}
 	s.load()
+	return s
+}
+
+func simulate(seed uint64, planRestores func(*schedule), trace func(string, ...any)) *schedule {
+	s := newSchedule(seed, trace)
+	defer s.close()
 	if s.chance(0.7) { // Intraday runs need a version.
 		s.submissions = append(s.submissions, s.submit(dayAhead(time.Minute)))
 		s.await(s.submissions[0])
 	}
 	s.planClients()
 	s.planFaults(planRestores)
-	if isADMM {
+	if s.isADMM {
 		s.weather.solverErrors = 0 // It rightly gives up on an area that keeps failing.
 	}
 	s.runFor(storm)
@@ -168,11 +174,13 @@ func (w *world) audit(submissions ...*submission) {
 	w.do(func() { w.promises.audit(submissions) })
 }
 
-func TestSchedules(t *testing.T) { simulateAll(t, *schedules, seldomRestore) }
+func TestSchedules(t *testing.T) { simulateAll(t, *schedules, simulate, seldomRestore) }
 
-func TestSchedulesWithTwoRestores(t *testing.T) { simulateAll(t, *schedules/10, restoreTwice) }
+func TestSchedulesWithTwoRestores(t *testing.T) {
+	simulateAll(t, *schedules/10, simulate, restoreTwice)
+}
 
-func simulateAll(t *testing.T, seeds uint64, planRestores func(*schedule)) {
+func simulateAll(t *testing.T, seeds uint64, simulate func(uint64, func(*schedule), func(string, ...any)) *schedule, planRestores func(*schedule)) {
 	if *onlySeed != 0 {
 		if violations := simulate(*onlySeed, planRestores, t.Logf).promises.violations; len(violations) > 0 {
 			t.Fatal(strings.Join(violations, "\n"))

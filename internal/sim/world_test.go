@@ -189,7 +189,7 @@ func (w *world) start(l *leader) {
 
 func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 	return coordinator.Term{
-		Epoch: l.epoch, Host: l, Ledger: publish.Ledger{Store: fenced}, Method: w.method, Random: w.Uint64, Log: discarded,
+		Epoch: l.epoch, Host: l, Ledger: publish.Ledger{Store: l.group.archived(fenced)}, Method: w.method, Random: w.Uint64, Log: discarded,
 		Send: func(area string, instruction *pb.Instruction) {
 			w.send(step{leader: l, area: area, instruction: instruction})
 		},
@@ -208,7 +208,7 @@ func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 
 func (w *world) gatewayTerm(l *leader, fenced replica) gateway.Term {
 	return gateway.Term{
-		Name: l.group.area, Host: l, Area: publish.Area{Store: fenced, Inquire: w.inquirer(l.group)}, Random: w.Uint64, Log: discarded,
+		Name: l.group.area, Host: l, Area: publish.Area{Store: l.group.archived(fenced), Inquire: w.inquirer(l.group)}, Random: w.Uint64, Log: discarded,
 		Send: func(report *pb.Report) { w.send(step{leader: l, area: l.group.area, report: report}) },
 	}
 }
@@ -268,9 +268,9 @@ func (w *world) toCoordinator(delay time.Duration, event func(coordinator.Machin
 // anyReplica is a group's store as its clients see it.
 func (w *world) anyReplica(g *group) store.Store {
 	if len(g.read(store.Key(store.RestoredKey))) == 0 {
-		return replica{w, g, g.life, nil} // The check has passed, and is not repeated.
+		return g.archived(replica{w, g, g.life, nil}) // The check has passed, and is not repeated.
 	}
-	return store.Reconciled(replica{w, g, g.life, nil})
+	return g.archived(store.Reconciled(replica{w, g, g.life, nil}))
 }
 
 func (w *world) ledger() publish.Ledger { return publish.Ledger{Store: w.anyReplica(w.coordinator)} }

@@ -13,6 +13,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"tieline/internal/archive"
+	"tieline/internal/config"
 	"tieline/internal/coordinator"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/identity"
@@ -30,6 +32,7 @@ var errTermOver = connect.NewError(connect.CodeUnavailable, errors.New("this rep
 
 // border serves the gateways, and connects their streams to the machine of each term.
 type border struct {
+	node    *config.Node
 	replica *replica.Replica
 	ledger  publish.Ledger
 	method  coordinator.Method
@@ -64,7 +67,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	defer resign()
 	s := &session{ctx: ctx, loop: machine.NewLoop(ctx), streams: map[string][]*stream{}, epoch: term.Epoch, contacts: map[string]contact{}}
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
-		Epoch: term.Epoch, Host: s.loop, Ledger: publish.Ledger{Store: term}, Method: b.method, Limits: b.limits, Send: s.send, Random: rand.Uint64,
+		Epoch: term.Epoch, Host: s.loop, Ledger: publish.Ledger{Store: archive.Behind(term, b.node)}, Method: b.method, Limits: b.limits, Send: s.send, Random: rand.Uint64,
 		Log: b.log.With("epoch", term.Epoch), TrustedAreas: b.trusted(), RaiseEpoch: term.RaiseEpoch, Resign: resign,
 		Decided: observe,
 	})
@@ -76,6 +79,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	b.current, b.began = s, make(chan struct{})
 	b.mu.Unlock()
 
+	go archive.Keep(ctx, term, b.node, b.log)
 	go s.watch(b.replica.Watch(ctx, publish.OpenPrefix))
 	presence := rpc.Presence{Host: s.loop, Store: term, Epoch: term.Epoch}
 	s.loop.Run(func() {

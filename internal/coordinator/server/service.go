@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"tieline/internal/archive"
 	"tieline/internal/config"
 	"tieline/internal/controlroom"
 	"tieline/internal/coordinator"
@@ -75,13 +76,13 @@ type Service struct {
 // NewService returns a service that does nothing until its Handler is served and it is Run.
 func NewService(node *config.Node, r *replica.Replica, method coordinator.Method, log *slog.Logger) *Service {
 	startCounting()
-	ledger, limits := publish.Ledger{Store: store.Reconciled(r)}, coordinator.Limits(node.Limits)
+	ledger, limits := publish.Ledger{Store: archive.Behind(store.Reconciled(r), node)}, coordinator.Limits(node.Limits)
 	s := &Service{
 		node: node, replica: r,
 		desk:        coordinator.Desk{Ledger: ledger, Limits: limits, Now: time.Now, Random: rand.Uint64},
 		submissions: map[bool]*rpc.Lane{true: newSubmissionLane(), false: newSubmissionLane()},
 		border: &border{
-			replica: r, ledger: ledger, method: method, limits: limits, log: log,
+			node: node, replica: r, ledger: ledger, method: method, limits: limits, log: log,
 			trusted: node.Credentials.Areas, began: make(chan struct{}),
 		},
 	}

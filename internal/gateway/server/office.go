@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tieline/internal/archive"
 	"tieline/internal/config"
 	"tieline/internal/gateway"
 	pb "tieline/internal/gen/tieline/v1"
@@ -46,7 +47,7 @@ type session struct {
 func (o *office) lead(ctx context.Context, term *replica.Term) error {
 	loop, uplink := machine.NewLoop(ctx), o.coordinator.newUplink()
 	leader, err := gateway.NewLeader(ctx, gateway.Term{
-		Name: o.node.Area, Host: loop, Area: publish.Area{Store: term, Inquire: o.coordinator.inquire},
+		Name: o.node.Area, Host: loop, Area: publish.Area{Store: archive.Behind(term, o.node), Inquire: o.coordinator.inquire},
 		Send: uplink.send, Random: rand.Uint64, Log: o.log,
 	})
 	if err != nil {
@@ -54,6 +55,7 @@ func (o *office) lead(ctx context.Context, term *replica.Term) error {
 	}
 	o.current.Store(&session{loop, leader, uplink})
 	defer o.current.Store(nil)
+	go archive.Keep(ctx, term, o.node, o.log)
 	wait := uplink.attend(ctx, func(instruction *pb.Instruction) { loop.Do(func() { leader.Receive(instruction) }) })
 	defer wait()
 	presence := rpc.Presence{Host: loop, Store: term, Epoch: term.Epoch}

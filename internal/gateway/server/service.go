@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 
+	"tieline/internal/archive"
 	"tieline/internal/config"
 	"tieline/internal/gateway"
 	pb "tieline/internal/gen/tieline/v1"
@@ -51,7 +52,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 	coordinator := dialCoordinator(node, log)
 	return &Service{
 		node: node, replica: r,
-		area:   publish.Area{Store: store.Reconciled(r), Inquire: coordinator.inquire},
+		area:   publish.Area{Store: archive.Behind(store.Reconciled(r), node), Inquire: coordinator.inquire},
 		office: &office{node: node, coordinator: coordinator, log: log},
 	}
 }

@@ -13,7 +13,8 @@ const price = 30
 
 // Plan is what a toy worker confirms.
 type Plan struct {
-	Run string
+	Run         string
+	StartUnixMS int64 `json:",omitempty"`
 	// Data is the area's file and patch as the worker saw them.
 	Data    string
 	FlowsMW map[string][]float64
@@ -51,11 +52,13 @@ func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
 	case task.Kind == pb.Task_KIND_KEEP && (json.Unmarshal(inputs.BasePlanJson, &base) != nil || base.Data != data):
 		result.Answer.Status = pb.Answer_STATUS_NOT_CONFIRMED
 	case task.Kind == pb.Task_KIND_KEEP, task.Kind == pb.Task_KIND_CONFIRM:
-		plan := Plan{Run: job.Run, Data: data, FlowsMW: map[string][]float64{}}
+		plan := Plan{Run: job.Run, StartUnixMS: brief.StartUnixMs, Data: data, FlowsMW: map[string][]float64{}}
 		width := int(brief.Periods - brief.FromPeriod)
 		for row, tie := range brief.Ties {
 			mw := make([]float64, brief.FromPeriod)
-			copy(mw, base.FlowsMW[tie.Name])
+			if past := base.FlowsMW[tie.Name]; len(mw) > 0 && past != nil {
+				copy(mw, past[(brief.StartUnixMs-base.StartUnixMS)/brief.PeriodMs:])
+			}
 			for _, export := range task.TargetsMw[row*width:][:width] {
 				mw = append(mw, sign(inputs.Area, tie)*export)
 			}

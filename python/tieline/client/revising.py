@@ -16,11 +16,8 @@ from tieline.v1.border_pb2 import Brief
 
 def replace_file(gateway: Gateway, file: Source) -> int:
     """Loads a whole file, and returns its revision. Without `outages`, those in force stay."""
-    held = gateway.area()
-    if held.json:
-        file = keeping_outages(file, Source("the gateway's file", held.json))
-    _check(file, None, held.json or file.content)
-    return gateway.load_area(file.content, replaces=held.revision)
+    _check(file, None, gateway.area().json or file.content)
+    return load_keeping_outages(gateway, file.content)
 
 
 def patch_file(gateway: Gateway, patch: Source) -> int:
@@ -39,20 +36,20 @@ def load_patch(gateway: Gateway, scenario: str, patch: Source) -> int:
     return revision
 
 
-def keeping_outages(file: Source, earlier: Source) -> Source:
+def load_keeping_outages(gateway: Gateway, checked: bytes) -> int:
     """A new forecast must not put a broken unit back in service."""
-    if b'"outages"' not in earlier.content:
-        return file
-    new, old = file.decode(), earlier.decode()
-    same_periods, units = new.get("start") == old.get("start"), new.get("thermal_generators")
-    if "outages" in new or not isinstance(units, dict):
-        return file
-    kept = {
-        unit: outage
-        for unit, outage in old.get("outages", {}).items()
-        if unit in units and (same_periods or isinstance(outage["from"], str))
-    }
-    return Source(file.name, json.dumps(new | {"outages": kept}).encode()) if kept else file
+    held = gateway.area()
+    if b'"outages"' in held.json and "outages" not in (new := json.loads(checked)):
+        old = json.loads(held.json)
+        same_periods = new.get("start") == old.get("start")
+        kept = {
+            unit: outage
+            for unit, outage in old.get("outages", {}).items()
+            if unit in new.get("thermal_generators", {})
+            and (same_periods or isinstance(outage["from"], str))
+        }
+        checked = json.dumps(new | {"outages": kept}).encode() if kept else checked
+    return gateway.load_area(checked, replaces=held.revision)
 
 
 def _held(gateway: Gateway) -> tuple[int, Source]:

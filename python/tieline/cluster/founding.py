@@ -1,5 +1,6 @@
 """Making a new cluster's folder: what docs/runbook.md has each party do, done for all."""
 
+import os
 import secrets
 import shutil
 import subprocess
@@ -68,6 +69,7 @@ def _found_party(cluster: Cluster, area: str | None) -> Party:
 
 
 def _enrol(cluster: Cluster, party: Party, area: str | None, solver: str) -> None:
+    cluster.archive(area).mkdir(mode=0o700, parents=True, exist_ok=True)
     for node in cluster.nodes:
         if node.area == area:
             party.enrol(
@@ -83,7 +85,8 @@ def _settings(cluster: Cluster, node: Node, solver: str) -> dict[str, object]:
     if node.page:
         settings["page"] = {"listen": node.page, "url": f"http://{node.page}"}
     if node.role != "worker":
-        return settings | {"listen": {"api": node.api, "peer": node.peer}}
+        archive = {"dir": os.path.relpath(cluster.archive(node.area), node.folder)}
+        return settings | {"listen": {"api": node.api, "peer": node.peer}, "archive": archive}
     floors_s = cluster.settings.solve_floor_s
     floor_s = floors_s.get(node.area or "", floors_s.get("", 0.0))
     return settings | {"solver": solver or cluster.settings.solver, "solve_floor_s": floor_s}

@@ -231,51 +231,6 @@ func (x *Timetable) GetFollowed() *timestamppb.Timestamp {
 	return nil
 }
 
-// Archived is what a group stored for one version, by key.
-type Archived struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Values        map[string][]byte      `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Archived) Reset() {
-	*x = Archived{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Archived) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Archived) ProtoMessage() {}
-
-func (x *Archived) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Archived.ProtoReflect.Descriptor instead.
-func (*Archived) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Archived) GetValues() map[string][]byte {
-	if x != nil {
-		return x.Values
-	}
-	return nil
-}
-
 // Basis is what a later run needs from a version, besides its flows.
 type Basis struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -288,7 +243,7 @@ type Basis struct {
 
 func (x *Basis) Reset() {
 	*x = Basis{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +255,7 @@ func (x *Basis) String() string {
 func (*Basis) ProtoMessage() {}
 
 func (x *Basis) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +268,7 @@ func (x *Basis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Basis.ProtoReflect.Descriptor instead.
 func (*Basis) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Basis) GetGrid() *v1.Grid {
@@ -351,7 +306,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +318,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +331,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Proposal) GetKey() *v1.PlanKey {
@@ -427,7 +382,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +394,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +407,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Checkpoint) GetBaseVersion() uint64 {
@@ -488,7 +443,7 @@ type Login struct {
 
 func (x *Login) Reset() {
 	*x = Login{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +455,7 @@ func (x *Login) String() string {
 func (*Login) ProtoMessage() {}
 
 func (x *Login) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +468,7 @@ func (x *Login) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Login.ProtoReflect.Descriptor instead.
 func (*Login) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Login) GetCertificatesDer() [][]byte {
@@ -543,7 +498,7 @@ type Inputs struct {
 
 func (x *Inputs) Reset() {
 	*x = Inputs{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +510,7 @@ func (x *Inputs) String() string {
 func (*Inputs) ProtoMessage() {}
 
 func (x *Inputs) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +523,7 @@ func (x *Inputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inputs.ProtoReflect.Descriptor instead.
 func (*Inputs) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Inputs) GetAreaGzip() []byte {
@@ -608,7 +563,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +575,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +588,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Result) GetJob() string {
@@ -689,7 +644,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +656,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +669,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Prepared) GetHolding() *v1.Holding {
@@ -746,12 +701,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
-	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\x87\x01\n" +
-	"\bArchived\x12@\n" +
-	"\x06values\x18\x01 \x03(\v2(.tieline.records.v1.Archived.ValuesEntryR\x06values\x1a9\n" +
-	"\vValuesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"w\n" +
+	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"w\n" +
 	"\x05Basis\x12$\n" +
 	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12\x1d\n" +
 	"\n" +
@@ -800,55 +750,52 @@ func file_tieline_records_v1_records_proto_rawDescGZIP() []byte {
 	return file_tieline_records_v1_records_proto_rawDescData
 }
 
-var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*Counter)(nil),               // 0: tieline.records.v1.Counter
 	(*Presence)(nil),              // 1: tieline.records.v1.Presence
 	(*Run)(nil),                   // 2: tieline.records.v1.Run
 	(*Timetable)(nil),             // 3: tieline.records.v1.Timetable
-	(*Archived)(nil),              // 4: tieline.records.v1.Archived
-	(*Basis)(nil),                 // 5: tieline.records.v1.Basis
-	(*Proposal)(nil),              // 6: tieline.records.v1.Proposal
-	(*Checkpoint)(nil),            // 7: tieline.records.v1.Checkpoint
-	(*Login)(nil),                 // 8: tieline.records.v1.Login
-	(*Inputs)(nil),                // 9: tieline.records.v1.Inputs
-	(*Result)(nil),                // 10: tieline.records.v1.Result
-	(*Prepared)(nil),              // 11: tieline.records.v1.Prepared
-	nil,                           // 12: tieline.records.v1.Archived.ValuesEntry
-	(*v1.Run)(nil),                // 13: tieline.v1.Run
-	(*v1.PlanKey)(nil),            // 14: tieline.v1.PlanKey
-	(*v1.Timetable)(nil),          // 15: tieline.v1.Timetable
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*v1.Grid)(nil),               // 17: tieline.v1.Grid
-	(*v1.Price)(nil),              // 18: tieline.v1.Price
-	(*v1.Flow)(nil),               // 19: tieline.v1.Flow
-	(*v1.Progress)(nil),           // 20: tieline.v1.Progress
-	(*v1.Brief)(nil),              // 21: tieline.v1.Brief
-	(*v1.Answer)(nil),             // 22: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 23: tieline.v1.Holding
+	(*Basis)(nil),                 // 4: tieline.records.v1.Basis
+	(*Proposal)(nil),              // 5: tieline.records.v1.Proposal
+	(*Checkpoint)(nil),            // 6: tieline.records.v1.Checkpoint
+	(*Login)(nil),                 // 7: tieline.records.v1.Login
+	(*Inputs)(nil),                // 8: tieline.records.v1.Inputs
+	(*Result)(nil),                // 9: tieline.records.v1.Result
+	(*Prepared)(nil),              // 10: tieline.records.v1.Prepared
+	(*v1.Run)(nil),                // 11: tieline.v1.Run
+	(*v1.PlanKey)(nil),            // 12: tieline.v1.PlanKey
+	(*v1.Timetable)(nil),          // 13: tieline.v1.Timetable
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*v1.Grid)(nil),               // 15: tieline.v1.Grid
+	(*v1.Price)(nil),              // 16: tieline.v1.Price
+	(*v1.Flow)(nil),               // 17: tieline.v1.Flow
+	(*v1.Progress)(nil),           // 18: tieline.v1.Progress
+	(*v1.Brief)(nil),              // 19: tieline.v1.Brief
+	(*v1.Answer)(nil),             // 20: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 21: tieline.v1.Holding
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
-	13, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
-	14, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	15, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
-	16, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
-	12, // 4: tieline.records.v1.Archived.values:type_name -> tieline.records.v1.Archived.ValuesEntry
-	17, // 5: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	18, // 6: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	14, // 7: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	19, // 8: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
-	5,  // 9: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	20, // 10: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	20, // 11: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	16, // 12: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	21, // 13: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	22, // 14: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	23, // 15: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
+	12, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
+	13, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	14, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	15, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	16, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	12, // 6: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	17, // 7: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	4,  // 8: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
+	18, // 9: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	18, // 10: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	14, // 11: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	19, // 12: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	20, // 13: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	21, // 14: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
@@ -862,7 +809,7 @@ func file_tieline_records_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_records_v1_records_proto_rawDesc), len(file_tieline_records_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
