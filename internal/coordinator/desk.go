@@ -98,6 +98,9 @@ func (d Desk) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run
 		}
 	}
 	run, grid, err := d.draft(ctx, request, now)
+	if err == nil {
+		err = d.checkRoom(ctx, request) // The timetable's runs do not come this way.
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -109,9 +112,6 @@ func (d Desk) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.
 	grid, err := d.gridFor(ctx, request)
 	if err == nil {
 		grid, err = d.followLatest(ctx, request, grid)
-	}
-	if err == nil {
-		err = d.checkRoom(ctx, request)
 	}
 	if err == nil {
 		err = d.fixShape(ctx, request.Scenario, grid)
