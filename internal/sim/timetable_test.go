@@ -21,10 +21,11 @@ import (
 const (
 	onceASlot = "each slot is started or recorded as missed, exactly once"
 	// A day has three periods, and the horizon two days. A slot opens as each period begins.
-	period, day = time.Second, 3 * time.Second
+	period = 2 * storm
+	day    = 3 * period
 )
 
-var everySecond = &pb.Timetable{
+var everyPeriod = &pb.Timetable{
 	Day: durationpb.New(day), IntradayEvery: durationpb.New(period),
 	DayAheadCloses: durationpb.New(2 * period), DayAheadTakes: durationpb.New(period),
 }
@@ -67,12 +68,12 @@ func (w *world) startTimetable() {
 		tie.LimitMw = slices.Repeat(tie.LimitMw[:1], int(grid.Periods))
 		tie.ReverseLimitMw = tie.LimitMw
 	}
-	w.runFor(period/4 - w.now) // By every clock, the first slot is then the one at one second.
+	w.runFor(period/4 - w.now) // By every clock, the first slot is then that of period 1.
 	w.do(func() {
 		if err := w.desk(&process{}).LoadGrid(ctx, "", grid); err != nil {
 			panic(err)
 		}
-		w.setTimetable(everySecond)
+		w.setTimetable(everyPeriod)
 	})
 }
 
@@ -147,7 +148,7 @@ func (w *world) auditRolls() {
 	}
 }
 
-// simulateDays is simulate with a timetable and archives, through four storms and several rolls.
+// simulateDays is simulate with a timetable and archives, through a storm as each of seven slots opens.
 func simulateDays(seed uint64, planRestores func(*schedule), trace func(string, ...any)) *schedule {
 	s := newSchedule(seed, trace)
 	defer s.close()
@@ -156,9 +157,10 @@ func simulateDays(seed uint64, planRestores func(*schedule), trace func(string, 
 		s.elect(g, 0)
 	}
 	s.startTimetable()
-	for n := range 4 {
+	for n := range 7 {
+		s.runFor(time.Duration(n+1)*period - s.upTo(storm/4) - s.now)
 		s.planClients()
-		if n == 2 {
+		if n == 4 {
 			s.planFaults(planRestores)
 		} else {
 			s.planFaults(func(*schedule) {})
@@ -170,9 +172,9 @@ func simulateDays(seed uint64, planRestores func(*schedule), trace func(string, 
 			})
 		}
 		s.runFor(storm)
+		s.weather, s.onStep, s.restore = weather{}, nil, func() {}
 	}
-	s.weather, s.onStep, s.restore = weather{}, nil, func() {}
-	s.runFor(max(s.coordinator.downUntil-s.now, 0) + 2*day)
+	s.runFor(max(s.coordinator.downUntil-s.now, 0) + day)
 	for _, submitted := range s.submissions {
 		s.await(submitted)
 	}
@@ -183,7 +185,7 @@ func simulateDays(seed uint64, planRestores func(*schedule), trace func(string, 
 }
 
 func TestSchedulesWithATimetable(t *testing.T) {
-	simulateAll(t, *schedules/20, simulateDays, seldomRestore)
+	simulateAll(t, *schedules/25, simulateDays, seldomRestore)
 }
 
 func states(slots []*pb.Slot) string {
@@ -211,7 +213,7 @@ func TestALeaderIsReplacedAsItStartsASlot(t *testing.T) {
 			s := newStory(t, 1)
 			s.startTimetable()
 			s.until(at, s.usurpFor(200*ms))
-			s.runTo(3500 * ms)
+			s.runTo(3*period + storm)
 			s.wantSlots("CCC")
 		})
 	}
@@ -220,11 +222,11 @@ func TestALeaderIsReplacedAsItStartsASlot(t *testing.T) {
 func TestSlotsAreMissedWithoutAMajorityAndRefusedWithoutAnArea(t *testing.T) {
 	s := newStory(t, 1)
 	s.startTimetable()
-	s.runTo(1800 * ms)
-	s.loseMajority(s.coordinator, 2300*ms)
-	s.runTo(4900 * ms)
-	s.cutOff(s.west, time.Second, time.Second)
-	s.runTo(6500 * ms)
+	s.runTo(period + storm)
+	s.loseMajority(s.coordinator, 2*period+storm+500*ms)
+	s.runTo(5*period - 100*ms)
+	s.cutOff(s.west, period, period)
+	s.runTo(6*period + storm)
 	if refused := s.wantSlots("CMMCRC")[4]; refused.Version != 2 || !strings.Contains(refused.Reason, "west") {
 		t.Errorf("the slot should name the version kept and the area at fault: %v", refused)
 	}

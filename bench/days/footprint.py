@@ -1,0 +1,55 @@
+"""The memory and the disk that a cluster takes."""
+
+import json
+import re
+from contextlib import suppress
+from pathlib import Path
+from urllib.request import ProxyHandler, Request, build_opener
+
+import psutil
+from tieline.cluster import Cluster, processes
+from tieline.cluster.layout import Node
+
+from bench.days.actors import is_spared
+
+
+def footprint_mb(cluster: Cluster) -> dict[str, float]:
+    """Of the nodes that are never killed: the largest of each role, a worker with its solvers."""
+    sizes: dict[str, int] = {}
+
+    def note(name: str, size: int) -> None:
+        sizes[name] = max(sizes.get(name, 0), size)
+
+    spared = [node for node in cluster.nodes if is_spared(node)]
+    for name, process in processes.find(spared).items():
+        node = cluster.node(name)
+        with suppress(psutil.Error):
+            family = [process, *process.children(recursive=True)]
+            note(f"{node.role} memory", sum(member.memory_info().rss for member in family))
+        if node.role != "worker":
+            note(f"{node.role} disk", _size(node.data_dir))
+            with suppress(OSError):  # it may be paused
+                note(f"{node.role} store in use", _store_in_use(node))
+            note(f"{node.role} archive", _size(cluster.archive(node.area)))
+    return {name: round(size / 1e6, 1) for name, size in sorted(sizes.items())}
+
+
+def _store_in_use(node: Node) -> int:
+    token = (
+        node.folder / json.loads(node.config.read_bytes())["monitor"]["token_file"]
+    ).read_text()
+    request = Request(
+        f"http://{node.monitor}/metrics", headers={"Authorization": f"Bearer {token.strip()}"}
+    )
+    with build_opener(ProxyHandler({})).open(request, timeout=5) as reply:
+        return int(
+            float(re.findall(rb"\netcd_mvcc_db_total_size_in_use_in_bytes (.*)", reply.read())[0])
+        )
+
+
+def _size(folder: Path) -> int:
+    total = 0
+    for path in folder.rglob("*"):
+        with suppress(FileNotFoundError):
+            total += path.stat().st_size
+    return total
