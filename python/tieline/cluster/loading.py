@@ -138,9 +138,14 @@ def _is_loaded(cluster: Cluster, scenario: str) -> bool:
 
 
 def _load_areas(cluster: Cluster, contents: dict[str, bytes], scenario: str = "") -> None:
-    ask_gateways(
-        cluster.access(), cluster.areas, lambda gate, area: gate.load_area(contents[area], scenario)
-    )
+    from tieline.client.revising import load_keeping_outages
+
+    def load(gateway: Gateway, area: str) -> int:
+        if scenario:
+            return gateway.load_area(contents[area], scenario)
+        return load_keeping_outages(gateway, contents[area])
+
+    ask_gateways(cluster.access(), cluster.areas, load)
 
 
 def _digest(study: Path, scenario: str | None = None) -> str:
