@@ -27,7 +27,8 @@ def random_programme(rng: np.random.Generator) -> Separable:
     kinks, slopes = (np.sort(rng.integers(-5, 6, (count, n))).astype(np.float64) for n in (4, 5))
     curves = Curves.table(kinks, slopes * rng.integers(2, size=(count, 1)), lower, upper, 0)
     feasible = np.clip(rng.normal(0, 3, count).round(), lower, upper)
-    return Separable(curves, matrix, matrix.times(feasible), others + np.arange(rows))
+    metric = rng.choice([1e-7, 0.01, 1], rows)
+    return Separable(curves, matrix, matrix.times(feasible), others + np.arange(rows), metric)
 
 
 def minimise_from_anywhere(programme: Separable, rng: np.random.Generator) -> Vertex:

@@ -22,3 +22,8 @@ def compiled(function: _Function) -> _Function:
 def helper(function: _Function) -> _Function:
     """Compile a function that only compiled code calls."""
     return register_jitable(**_OPTIONS)(function)
+
+
+def summing_helper(function: _Function) -> _Function:
+    """Compile a helper that may add in any order, and so several numbers at once."""
+    return register_jitable(fastmath={"reassoc"}, **_OPTIONS)(function)

@@ -60,7 +60,8 @@ class Coupling:
     def programme(self, supply_mw: Floats) -> Separable:
         """Return the programme that is left when the units give this much."""
         rhs = -self.feed.times(supply_mw)
-        return Separable(self._curves, self._matrix, rhs, len(self._sources) + np.arange(len(rhs)))
+        slacks = len(self._sources) + np.arange(len(rhs))
+        return Separable(self._curves, self._matrix, rhs, slacks, self._metric)
 
     def move_to(self, vertex: Vertex) -> None:
         """Adopt a solution, without the negative reserve prices that rounding can leave."""
@@ -164,6 +165,7 @@ class Coupling:
             *(block.moved(down=2 * periods) for block in sources.own_rows),
             Block.filled(rows, len(sources) + rows, -1),
         )
+        self._metric = np.append(np.ones(self._first_line), self._lines.mean_square_factors())
 
     def _assemble_curves(self) -> None:
         lines = self._lines.curves(self._shortfall_price, self._ample_mw)

@@ -14,7 +14,7 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from tieline.arrays import Bools, Floats, Ints
-from tieline.solvers.columns.compiled import compiled, helper
+from tieline.solvers.columns.compiled import compiled, helper, summing_helper
 from tieline.solvers.columns.factors import Etas, Factoriser, Factors
 from tieline.solvers.columns.last_resort import solve_with_highs
 from tieline.solvers.columns.separable import Separable, Vertex
@@ -25,8 +25,10 @@ _MOST_UPDATES = 100
 _ROUNDING = 1e-13
 _FEASIBLE = 1e-9  # a variable may leave its segment by this much of its range, counted as 1 to 100
 _PERTURBATION = 1e-5  # in units of money, over a variable's whole range
+_LEAST_NOISE, _MOST_NOISE = 1e-13, 1e-7  # in a price, relative to the terms that add up to it
 _LEAST_PIVOT, _PIVOT_THRESHOLD = 1e-9, 1e-5
-_LEAST_WEIGHT = 1e-8
+_LEAST_WEIGHT = 1e-10
+_WEIGHT_ERROR = 4  # a weight that is too low by less than this factor may decide a pivot
 
 
 class _Segments(NamedTuple):
@@ -51,8 +53,11 @@ class _Variables(NamedTuple):
 
 
 class _Rows(NamedTuple):
-    """The basic variables, side by side."""
+    """The basic variables, side by side, and working space."""
 
+    metric: Floats
+    is_suspect: Bools  # of lying outside its segment
+    suspects: Ints  # those rows; the last element counts them
     listed: Indices  # where a vector is not zero
     value: Floats
     lower: Floats
@@ -61,6 +66,16 @@ class _Rows(NamedTuple):
     dual: Floats
     inverse: Floats  # the leaving variable's row of the inverse
     column: Floats
+
+    @classmethod
+    def sized(cls, metric: Floats) -> Self:
+        size = len(metric)
+        lists = (
+            np.empty(size, np.bool_),
+            np.empty(size + 2, np.int64),
+            np.empty(size + 1, np.uint32),
+        )
+        return cls(metric, *lists, *np.empty((7, size)))
 
 
 class _Search(NamedTuple):
@@ -87,7 +102,7 @@ def minimise(
     first, at = np.append(curves.first, len(curves.slope)), np.empty(len(basic), np.int64)
     segments = _Segments(first, curves.start, curves.end, curves.slope, curves.slope.copy(), at)
     variables = _Variables(basic.copy(), values.copy(), prices.copy(), *np.empty((4, len(basic))))
-    by_row = _Rows(np.empty(size + 1, np.uint32), *np.empty((7, size)))
+    by_row = _Rows.sized(programme.metric)
     search = _Search.sized(len(basic), len(curves.slope))
     updates = Etas.sized(_MOST_UPDATES, len(columns.value) + 2 * size)
     rows = columns.transposed()
@@ -95,16 +110,20 @@ def minimise(
 
     factors = factoriser.factorise(variables.basic)
     _place(segments, variables, money_unit)
-    pivots_left = _MOST_PIVOTS_A_ROW * size
-    while pivots_left > 0:
-        is_optimal, pivots = _iterate(
-            columns, rows, factors, updates, segments, variables, by_row, search, programme.rhs
+    _guess_weights(columns, programme.metric, variables.weight)
+    pivots_left, noise = _MOST_PIVOTS_A_ROW * size, _LEAST_NOISE
+    while pivots_left > 0 and noise <= _MOST_NOISE:
+        _find_prices(columns, factors, segments, variables, by_row.dual, noise)
+        _find_values(columns, factors, segments, variables, by_row, programme.rhs)
+        is_feasible, pivots = _iterate(
+            columns, rows, factors, updates, segments, variables, by_row, search
         )
-        if is_optimal:
+        if is_feasible and pivots == 0:
             return Vertex(variables.value, variables.basic, by_row.dual)
         if pivots == 0:
             break
-        pivots_left -= pivots
+        # Fresh factors must confirm an optimum. If they keep undoing it, rounding is to blame.
+        pivots_left, noise = pivots_left - pivots, noise * (10 if is_feasible else 1)
         factors = factoriser.factorise(variables.basic)
     return solve_with_highs(programme, money_unit)
 
@@ -128,8 +147,18 @@ def _place(segments: _Segments, variables: _Variables, money_unit: float) -> Non
             slope[segment] -= nudge
         for segment in range(at + is_basic, stop):
             slope[segment] += nudge
-        segments.at[j], variables.weight[j] = at, _LEAST_WEIGHT
+        segments.at[j] = at
         variables.slack[j] = _FEASIBLE * min(extent, 100.0)
+
+
+@compiled
+def _guess_weights(columns: Sparse, metric: Floats, weight: Floats) -> None:
+    """A column times its row of the inverse is 1, so their norms multiply to 1 at least."""
+    for j in range(len(weight)):
+        norm = 0.0
+        for e in range(columns.start[j], columns.start[j + 1]):
+            norm += columns.value[e] ** 2 / metric[columns.row[e]]
+        weight[j] = max(_WEIGHT_ERROR / max(norm, 1.0), _LEAST_WEIGHT)
 
 
 @compiled
@@ -142,13 +171,10 @@ def _iterate(
     variables: _Variables,
     by_row: _Rows,
     search: _Search,
-    rhs: Floats,
 ) -> tuple[bool, int]:
-    """Pivot while the factors are fresh enough. Say if no pivot was needed, and count them."""
+    """Pivot while the factors are fresh enough. Say if that reached an optimum, and count."""
     updates.size[0] = updates.start[0] = 0
-    _find_prices(columns, factors, segments, variables, by_row.dual)
-    _find_values(columns, factors, segments, variables, by_row, rhs)
-    row, pivots, size = 0, 0, len(rhs)
+    row, pivots, size = 0, 0, len(by_row.value)
     while pivots < 4 * _MOST_UPDATES:
         row = _choose_row(factors, updates, by_row)
         if row < 0:
@@ -176,12 +202,17 @@ def _iterate(
         variables.value[j] = min(max(by_row.value[i], segments.start[at]), segments.end[at])
         variables.weight[j], by_row.dual[i] = by_row.weight[i], segments.true_slope[at]
     _apply(factors.transposed, by_row.dual)
-    return row < 0 and pivots == 0, pivots
+    return row < 0, pivots
 
 
-@helper
+@compiled
 def _find_prices(
-    columns: Sparse, factors: Factors, segments: _Segments, variables: _Variables, duals: Floats
+    columns: Sparse,
+    factors: Factors,
+    segments: _Segments,
+    variables: _Variables,
+    duals: Floats,
+    noise: float,
 ) -> None:
     """Price every variable from scratch, and move the nonbasic ones to where they belong."""
     slope = segments.slope
@@ -196,15 +227,15 @@ def _find_prices(
             price, size = price + term, size + abs(term)
         variables.price[j] = price
         if not variables.basic[j]:
-            at, noise = segments.at[j], 10 * _ROUNDING * size
-            while at < segments.first[j + 1] and slope[at] < price - noise:
+            at = segments.at[j]
+            while at < segments.first[j + 1] and slope[at] < price - noise * size:
                 at += 1
-            while at > segments.first[j] and slope[at - 1] > price + noise:
+            while at > segments.first[j] and slope[at - 1] > price + noise * size:
                 at -= 1
             _rest(segments, variables, j, at)
 
 
-@helper
+@compiled
 def _find_values(
     columns: Sparse,
     factors: Factors,
@@ -216,6 +247,8 @@ def _find_values(
     for i, j in enumerate(factors.variable):
         _enter(segments, variables, by_row, j, i, segments.at[j])
         by_row.value[i], by_row.weight[i] = rhs[i], variables.weight[j]
+        by_row.is_suspect[i], by_row.suspects[i] = True, i
+    by_row.suspects[-1] = len(rhs)
     for j in range(len(variables.basic)):
         if not variables.basic[j] and variables.value[j] != 0:
             _add_column(columns, j, -variables.value[j], by_row.value)
@@ -249,13 +282,9 @@ def _choose_row(factors: Factors, updates: Etas, by_row: _Rows) -> int:
 
     Weights start too low, and are corrected only when they would decide the choice.
     """
-    value, lower, upper, weight = by_row.value, by_row.lower, by_row.upper, by_row.weight
+    weight = by_row.weight
     while True:
-        row, steepest = -1, 0.0
-        for i in range(len(value)):
-            miss = max(value[i] - upper[i], lower[i] - value[i])
-            if miss * abs(miss) > steepest * weight[i]:
-                row, steepest = i, miss * miss / weight[i]
+        row = _steepest_suspect(by_row)
         if row < 0:
             return row
         inverse = by_row.inverse
@@ -263,12 +292,37 @@ def _choose_row(factors: Factors, updates: Etas, by_row: _Rows) -> int:
         inverse[row] = 1.0
         _apply_transposed(updates, inverse)
         _apply(factors.transposed, inverse)
-        assumed, norm = weight[row], 0.0
-        for i in by_row.listed[: _list_nonzeros(inverse, by_row.listed)]:
-            norm += inverse[i] ** 2
-        weight[row] = max(norm, _LEAST_WEIGHT)
-        if not weight[row] > 4 * assumed:
+        assumed = weight[row]
+        weight[row] = max(_squared_norm(inverse, by_row.metric), _LEAST_WEIGHT)
+        if not weight[row] > _WEIGHT_ERROR * assumed:
             return row
+
+
+@helper
+def _steepest_suspect(by_row: _Rows) -> int:
+    """Clear the suspects that lie on their segments, and return the worst of the rest, or -1."""
+    row, steepest, count = -1, 0.0, 0
+    for i in by_row.suspects[: by_row.suspects[-1]]:
+        miss = max(by_row.value[i] - by_row.upper[i], by_row.lower[i] - by_row.value[i], 0.0)
+        by_row.suspects[count], by_row.is_suspect[i] = i, miss > 0
+        count += miss > 0
+        if miss * miss > steepest * by_row.weight[i]:
+            row, steepest = i, miss * miss / by_row.weight[i]
+    by_row.suspects[-1] = count
+    return row
+
+
+@helper
+def _move_values(by_row: _Rows, multiple: float) -> int:
+    """Take a multiple of the column from the basic values. Count the rows, which are listed."""
+    moved, count = _list_nonzeros(by_row.column, by_row.listed), by_row.suspects[-1]
+    for i in by_row.listed[:moved]:
+        by_row.value[i] -= multiple * by_row.column[i]
+        by_row.suspects[count] = i
+        count += not by_row.is_suspect[i]
+        by_row.is_suspect[i] = True
+    by_row.suspects[-1] = count
+    return moved
 
 
 @helper
@@ -357,9 +411,8 @@ def _pivot(
     if has_moved:
         _apply(factors.forward, column)
         _apply(updates, column)
-        for i in range(len(column)):
-            by_row.value[i] -= column[i]
-            column[i] = 0.0
+        _move_values(by_row, 1.0)
+        _clear(column)
     _enter(segments, variables, by_row, entering, row, segment)
     if entering == leaving:
         return True
@@ -380,14 +433,15 @@ def _pivot(
 def _exchange(factors: Factors, updates: Etas, by_row: _Rows, row: int, change: float) -> None:
     """Bring the entering column into the inverse, the weights and the values."""
     column, overlap, weight = by_row.column, by_row.inverse, by_row.weight
+    for i in range(len(overlap)):
+        overlap[i] *= by_row.metric[i]
     _apply(factors.forward, overlap)
     _apply(updates, overlap)
     step, scale = updates.size[0], 1 / column[row]
     end, column[row] = np.int64(updates.start[step]), 0.0
-    for i in by_row.listed[: _list_nonzeros(column, by_row.listed)]:
+    for i in by_row.listed[: _move_values(by_row, change)]:
         ratio = column[i] * scale
         weight[i] = max(weight[i] + ratio * (ratio * weight[row] - 2 * overlap[i]), _LEAST_WEIGHT)
-        by_row.value[i] -= change * column[i]
         updates.target[end], updates.value[end] = i, column[i]
         end += 1
     weight[row] = max(weight[row] * scale**2, _LEAST_WEIGHT)
@@ -405,7 +459,7 @@ def _apply(etas: Etas, vector: Floats) -> None:
                 vector[etas.target[e]] -= multiple * etas.value[e]
 
 
-@helper
+@summing_helper
 def _apply_transposed(etas: Etas, vector: Floats) -> None:
     for step in range(etas.size[0] - 1, -1, -1):
         total = 0.0
@@ -427,6 +481,14 @@ def _list_nonzeros(vector: Floats, listed: Indices) -> int:
         listed[count] = i
         count += abs(vector[i]) > _ROUNDING
     return count
+
+
+@summing_helper
+def _squared_norm(vector: Floats, metric: Floats) -> float:
+    total = 0.0
+    for i in range(len(vector)):
+        total += metric[i] * vector[i] * vector[i]
+    return total
 
 
 @helper

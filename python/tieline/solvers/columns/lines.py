@@ -45,6 +45,9 @@ class WatchedLines:
         place = bus * self.all_limits_mw.shape[1] + self.period[row]
         return Block(row, place, self.factors[self.line[row], bus])
 
+    def mean_square_factors(self) -> Floats:
+        return np.asarray((self.factors[self.line] ** 2).mean(axis=1))
+
     def curves(self, shortfall_price: float, ample_mw: float) -> Curves:
         slopes = _OVERLOAD_IN_SHORTFALLS * shortfall_price * np.array([-1, 0, 1])
         return Curves.table(np.outer(self.limit_mw, [-1, 1]), slopes, -ample_mw, ample_mw, 0)

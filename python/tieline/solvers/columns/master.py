@@ -23,6 +23,7 @@ from tieline.solvers.columns.sparse import Block, Sparse
 _IDLE_PASSES = 8  # without flow, after which an arc is dropped
 _ROUNDING_MW = 1e-9
 _ROUNDING_FLOW = 1e-11
+_FLOW_METRIC = 1e-7  # the dual of a row of the graph moves no price, so it counts for little
 _INERTIA = 1e-7  # in units of money: among equal paths, the one with the flow is best
 
 
@@ -130,6 +131,7 @@ class Master:
             base.matrix.beside(chains),
             np.append(base.rhs, inflow),
             np.append(base.slacks, variables + first_exits),
+            np.append(base.metric, np.full(len(inflow), _FLOW_METRIC)),
         )
 
     def _changes(self, graph: Graph, places: int) -> Block:

@@ -15,6 +15,9 @@ class Separable:
     matrix: Sparse
     rhs: Floats
     slacks: Ints  # a variable for each row; together they are a basis
+    # [row]: the mean square of what its dual does to the price of a MW. Measuring the simplex's
+    # steps in prices, not in duals, halves their number.
+    metric: Floats
 
 
 @dataclass(frozen=True)
