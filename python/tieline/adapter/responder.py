@@ -124,7 +124,8 @@ class OwnResponder:
         plan, reply = self._model.plan(answer), self._offer(terms, state, answer)
         verdict = validate(self._inputs, plan)
         if verdict.violations or verdict.cost is None:
-            reply.answer.status = Answer.STATUS_NOT_CONFIRMED
+            # The solver called it feasible, so other targets would not help.
+            reply.answer.status = Answer.STATUS_SOLVER_FAILED
             reply.failure = "\n".join(map(str, verdict.violations))
         else:
             confirmed = replace(state, cost=verdict.cost, exports_mw=answer.exports_mw)

@@ -1,0 +1,75 @@
+"""From a `pypsa.Network` to an area's file."""
+
+import json
+from collections.abc import Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from tieline.adapter import Area
+from tieline.adapter.pypsa.file import COMPONENTS, NetworkFile
+from tieline.study import InputError
+from tieline.study.documents import Source, parse, write_whole
+
+if TYPE_CHECKING:
+    import pypsa
+
+# These have no effect on a linear dispatch of fixed capacities.
+_IDLE = frozenset({
+    "b", "build_year", "capital_cost", "carrier", "control", "discount_rate", "e_nom_max",
+    "e_nom_min", "fom_cost", "g", "length", "lifetime", "location", "num_parallel",
+    "overnight_cost", "p_nom_max", "p_nom_min", "q_set", "r", "s_nom_max", "s_nom_min",
+    "terrain_factor", "type", "unit", "v_mag_pu_max", "v_mag_pu_min", "v_mag_pu_set", "weight",
+})  # fmt: skip
+_ALSO_IDLE = {"buses": {"x", "y"}, "generators": {"efficiency"}}
+
+
+def write_area(network: "pypsa.Network", path: Path | str, tie_bus: Mapping[str, str]) -> None:
+    """Write a network, whose snapshots are the grid's periods, with the bus of each tie.
+
+    It raises InputError, and writes nothing, if the network uses what the adapter cannot check.
+    """
+    network = network.copy()
+    network.calculate_dependent_values()  # a standard type gives a line its reactance
+    hours = np.unique(network.snapshot_weightings[["objective", "stores"]])
+    dc_buses = network.buses.index[network.buses.carrier == "DC"]
+    for field, used in {
+        "global_constraints": not network.global_constraints.empty,
+        "investment_periods": network.has_periods,
+        "scenarios": network.has_scenarios,
+        "processes": not network.processes.empty,
+        "snapshot_weightings that differ": len(hours) > 1,
+        "lines between DC buses": network.lines.bus0.isin(dc_buses).any(),
+        "piecewise curves": any(
+            not curves.empty for c in network.components for curves in c.piecewise.values()
+        ),
+    }.items():
+        if used:
+            raise InputError(str(path), field, "are not supported")
+
+    document = {"solver": "pypsa", "snapshot_hours": float(hours[0]), "tie_bus": dict(tie_bus)}
+    document |= {kind: _members(network, kind) for kind in COMPONENTS}
+    source = Source(str(path), json.dumps(document).encode())
+    periods = len(network.snapshots)
+    parse(lambda file: NetworkFile.read(Area(file, [*tie_bus], periods, 0, hours[0], {})), source)
+    write_whole(Path(path), source.content)
+
+
+def _members(network: "pypsa.Network", kind: str) -> dict[str, dict[str, Any]]:
+    """The active members of one list, each with the inputs that differ from PyPSA's defaults."""
+    components = network.components[COMPONENTS[kind]]
+    static, defaults = components.static, components.defaults
+    inputs = defaults.default[defaults.status.str.startswith("Input")]
+    ignored = [*_IDLE, *_ALSO_IDLE.get(kind, ()), "name"]
+    members: dict[str, dict[str, Any]] = {
+        name: {} for name in (static.index[static.active] if "active" in static else static.index)
+    }
+    for attribute, default in inputs.drop(ignored, errors="ignore").items():
+        varying = components.dynamic.get(attribute, {})
+        for name, member in members.items():
+            values = np.asarray(varying[name] if name in varying else static.at[name, attribute])
+            unset = values != values  # NaN
+            if not ((values == default) | unset & (default != default)).all():
+                member[attribute] = np.where(unset, np.array(None), values).tolist()
+    return members

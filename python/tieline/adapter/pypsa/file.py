@@ -1,0 +1,197 @@
+"""A PyPSA network as an area's file: PyPSA's own lists, attribute names, units and defaults.
+
+It has only what `rules.py` can check. Any other attribute is refused, never dropped in silence.
+"""
+
+from collections.abc import Iterator
+from typing import Annotated, Any, Literal, Self
+
+import numpy as np
+from pydantic import (
+    AfterValidator,
+    ConfigDict,
+    Field,
+    PlainValidator,
+    TypeAdapter,
+    ValidationInfo,
+    model_validator,
+)
+
+from tieline.adapter import Area
+from tieline.arrays import Floats
+from tieline.study.errors import FieldError
+from tieline.study.fields import Amount, AmountSeries, Count, Flag, Model, Name, Number, Series
+
+_SERIES: TypeAdapter[Floats] = TypeAdapter(Series)
+
+
+def _open(series: Floats, info: ValidationInfo) -> Floats:
+    assert info.context
+    return series[info.context["from_period"] :]
+
+
+def _with_gaps(value: Any, info: ValidationInfo) -> Floats:
+    """A series in which null, PyPSA's NaN, means that nothing is asked."""
+    gaps = np.equal(np.array(value, dtype=object), np.array(None))
+    filled = np.where(gaps, 0, np.array(value, dtype=object)).tolist()
+    return np.where(gaps, np.nan, _SERIES.validate_python(filled, context=info.context))
+
+
+def _positive(series: Floats) -> Floats:
+    if (series <= 0).any():
+        raise FieldError("must be above 0")
+    return series
+
+
+# The file has the whole horizon. Once read, each of these has the open periods.
+Values = Annotated[Series, AfterValidator(_open)]
+Amounts = Annotated[AmountSeries, AfterValidator(_open)]
+Efficiencies = Annotated[Amounts, AfterValidator(_positive)]
+Optional = Annotated[Floats, PlainValidator(_with_gaps), AfterValidator(_open)]
+Positive = Annotated[Number, Field(gt=0)]
+
+
+def _default(value: float | None) -> Any:
+    return Field(default=value, validate_default=True)
+
+
+class Component(Model):
+    model_config = Model.model_config | ConfigDict(extra="forbid")
+
+
+class Bus(Component):
+    v_nom: Positive = 1
+
+
+class Load(Component):
+    bus: str
+    p_set: Values = _default(0)
+
+
+class Generator(Component):
+    bus: str
+    p_nom: Amount = 0
+    p_min_pu: Values = _default(0)
+    p_max_pu: Values = _default(1)
+    p_init: Number | None = None
+    marginal_cost: Values = _default(0)
+    ramp_limit_up: Optional = _default(None)
+    ramp_limit_down: Optional = _default(None)
+    committable: Flag = False
+    start_up_cost: Amounts = _default(0)
+    shut_down_cost: Amounts = _default(0)
+    stand_by_cost: Values = _default(0)
+    min_up_time: Count = 0
+    min_down_time: Count = 0
+    up_time_before: Count = 1
+    down_time_before: Count = 0
+    ramp_limit_start_up: Amount | None = None
+    ramp_limit_shut_down: Amount | None = None
+
+
+class StorageUnit(Component):
+    bus: str
+    p_nom: Amount = 0
+    p_min_pu: Values = _default(-1)
+    p_max_pu: Values = _default(1)
+    max_hours: Amount = 1
+    efficiency_store: Efficiencies = _default(1)
+    efficiency_dispatch: Efficiencies = _default(1)
+    standing_loss: Amounts = _default(0)
+    inflow: Amounts = _default(0)
+    state_of_charge_initial: Amount = 0
+    state_of_charge_set: Optional = _default(None)
+    marginal_cost: Values = _default(0)
+    marginal_cost_storage: Values = _default(0)
+    spill_cost: Values = _default(0)
+
+
+class Store(Component):
+    bus: str
+    e_nom: Amount = 0
+    e_min_pu: Values = _default(0)
+    e_max_pu: Values = _default(1)
+    e_initial: Number = 0
+    e_set: Optional = _default(None)
+    standing_loss: Amounts = _default(0)
+    marginal_cost: Values = _default(0)
+    marginal_cost_storage: Values = _default(0)
+
+
+class Line(Component):
+    """A line, with `x` in ohms, or a transformer, with `x` per unit of its `s_nom`."""
+
+    bus0: str
+    bus1: str
+    x: Positive
+    s_nom: Positive
+    s_max_pu: Amounts = _default(1)
+
+
+class Link(Component):
+    bus0: str
+    bus1: str
+    p_nom: Amount = 0
+    p_min_pu: Values = _default(0)
+    p_max_pu: Values = _default(1)
+    efficiency: Values = _default(1)
+    marginal_cost: Values = _default(0)
+
+
+# PyPSA's name for the members of each list.
+COMPONENTS = {
+    "buses": "Bus",
+    "loads": "Load",
+    "generators": "Generator",
+    "storage_units": "StorageUnit",
+    "stores": "Store",
+    "lines": "Line",
+    "transformers": "Transformer",
+    "links": "Link",
+}
+
+
+class NetworkFile(Component):
+    """The whole file."""
+
+    solver: Literal["pypsa"]
+    snapshot_hours: Positive = 1
+    tie_bus: dict[str, str] = Field(default_factory=dict)
+    # Each search for commitments ends at this proven relative gap, or after this time.
+    mip_gap: Amount = 1e-4
+    time_limit_s: Positive = 10
+
+    buses: dict[Name, Bus] = Field(min_length=1)
+    loads: dict[Name, Load] = Field(default_factory=dict)
+    generators: dict[Name, Generator] = Field(default_factory=dict)
+    storage_units: dict[Name, StorageUnit] = Field(default_factory=dict)
+    stores: dict[Name, Store] = Field(default_factory=dict)
+    lines: dict[Name, Line] = Field(default_factory=dict)
+    transformers: dict[Name, Line] = Field(default_factory=dict)
+    links: dict[Name, Link] = Field(default_factory=dict)
+
+    @classmethod
+    def read(cls, area: Area) -> Self:
+        context = {"periods": area.from_period + area.periods, "from_period": area.from_period}
+        file = cls.model_validate(area.file, context=context)
+        if abs(file.snapshot_hours - area.period_hours) > 1e-6:
+            reason = f"is {file.snapshot_hours:g}, but a period has {area.period_hours:g} hours"
+            raise FieldError(reason, "snapshot_hours")
+        for tie in area.ties:
+            if file.tie_bus.get(tie) not in file.buses:
+                raise FieldError("must name one of the buses", "tie_bus", tie)
+        return file
+
+    def components(self) -> Iterator[tuple[str, str, Component]]:
+        """Each one, after its list and its name."""
+        for kind in COMPONENTS:
+            for name, component in getattr(self, kind).items():
+                yield kind, name, component
+
+    @model_validator(mode="after")
+    def _check_buses(self) -> Self:
+        for kind, name, component in self.components():
+            for field, bus in component:
+                if field in ("bus", "bus0", "bus1") and bus not in self.buses:
+                    raise FieldError(f"{bus!r} is not one of the buses", kind, name, field)
+        return self

@@ -1,0 +1,187 @@
+"""PyPSA's rules and costs, as its documentation states them, applied to a finished dispatch.
+
+This uses neither PyPSA nor a solver, so a mistake in building the model cannot hide here.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from tieline.adapter import Area, Dispatch
+from tieline.adapter.pypsa.file import Generator, NetworkFile, StorageUnit, Store
+from tieline.area.validator.findings import TOLERANCE_MW
+from tieline.arrays import Floats
+
+Excesses = Iterator[tuple[str, Floats]]
+"""What would be wrong, and by how much in each period. Zero, less or NaN is right."""
+
+
+class Rules:
+    """Checks and prices one dispatch."""
+
+    def __init__(self, area: Area, file: NetworkFile, dispatch: Dispatch) -> None:
+        self._area, self._file, self._dispatch = area, file, dispatch
+        self._plan, self._hours = dispatch.plan, file.snapshot_hours
+
+    def violations(self) -> Iterator[str]:
+        for fault, excess in self._excesses():
+            for period in np.flatnonzero(excess > TOLERANCE_MW)[:1]:
+                yield f"{fault} by {excess[period]:.4f} in period {self._area.from_period + period}"
+
+    def cost(self) -> float:
+        file, plan = self._file, self._plan
+        hourly = once = np.zeros(self._area.periods)
+        for name, generator in file.generators.items():
+            hourly = hourly + generator.marginal_cost * plan[f"generators/{name}/p"]
+            if generator.committable:
+                switches = np.diff(self._status(name, generator))[-self._area.periods :]
+                hourly = hourly + generator.stand_by_cost * plan[f"generators/{name}/status"]
+                once = once + generator.start_up_cost * (switches > 0)
+                once = once + generator.shut_down_cost * (switches < 0)
+        for name, unit in file.storage_units.items():
+            hourly = hourly + (
+                unit.marginal_cost * plan[f"storage_units/{name}/p_dispatch"]
+                + unit.marginal_cost_storage * plan[f"storage_units/{name}/state_of_charge"]
+                + unit.spill_cost * plan.get(f"storage_units/{name}/spill", 0)
+            )
+        for name, store in file.stores.items():
+            hourly = hourly + store.marginal_cost * plan[f"stores/{name}/p"]
+            hourly = hourly + store.marginal_cost_storage * plan[f"stores/{name}/e"]
+        for name, link in file.links.items():
+            hourly = hourly + link.marginal_cost * plan[f"links/{name}/p"]
+        return float((self._hours * hourly + once).sum())
+
+    def _excesses(self) -> Excesses:
+        for name, generator in self._file.generators.items():
+            yield from self._generator(name, generator)
+        for name, unit in self._file.storage_units.items():
+            yield from self._storage_unit(f"storage_units/{name}", unit)
+        for name, store in self._file.stores.items():
+            yield from self._store(f"stores/{name}", store)
+        for name, link in self._file.links.items():
+            yield from self._within(f"links/{name}/p", link.p_min_pu, link.p_max_pu, link.p_nom)
+        yield from self._balances()
+        yield from self._power_flow()
+
+    def _generator(self, name: str, generator: Generator) -> Excesses:
+        item, periods = f"generators/{name}", self._area.periods
+        status = self._status(name, generator)
+        on, was_on = status[-periods:], status[-periods - 1 : -1]
+        limits = on * generator.p_min_pu, on * generator.p_max_pu
+        yield from self._within(f"{item}/p", *limits, generator.p_nom)
+
+        first_mw = np.nan if generator.p_init is None else generator.p_init
+        rise_mw = self._plan[f"{item}/p"] - self._previous(
+            f"{item}/p", first_mw if was_on[0] else 0
+        )
+        up = _ramp(generator.ramp_limit_up, generator.ramp_limit_start_up, was_on, on)
+        down = _ramp(generator.ramp_limit_down, generator.ramp_limit_shut_down, on, was_on)
+        yield f"{item} exceeds its ramp up", rise_mw - up * generator.p_nom
+        yield f"{item} exceeds its ramp down", -rise_mw - down * generator.p_nom
+
+        early = np.zeros(len(status))
+        switches = np.flatnonzero(np.diff(status)) + 1
+        for began, ended in zip(switches[:-1], switches[1:], strict=True):
+            least = generator.min_up_time if status[began] else generator.min_down_time
+            early[ended] = least - (ended - began)
+        yield f"{item} cuts its minimum up or down time short", early[-periods:]
+
+    def _status(self, name: str, generator: Generator) -> Floats:
+        """From its last switch before the file's first period, through the past, to the end."""
+        if not generator.committable:
+            return np.ones(self._area.periods + 1)
+        if generator.down_time_before:
+            before = [1] + [0] * generator.down_time_before
+        else:
+            before = [0] + [1] * generator.up_time_before
+        series = f"generators/{name}/status"
+        return np.concatenate([before, self._area.past.get(series, []), self._plan[series]])
+
+    def _storage_unit(self, item: str, unit: StorageUnit) -> Excesses:
+        level = f"{item}/state_of_charge"
+        yield from self._within(f"{item}/p_dispatch", 0, unit.p_max_pu, unit.p_nom)
+        yield from self._within(f"{item}/p_store", 0, -unit.p_min_pu, unit.p_nom)
+        yield from self._within(level, 0, unit.max_hours, unit.p_nom)
+        spill_mw = self._plan.get(f"{item}/spill", np.zeros(self._area.periods))
+        yield f"{item} spills what does not flow in", np.maximum(spill_mw - unit.inflow, -spill_mw)
+        gain_mw = (
+            self._plan[f"{item}/p_store"] * unit.efficiency_store
+            - self._plan[f"{item}/p_dispatch"] / unit.efficiency_dispatch
+            + (unit.inflow - spill_mw)
+        )
+        yield from self._energy(level, unit.state_of_charge_initial, unit.standing_loss, gain_mw)
+        yield f"{level} misses its set point", np.abs(self._plan[level] - unit.state_of_charge_set)
+
+    def _store(self, item: str, store: Store) -> Excesses:
+        level, gain_mw = f"{item}/e", -self._plan[f"{item}/p"]
+        yield from self._within(level, store.e_min_pu, store.e_max_pu, store.e_nom)
+        yield from self._energy(level, store.e_initial, store.standing_loss, gain_mw)
+        yield f"{level} misses its set point", np.abs(self._plan[level] - store.e_set)
+
+    def _energy(self, level: str, initial_mwh: float, loss: Floats, gain_mw: Floats) -> Excesses:
+        kept = (1 - loss) ** self._hours
+        if level not in self._area.past:
+            kept[0] = 1  # PyPSA takes an initial level to have had its loss already
+        kept_mwh = self._previous(level, initial_mwh) * kept
+        error_mwh = self._plan[level] - kept_mwh - gain_mw * self._hours
+        yield f"{level} does not follow from the period before", np.abs(error_mwh)
+
+    def _balances(self) -> Excesses:
+        file, plan = self._file, self._plan
+        surplus_mw = {bus: np.zeros(self._area.periods) for bus in file.buses}
+        for tie, export_mw in self._dispatch.exports_mw.items():
+            surplus_mw[file.tie_bus[tie]] -= export_mw
+        for load in file.loads.values():
+            surplus_mw[load.bus] -= load.p_set
+        for kind in ("generators", "stores"):
+            for name, source in getattr(file, kind).items():
+                surplus_mw[source.bus] += plan[f"{kind}/{name}/p"]
+        for name, unit in file.storage_units.items():
+            item = f"storage_units/{name}"
+            surplus_mw[unit.bus] += plan[f"{item}/p_dispatch"] - plan[f"{item}/p_store"]
+        for kind, flow in (("lines", "s"), ("transformers", "s"), ("links", "p")):
+            for name, branch in getattr(file, kind).items():
+                flow_mw = plan[f"{kind}/{name}/{flow}"]
+                surplus_mw[branch.bus0] -= flow_mw
+                surplus_mw[branch.bus1] += flow_mw * getattr(branch, "efficiency", 1)
+        for bus, mw in surplus_mw.items():
+            yield f"buses/{bus} is out of balance", np.abs(mw)
+
+    def _power_flow(self) -> Excesses:
+        """The lines' limits, and that some voltage angles explain their flows."""
+        file, column = self._file, {bus: index for index, bus in enumerate(self._file.buses)}
+        branches = {
+            f"lines/{name}/s": (line, file.buses[line.bus0].v_nom ** 2 / line.x)
+            for name, line in file.lines.items()
+        } | {
+            f"transformers/{n}/s": (line, line.s_nom / line.x)
+            for n, line in file.transformers.items()
+        }
+        if not branches:
+            return
+        per_angle = np.zeros((len(branches), len(column)))
+        for row, (item, (line, susceptance)) in zip(per_angle, branches.items(), strict=True):
+            row[column[line.bus0]] += susceptance
+            row[column[line.bus1]] -= susceptance
+            yield from self._within(item, -line.s_max_pu, line.s_max_pu, line.s_nom)
+        flows_mw = np.array([self._plan[item] for item in branches])
+        angles = np.linalg.lstsq(per_angle, flows_mw)[0]
+        for item, error_mw in zip(branches, per_angle @ angles - flows_mw, strict=True):
+            yield f"{item} breaks Kirchhoff's voltage law", np.abs(error_mw)
+
+    def _within(
+        self, series: str, low_pu: Floats | float, high_pu: Floats | float, nominal: float
+    ) -> Excesses:
+        yield f"{series} is under its minimum", low_pu * nominal - self._plan[series]
+        yield f"{series} is over its maximum", self._plan[series] - high_pu * nominal
+
+    def _previous(self, series: str, initial: float) -> Floats:
+        """Each period's value in the period before."""
+        return np.append(self._area.past.get(series, [initial])[-1], self._plan[series][:-1])
+
+
+def _ramp(running_pu: Floats, switching_pu: float | None, lower: Floats, higher: Floats) -> Floats:
+    """The step allowed between two periods, given the status at its lower and its higher end."""
+    running = np.nan_to_num(running_pu, nan=1) if switching_pu is not None else running_pu
+    switching = 1 if switching_pu is None else switching_pu
+    return running * lower + switching * (higher - lower)

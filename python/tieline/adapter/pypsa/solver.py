@@ -1,0 +1,47 @@
+"""The adapter itself. Reading and checking need no PyPSA, which takes seconds to import."""
+
+from collections.abc import Iterable
+from importlib import import_module
+from importlib.util import find_spec
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from tieline.adapter import Area, Dispatch, Request, Solution, Solver
+from tieline.adapter.pypsa.file import NetworkFile
+from tieline.adapter.pypsa.rules import Rules
+from tieline.study.errors import FieldError
+
+if TYPE_CHECKING:
+    from tieline.adapter.pypsa.model import Model
+
+
+class PypsaSolver(Solver):
+    """PyPSA writes the model, HiGHS solves it, and `Rules` checks the result."""
+
+    def __init__(self, area: Area) -> None:
+        if not find_spec("pypsa"):
+            raise FieldError("needs PyPSA: install tieline[pypsa]", "solver")
+        self._area, self._file = area, NetworkFile.read(area)
+        self._model: Model | None = None
+        generators = self._file.generators
+        self.decisions = [f"generators/{n}/status" for n, g in generators.items() if g.committable]
+        prices = [price for g in generators.values() if (price := np.abs(g.marginal_cost).mean())]
+        self.typical_price = float(np.median(prices or [1])) * area.period_hours
+
+    def solve(self, request: Request) -> Solution | None:
+        if self._model is None:
+            from tieline.adapter.pypsa.model import Model
+
+            self._model = Model(self._area, self._file, request.charges, self.typical_price)
+        return self._model.solve(request)
+
+    def violations(self, dispatch: Dispatch) -> Iterable[str]:
+        return Rules(self._area, self._file, dispatch).violations()
+
+    def cost(self, dispatch: Dispatch) -> float:
+        return Rules(self._area, self._file, dispatch).cost()
+
+    @classmethod
+    def warm_up(cls) -> None:
+        import_module("tieline.adapter.pypsa.model")
