@@ -25,7 +25,7 @@ install: go ## Leave tieline and tielined in .venv/bin
 demo: install ## Start a cluster, commit a schedule for twelve areas, show it and stop
 	tieline demo
 
-test: lint ## Run every linter, type check and test
+test: lint .venv/pypsa ## Run every linter, type check and test
 	go test ./...
 	pytest --numprocesses $(JOBS) --dist loadgroup
 
@@ -81,6 +81,8 @@ proto: go ## Regenerate the Go and Python code from proto/
 requirements: ## Pin the dependencies in pyproject.toml (needs uv)
 	uv pip compile pyproject.toml --extra analysis --extra dev --extra pglib --python-version 3.11 \
 		--no-header --no-annotate --quiet --output-file requirements.txt
+	uv pip compile pyproject.toml --extra pypsa --constraint requirements.txt --python-version 3.11 \
+		--no-header --no-annotate --quiet | grep -vxFf requirements.txt > requirements-pypsa.txt
 
 page-libraries: ## Fetch the page's libraries again, at the versions in the script (needs npm)
 	internal/controlroom/fetch-libraries
@@ -94,6 +96,10 @@ go: .venv/installed
 .venv/installed: pyproject.toml requirements.txt
 	test -x .venv/bin/pip || $(PYTHON) -m venv .venv
 	pip install --quiet --requirement requirements.txt --editable .
+	touch $@
+
+.venv/pypsa: .venv/installed requirements-pypsa.txt
+	pip install --quiet --requirement requirements-pypsa.txt --constraint requirements.txt
 	touch $@
 
 define generate

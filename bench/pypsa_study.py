@@ -5,6 +5,7 @@ start-up cost, no reserve and no must-run. So one PyPSA network can hold the who
 """
 
 import json
+import logging
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -21,6 +22,7 @@ from tieline.study.area_file import ThermalGenerator
 from tieline.study.documents import write_json
 
 pypsa.options.api.legacy_string_dtype = False
+logging.getLogger("pypsa").setLevel(logging.ERROR)
 
 STANDING_LOSS = 0.001  # of a battery's charge, each hour
 
@@ -36,6 +38,7 @@ class MixedStudy:
 
     def __init__(self, scratch: Path, settings: Settings, count: int) -> None:
         self.folder, self._source = scratch / "study", scratch / "source"
+        self.settings = settings
         for folder in (self.folder, self._source):
             generate(folder, settings)
             for path in folder.glob("areas/*.json"):
@@ -192,8 +195,9 @@ def _changes(old: Any, new: Any) -> Any:
 
 
 def _empty(study: Study) -> pypsa.Network:
-    network = pypsa.Network(snapshots=range(study.grid.periods))
-    network.snapshot_weightings.loc[:, :] = study.grid.period_minutes / 60
+    network = pypsa.Network()
+    hours = study.grid.period_minutes / 60
+    network.set_snapshots(range(study.grid.periods), default_snapshot_weightings=hours)
     return network
 
 

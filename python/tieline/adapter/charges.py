@@ -4,13 +4,14 @@ The squares of `Terms` are interpolated between breakpoints that double away fro
 they are for the built-in solvers.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from tieline.adapter.interface import Charge
 from tieline.area.problem import TieEnd
+from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.arrays import Floats
 from tieline.solvers.penalty import FIRST_BREAKPOINT_MW
 from tieline.solvers.relaxation import Terms
@@ -43,7 +44,7 @@ def _on_sum(
     pin_price: ArrayLike,
 ) -> Iterator[Charge]:
     """Charge price * d + weight * d**2 / 2 + pin_price * abs(d) for d = the sum - target_mw."""
-    doublings = np.ceil(np.log2(max((high_mw - low_mw).max() / FIRST_BREAKPOINT_MW, 1)))
+    doublings = np.ceil(np.log2(max((high_mw - low_mw).max() / FIRST_BREAKPOINT_MW, 2)))
     breakpoints_mw = np.append(0, FIRST_BREAKPOINT_MW * 2 ** np.arange(doublings + 1))[:, None]
     slopes = weight * (breakpoints_mw[:-1] + breakpoints_mw[1:]) / 2 + pin_price
     above_mw = np.diff(np.minimum(breakpoints_mw, high_mw - target_mw), axis=0)
@@ -64,17 +65,29 @@ def _ramps(tie: TieEnd) -> Iterator[Charge]:
             yield Charge([(tie.name, 0, 1)], tie.initial_mw, free)
 
 
-def deviation_mw(charge: Charge, exports_mw: dict[str, Floats]) -> float:
-    """What the charge's blocks must add up to."""
-    return sum(sign * exports_mw[tie][t] for tie, t, sign in charge.exports) - charge.target_mw
-
-
-def amount_due(charges: Iterable[Charge], exports_mw: dict[str, Floats]) -> float:
-    """The least that the blocks can cost at these exports."""
-    due = 0.0
+def breaches(charges: Iterable[Charge], exports_mw: Mapping[str, Floats]) -> Iterator[str]:
+    """Describe each limit or ramp that the exports break."""
     for charge in charges:
-        left_mw = deviation_mw(charge, exports_mw)
-        for low_mw, high_mw, price in charge.blocks:  # nearest the target first, on either side
-            taken_mw = min(max(left_mw, low_mw), high_mw)
-            due, left_mw = due + price * taken_mw, left_mw - taken_mw
-    return float(due)
+        low_mw, high_mw, _ = map(sum, zip(*charge.blocks, strict=True))
+        deviation_mw = float(_deviation_mw(charge, exports_mw))
+        if (excess_mw := max(low_mw - deviation_mw, deviation_mw - high_mw)) > TOLERANCE_MW:
+            (tie, period, _), rule = charge.exports[0], "limit" if charge.blocks[1:] else "ramp"
+            yield f"tie {tie} exceeds its {rule} by {excess_mw:,.3f} MW in open period {period}"
+
+
+def amount_due(charges: Iterable[Charge], exports_mw: Mapping[str, Floats]) -> Floats:
+    """The least that the blocks can cost. Each tie's exports are [period] or [period, solution]."""
+    due = np.zeros(())
+    for charge in charges:
+        low_mw, high_mw, prices = np.transpose(charge.blocks)
+        # On either side of the target, the blocks fill in their order.
+        starts_mw = np.where(high_mw > 0, high_mw.cumsum() - high_mw, low_mw.cumsum() - low_mw)
+        beyond_mw = _deviation_mw(charge, exports_mw)[..., None] - starts_mw
+        due = due + beyond_mw.clip(low_mw, high_mw) @ prices
+    return due
+
+
+def _deviation_mw(charge: Charge, exports_mw: Mapping[str, Floats]) -> Floats:
+    """What the charge's blocks must add up to."""
+    flow_mw = sum(sign * exports_mw[tie][period] for tie, period, sign in charge.exports)
+    return np.asarray(flow_mw - charge.target_mw)

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, NamedTuple
 
+import numpy as np
 from numpy.typing import ArrayLike
 
 from tieline.arrays import Floats
@@ -23,10 +24,19 @@ class Area:
     periods: int  # how many are open
     from_period: int  # where the first of them is in the file's own series
     period_hours: float
-    # The published plan's series up to the first open period: `past[name][-1]` is the latest
+    # The published plans' series before the first open period, so `past[name][-1]` is the latest
     # value. Empty if the run starts from the file's own initial conditions.
     past: Mapping[str, Floats]
-    start: datetime | None = None  # when the horizon's period 0 begins, in a study with times
+    start: datetime | None = None  # when the first open period begins, in a study with times
+
+    def series(self, value: ArrayLike) -> Floats:
+        """The open periods of a series in the file, which is one number or one a period."""
+        values, end = np.asarray(value, dtype=float), self.from_period + self.periods
+        if values.ndim == 0:
+            return np.full(self.periods, values)
+        if values.ndim > 1 or len(values) < end or (len(values) > end and "start" not in self.file):
+            raise ValueError(f"a series must have {end} periods for this run, not {len(values)}")
+        return values[self.from_period : end]
 
 
 class Charge(NamedTuple):

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import ArrayLike
 
-from tieline.adapter.charges import amount_due, charges_for
+from tieline.adapter.charges import amount_due, breaches, charges_for
 from tieline.adapter.interface import Request
 from tieline.area.assemble import DECIMALS
 from tieline.area.build import tie_end
@@ -19,14 +19,15 @@ from tieline.study.times import start_of
 
 # How dear an area's last MW is taken to be. It bounds what the area pays to meet a target.
 DEAREST_IN_TYPICAL_PRICES = 1000
+_INTEGER_TOLERANCE = 1e-4  # ten times what solvers allow by default
 
 
 class NoSolutionError(Exception):
     """The solver says that the request has none."""
 
 
-class MalformedSolutionError(Exception):
-    """A solution lacks something, or has the wrong shape."""
+class FaultySolutionError(Exception):
+    """A solution does not answer its request. The text says how, for the solver's author."""
 
 
 @dataclass(frozen=True)
@@ -69,17 +70,24 @@ class OwnModel:
         charges = charges_for(self.ties, terms)
         solution = self.solver.solve(Request(charges, fixed, whole and len(fixed) < fixings.size))
         if solution is None:
-            raise NoSolutionError
+            raise NoSolutionError("solve returned None")
         if not (np.isfinite(solution.cost) and 0 <= solution.gap < np.inf):
-            raise MalformedSolutionError("cost and gap must be finite, and gap not negative")
+            raise FaultySolutionError("cost and gap must be finite, and gap not negative")
         exports_mw = self._table("exports_mw", solution.exports_mw, ties)
         series = self._table("plan", solution.plan, list(solution.plan))
+        by_tie, on = (
+            dict(zip(ties, exports_mw, strict=True)),
+            self._table("plan", solution.plan, decisions),
+        )
+        for breach in breaches(charges, by_tie):
+            raise FaultySolutionError(f"{breach}, so not every charge is obeyed")
+        self._check_decisions(on, fixings, whole=whole)
         return Answer(
             exports_mw=exports_mw,
-            on=self._table("plan", solution.plan, decisions),
+            on=np.where(fixings != FREE, fixings, on.round() if whole else on),
             plan=dict(zip(solution.plan, series, strict=True)),
             cost=float(solution.cost),
-            objective=solution.cost + amount_due(charges, dict(zip(ties, exports_mw, strict=True))),
+            objective=solution.cost + float(amount_due(charges, by_tie)),
             gap=float(solution.gap),
             duals=None if solution.duals is None else np.asarray(solution.duals, float),
         )
@@ -106,14 +114,24 @@ class OwnModel:
             joined[name][start:] = series.round(DECIMALS) + 0.0
         return joined
 
+    def _check_decisions(self, on: Floats, fixings: Fixings, *, whole: bool) -> None:
+        for rule, allowed in {
+            "which is not what `fixed` says": np.where(fixings == FREE, on, fixings),
+            "though a decision lies between 0 and 1": on.clip(0, 1),
+            "though `whole` asks for 0 or 1": on.round() if whole else on,
+        }.items():
+            for row, period in np.argwhere(np.abs(on - allowed) > _INTEGER_TOLERANCE):
+                name, value = self.solver.decisions[row], on[row, period] + 0.0
+                raise FaultySolutionError(f"{name} is {value:.4g} in open period {period}, {rule}")
+
     def _table(self, field: str, series: Mapping[str, ArrayLike], names: list[str]) -> Floats:
         table = np.empty((len(names), self.periods))
         for row, name in zip(table, names, strict=True):
             if name not in series:
-                raise MalformedSolutionError(f"{field} lacks {name!r}")
+                raise FaultySolutionError(f"{field} lacks {name!r}")
             values = np.asarray(series[name], dtype=float)
             if values.shape != row.shape or not np.isfinite(values).all():
-                raise MalformedSolutionError(
+                raise FaultySolutionError(
                     f"{field}[{name!r}] must have a finite number for each of the "
                     f"{self.periods} open periods, and has {np.isfinite(values).sum()}"
                 )

@@ -3,11 +3,14 @@
 from dataclasses import dataclass
 from typing import Self
 
+import numpy as np
+
 from tieline.adapter import Solver
 from tieline.area.paperwork import paperwork
 from tieline.area.plan import Initial, Plan
 from tieline.area.rolling import carry_ties, carry_units, roll, stated_initial
 from tieline.study import AreaFile, InputError, OwnFile, Study, parse_area
+from tieline.study.documents import validated
 from tieline.study.placing import place
 from tieline.v1 import border_pb2, worker_pb2
 
@@ -41,7 +44,9 @@ class AreaInputs:
         if initial and (carried or brief.from_period > 0):
             brief = carry_ties(brief, initial)
             file = carry_units(file, initial) if isinstance(file, AreaFile) else file
-        return cls(name, file, brief, base, stated_initial(file, brief, carried=carried))
+        stated = stated_initial(file, brief, carried=carried)
+        history = {"series": initial.series if initial else {}}
+        return cls(name, file, brief, base, stated.model_copy(update=history))
 
     @classmethod
     @paperwork
@@ -79,10 +84,16 @@ class AreaInputs:
         return isinstance(self.content, OwnFile)
 
     def own_solver(self) -> Solver:
+        """Have the area's own solver read its file for this run, or raise InputError."""
         assert isinstance(self.content, OwnFile)
-        start = self.brief.from_period
-        past = {name: series[:start] for name, series in self.past.series.items() if start}
-        return self.content.open(self.brief, past)
+        file, initial = self.content, self.past.initial
+        earlier = initial.series if initial else {}
+        past = {
+            name: np.append(earlier.get(name, []), series[: self.brief.from_period])
+            for name, series in self.past.series.items()
+            if self.brief.from_period or name in earlier
+        }
+        return validated(lambda _: file.open(self.brief, past), {}, f"areas/{self.name}.json")
 
     @property
     def past(self) -> Plan:

@@ -44,6 +44,8 @@ class Initial(Model):
     carried: bool  # from an earlier horizon, and not just as the files stated it
     flows: dict[str, Number]
     thermal: dict[str, UnitState]
+    # From an area's own solver: up to a horizon's length of each series, oldest first.
+    series: dict[str, list[Number]] = Field(default_factory=dict)
 
 
 @dataclass(frozen=True)

@@ -40,6 +40,10 @@ def roll(base: Plan, brief: border_pb2.Brief) -> Plan | None:
         carried=True,
         flows={name: float(mw[shift - 1]) for name, mw in base.flows_mw.items()},
         thermal={n: _state_after(before.get(n), unit, shift) for n, unit in base.thermal.items()},
+        series={
+            name: [*base.initial.series.get(name, ()), *row[:shift].tolist()][-brief.periods :]
+            for name, row in base.series.items()
+        },
     )
     thermal = {
         name: UnitPlan(later(unit.on), later(unit.output_mw), later(unit.reserve_mw))

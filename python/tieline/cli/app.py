@@ -5,6 +5,7 @@ from collections.abc import Callable
 import typer
 
 from tieline.cli import (
+    conform,
     demo,
     login,
     nodes,
@@ -30,7 +31,13 @@ PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     "Schedules": (schedules.schedule, views.diff, views.export, views.report),
     "Daily operation": (timetable.timetable, revisions.revise, revisions.outage),
     "Clusters": (nodes.up, nodes.status, nodes.load, nodes.down, nodes.worker, demo.demo),
-    "Studies": (studies.generate, studies.validate, studies.check, studies.central),
+    "Studies": (
+        studies.generate,
+        studies.validate,
+        studies.check,
+        studies.central,
+        conform.conform,
+    ),
 }
 for panel, commands in PANELS.items():
     for command in commands:

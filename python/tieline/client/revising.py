@@ -11,19 +11,20 @@ from tieline.client.errors import BadRequestError
 from tieline.client.gateway import Gateway
 from tieline.study.area_file import parse_area_sources
 from tieline.study.documents import Source, merge_patch
-from tieline.v1.border_pb2 import Brief
+from tieline.v1.border_pb2 import Brief, Tie
+from tieline.v1.coordinator_pb2 import Schedule
 
 
 def replace_file(gateway: Gateway, file: Source) -> int:
     """Loads a whole file, and returns its revision. Without `outages`, those in force stay."""
-    _check(file, None, gateway.area().json or file.content)
+    _check(gateway, file, None, gateway.area().json or file.content)
     return load_keeping_outages(gateway, file.content)
 
 
 def patch_file(gateway: Gateway, patch: Source) -> int:
     """Applies a JSON Merge Patch to the file for good, and returns the new revision."""
     revision, file = _held(gateway)
-    _check(file, patch, file.content)
+    _check(gateway, file, patch, file.content)
     patched = merge_patch(file.decode(), patch.decode())
     return gateway.load_area(json.dumps(patched).encode(), replaces=revision)
 
@@ -31,7 +32,7 @@ def patch_file(gateway: Gateway, patch: Source) -> int:
 def load_patch(gateway: Gateway, scenario: str, patch: Source) -> int:
     """Loads the area's part of a scenario, and returns the revision that it was checked against."""
     revision, file = _held(gateway)
-    _check(file, patch, file.content)
+    _check(gateway, file, patch, file.content)
     gateway.load_area(patch.content, scenario)
     return revision
 
@@ -59,12 +60,27 @@ def _held(gateway: Gateway) -> tuple[int, Source]:
     return held.revision, Source(f"revision {held.revision} at the gateway", held.json)
 
 
-def _check(file: Source, patch: Source | None, earlier: bytes) -> None:
+def _check(gateway: Gateway, file: Source, patch: Source | None, earlier: bytes) -> None:
     """The grid is not at hand, but a file without `start` has as many periods as the last such."""
     new: dict[str, Any] = file.decode()
     if "solver" in new:
-        return  # only a run can tell the operator's own solver its ties and periods
+        _check_own(gateway.schedule(), file, patch)
+        return
     old = json.loads(earlier)
     periods = (new if old.get("start") else old).get("time_periods")
     brief = Brief(periods=periods if isinstance(periods, int) and 0 < periods < 2**17 else 0)
+    parse_area_sources(brief, file, patch)
+
+
+def _check_own(latest: Schedule, file: Source, patch: Source | None) -> None:
+    """An own solver must be told its ties and periods, which the latest version shows."""
+    if not latest.flows:
+        if "outages" in merge_patch(file.decode(), patch.decode() if patch else {}):
+            raise BadRequestError(f"{file.name}: outages: is for pglib-uc files")
+        return
+    brief = Brief(
+        periods=len(latest.flows[0].mw),
+        period_ms=round(latest.period_minutes * 60_000),
+        ties=[Tie(name=flow.tie) for flow in latest.flows],
+    )
     parse_area_sources(brief, file, patch)

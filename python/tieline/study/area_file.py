@@ -22,7 +22,7 @@ from tieline.study.fields import (
     forbid,
 )
 from tieline.study.network import Network
-from tieline.study.own_file import OwnFile
+from tieline.study.own_file import OwnFile, Start
 from tieline.v1 import border_pb2
 
 
@@ -136,10 +136,6 @@ class AreaFile(Model):
         return None if network == {} else network
 
 
-class _Start(Model):
-    start: Time | None = None
-
-
 class _Length(Model):
     time_periods: Count = Field(ge=1, le=MOST_PERIODS)
 
@@ -162,7 +158,7 @@ def parse_area_sources(
     def validate(document: dict[str, Any]) -> AreaFile | OwnFile:
         if "solver" in document:
             own = OwnFile(document)
-            own.open(brief, past={})
+            own.check(brief)
             return own
         timed = document.get("start") is not None
         periods = _Length.model_validate(document).time_periods if timed else brief.periods
@@ -180,6 +176,6 @@ def parse_area_sources(
 
 def check_same_start(source: Source, patch: Source) -> None:
     """A patch's series line up with its file's. It may name the `start` that it was written for."""
-    stated = parse(_Start.model_validate, patch).start
-    if stated and stated != parse(_Start.model_validate, source).start:
+    stated = parse(Start.model_validate, patch).start
+    if stated and stated != parse(Start.model_validate, source).start:
         raise InputError(patch.name, "start", f"differs from that of {source.name}")

@@ -77,14 +77,14 @@ def parse(
     """Validate a patched document. A fault is the patch's unless the file alone has it too."""
     document = source.decode()
     if patch is None:
-        return _validated(validate, document, source.name)
+        return validated(validate, document, source.name)
     try:
-        return _validated(validate, merge_patch(document, patch.decode()), patch.name)
+        return validated(validate, merge_patch(document, patch.decode()), patch.name)
     except RecursionError:
         raise InputError(patch.name, "", "is nested too deeply") from None
     except InputError as patched:
         try:
-            _validated(validate, document, source.name)
+            validated(validate, document, source.name)
         except InputError as alone:
             if (alone.field, alone.reason) == (patched.field, patched.reason):
                 raise alone from None
@@ -103,9 +103,10 @@ def write_whole(path: Path, encoded: bytes) -> None:
     partial.replace(path)
 
 
-def _validated(
+def validated(
     validate: Callable[[dict[str, Any]], Parsed], document: dict[str, Any], file: str
 ) -> Parsed:
+    """Turn a fault that `validate` finds into an InputError that names the file."""
     try:
         return validate(document)
     except FieldError as error:
@@ -124,6 +125,7 @@ _REASONS = {
     "model_type": "must be an object",
     "dict_type": "must be an object",
     "too_short": "must not be empty",
+    "extra_forbidden": "is not supported",
 }
 
 

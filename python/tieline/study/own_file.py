@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from datetime import datetime, timedelta
 from pkgutil import resolve_name
 from typing import Any
 
@@ -10,7 +11,8 @@ from pydantic import ValidationError
 from tieline.adapter import Area, Solver
 from tieline.arrays import Floats
 from tieline.study.errors import FieldError
-from tieline.study.times import start_of
+from tieline.study.fields import Model, Time
+from tieline.study.times import MS, start_of, time_text
 from tieline.v1 import border_pb2
 
 SHIPPED = {"pypsa": "tieline.adapter.pypsa:PypsaSolver"}
@@ -18,7 +20,7 @@ SHIPPED = {"pypsa": "tieline.adapter.pypsa:PypsaSolver"}
 
 @dataclass(frozen=True)
 class OwnFile:
-    """A file with a `solver` key. All its other keys are that solver's business."""
+    """A file with a `solver` key. All its other keys but `start` are that solver's business."""
 
     document: dict[str, Any]
 
@@ -26,16 +28,30 @@ class OwnFile:
     def solver(self) -> str:
         return str(self.document["solver"])
 
+    def check(self, brief: border_pb2.Brief) -> None:
+        """Have the solver read the file, as for a run that begins where the file does."""
+        if "outages" in self.document:
+            raise FieldError("is for pglib-uc files: revise this file in its own terms", "outages")
+        periods = brief.periods - brief.from_period if self._start else brief.periods
+        self.open(border_pb2.Brief(periods=periods, period_ms=brief.period_ms, ties=brief.ties), {})
+
     def open(self, brief: border_pb2.Brief, past: Mapping[str, Floats]) -> Solver:
-        """Have the solver read the file for one run. It raises ValueError for a fault."""
+        """Have the solver read the file for one run, or raise what `validated` expects."""
+        period, start, first = brief.period_ms * MS, start_of(brief), brief.from_period
+        if start:
+            start += first * period
+        if start and self._start:
+            first, rest = divmod(start - self._start, period)
+            if rest or first < 0:
+                raise FieldError(f"leads to no period that begins at {time_text(start)}", "start")
         area = Area(
             file=self.document,
             ties=[tie.name for tie in brief.ties],
             periods=brief.periods - brief.from_period,
-            from_period=brief.from_period,
-            period_hours=brief.period_ms / 3_600_000,
+            from_period=first,
+            period_hours=period / timedelta(hours=1),
             past=past,
-            start=start_of(brief),
+            start=start,
         )
         try:
             solver = find_solver(self.solver)(area)
@@ -48,6 +64,16 @@ class OwnFile:
         if not getattr(solver, "typical_price", 0) > 0:
             raise FieldError(f"{self.solver} must set typical_price above 0", "solver")
         return solver
+
+    @property
+    def _start(self) -> datetime | None:
+        return Start.model_validate(self.document).start
+
+
+class Start(Model):
+    """When the first period of an area's file begins, if it says so."""
+
+    start: Time | None = None
 
 
 def find_solver(name: str) -> type[Solver]:

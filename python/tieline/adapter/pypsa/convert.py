@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Mapping
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -11,6 +12,7 @@ from tieline.adapter import Area
 from tieline.adapter.pypsa.file import COMPONENTS, NetworkFile
 from tieline.study import InputError
 from tieline.study.documents import Source, parse, write_whole
+from tieline.study.times import time_text
 
 if TYPE_CHECKING:
     import pypsa
@@ -50,6 +52,8 @@ def write_area(network: "pypsa.Network", path: Path | str, tie_bus: Mapping[str,
 
     document = {"solver": "pypsa", "snapshot_hours": float(hours[0]), "tie_bus": dict(tie_bus)}
     document |= {kind: _members(network, kind) for kind in COMPONENTS}
+    if isinstance(first := network.snapshots[0], datetime):
+        document["start"] = time_text(first.replace(tzinfo=UTC))  # PyPSA's times have no zone
     source = Source(str(path), json.dumps(document).encode())
     periods = len(network.snapshots)
     parse(lambda file: NetworkFile.read(Area(file, [*tie_bus], periods, 0, hours[0], {})), source)

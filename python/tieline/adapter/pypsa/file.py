@@ -4,7 +4,7 @@ It has only what `rules.py` can check. Any other attribute is refused, never dro
 """
 
 from collections.abc import Iterator
-from typing import Annotated, Any, Literal, Self
+from typing import Annotated, Any, Self
 
 import numpy as np
 from pydantic import (
@@ -20,21 +20,34 @@ from pydantic import (
 from tieline.adapter import Area
 from tieline.arrays import Floats
 from tieline.study.errors import FieldError
-from tieline.study.fields import Amount, AmountSeries, Count, Flag, Model, Name, Number, Series
+from tieline.study.fields import Amount, Count, Flag, Model, Name, Number, Series, Time
 
 _SERIES: TypeAdapter[Floats] = TypeAdapter(Series)
 
 
-def _open(series: Floats, info: ValidationInfo) -> Floats:
+def _open(value: Any, info: ValidationInfo) -> Floats:
+    """The open periods of a series. In it null is PyPSA's NaN, which asks for nothing."""
     assert info.context
-    return series[info.context["from_period"] :]
+    area: Area = info.context["area"]
+    items = value if isinstance(value, list) else [value]
+    filled = [0 if item is None else item for item in items]
+    _SERIES.validate_python(filled, context={"periods": len(items)})
+    try:
+        return area.series(value)
+    except ValueError as error:
+        raise FieldError(str(error)) from None
 
 
-def _with_gaps(value: Any, info: ValidationInfo) -> Floats:
-    """A series in which null, PyPSA's NaN, means that nothing is asked."""
-    gaps = np.equal(np.array(value, dtype=object), np.array(None))
-    filled = np.where(gaps, 0, np.array(value, dtype=object)).tolist()
-    return np.where(gaps, np.nan, _SERIES.validate_python(filled, context=info.context))
+def _complete(series: Floats) -> Floats:
+    if np.isnan(series).any():
+        raise FieldError("must be a number in every period")
+    return series
+
+
+def _not_negative(series: Floats) -> Floats:
+    if (series < 0).any():
+        raise FieldError("must not be negative")
+    return series
 
 
 def _positive(series: Floats) -> Floats:
@@ -43,11 +56,10 @@ def _positive(series: Floats) -> Floats:
     return series
 
 
-# The file has the whole horizon. Once read, each of these has the open periods.
-Values = Annotated[Series, AfterValidator(_open)]
-Amounts = Annotated[AmountSeries, AfterValidator(_open)]
-Efficiencies = Annotated[Amounts, AfterValidator(_positive)]
-Optional = Annotated[Floats, PlainValidator(_with_gaps), AfterValidator(_open)]
+ValuesOrGaps = Annotated[Floats, PlainValidator(_open)]
+Values = Annotated[ValuesOrGaps, AfterValidator(_complete)]
+Amounts = Annotated[Values, AfterValidator(_not_negative)]
+Efficiencies = Annotated[Values, AfterValidator(_positive)]
 Positive = Annotated[Number, Field(gt=0)]
 
 
@@ -75,8 +87,8 @@ class Generator(Component):
     p_max_pu: Values = _default(1)
     p_init: Number | None = None
     marginal_cost: Values = _default(0)
-    ramp_limit_up: Optional = _default(None)
-    ramp_limit_down: Optional = _default(None)
+    ramp_limit_up: ValuesOrGaps = _default(None)
+    ramp_limit_down: ValuesOrGaps = _default(None)
     committable: Flag = False
     start_up_cost: Amounts = _default(0)
     shut_down_cost: Amounts = _default(0)
@@ -100,7 +112,7 @@ class StorageUnit(Component):
     standing_loss: Amounts = _default(0)
     inflow: Amounts = _default(0)
     state_of_charge_initial: Amount = 0
-    state_of_charge_set: Optional = _default(None)
+    state_of_charge_set: ValuesOrGaps = _default(None)
     marginal_cost: Values = _default(0)
     marginal_cost_storage: Values = _default(0)
     spill_cost: Values = _default(0)
@@ -112,7 +124,7 @@ class Store(Component):
     e_min_pu: Values = _default(0)
     e_max_pu: Values = _default(1)
     e_initial: Number = 0
-    e_set: Optional = _default(None)
+    e_set: ValuesOrGaps = _default(None)
     standing_loss: Amounts = _default(0)
     marginal_cost: Values = _default(0)
     marginal_cost_storage: Values = _default(0)
@@ -154,7 +166,8 @@ COMPONENTS = {
 class NetworkFile(Component):
     """The whole file."""
 
-    solver: Literal["pypsa"]
+    solver: str
+    start: Time | None = None
     snapshot_hours: Positive = 1
     tie_bus: dict[str, str] = Field(default_factory=dict)
     # Each search for commitments ends at this proven relative gap, or after this time.
@@ -172,8 +185,7 @@ class NetworkFile(Component):
 
     @classmethod
     def read(cls, area: Area) -> Self:
-        context = {"periods": area.from_period + area.periods, "from_period": area.from_period}
-        file = cls.model_validate(area.file, context=context)
+        file = cls.model_validate(area.file, context={"area": area})
         if abs(file.snapshot_hours - area.period_hours) > 1e-6:
             reason = f"is {file.snapshot_hours:g}, but a period has {area.period_hours:g} hours"
             raise FieldError(reason, "snapshot_hours")

@@ -25,8 +25,8 @@ logging.getLogger("pypsa.consistency").setLevel(logging.ERROR)
 
 def build_network(file: NetworkFile, periods: int, past: Mapping[str, Floats]) -> pypsa.Network:
     """The area without its ties."""
-    network = pypsa.Network(snapshots=range(periods))
-    network.snapshot_weightings.loc[:, :] = file.snapshot_hours
+    network = pypsa.Network()
+    network.set_snapshots(range(periods), default_snapshot_weightings=float(file.snapshot_hours))
     for kind, class_name in COMPONENTS.items():
         members = {
             name: dict(component)

@@ -4,6 +4,7 @@ This uses neither PyPSA nor a solver, so a mistake in building the model cannot 
 """
 
 from collections.abc import Iterator
+from itertools import pairwise
 
 import numpy as np
 
@@ -81,7 +82,7 @@ class Rules:
 
         early = np.zeros(len(status))
         switches = np.flatnonzero(np.diff(status)) + 1
-        for began, ended in zip(switches[:-1], switches[1:], strict=True):
+        for began, ended in pairwise(switches):
             least = generator.min_up_time if status[began] else generator.min_down_time
             early[ended] = least - (ended - began)
         yield f"{item} cuts its minimum up or down time short", early[-periods:]

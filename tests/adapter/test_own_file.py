@@ -1,0 +1,47 @@
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from tieline.adapter.charges import amount_due, charges_for
+from tieline.area.problem import TieEnd
+from tieline.central import solve_central
+from tieline.solvers.relaxation import Terms
+from tieline.study import InputError, load_study
+
+from tests.adapter.example import EXAMPLE, example_study
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"solver": "nowhere:Solver"}, "solver: 'nowhere:Solver' cannot be loaded"),
+        ({"solver": "os:abort"}, "solver: 'os:abort' is not a subclass"),
+        ({"solver": "tieline.adapter:Solver"}, "solver: .* lacks __init__, cost, solve"),
+        ({"lake_mwh": None}, "lake_mwh: is missing"),
+        ({"demand_mw": [1] * 9}, "a series must have 8 periods for this run, not 9"),
+        ({"gas": {"per_mwh": 0}}, "solver: .* typical_price"),
+        ({"start": "today"}, "start: must be a time"),
+        ({"outages": {}}, "outages: is for pglib-uc files"),
+    ],
+)
+def test_a_bad_file_is_named(tmp_path: Path, changes: dict[str, Any], message: str) -> None:
+    with pytest.raises(InputError, match=f"valley.json: {message}"):
+        load_study(example_study(tmp_path, **changes))
+
+
+def test_what_needs_a_pglib_file_says_so() -> None:
+    with pytest.raises(InputError, match="brings its own solver"):
+        solve_central(load_study(EXAMPLE))
+
+
+def test_the_charges_interpolate_the_terms() -> None:
+    random, shape = np.random.default_rng(1), (2, 5)
+    ties = [TieEnd(name, 0, np.full(5, -300.0), np.full(5, 500.0), None, None) for name in "ab"]
+    targets_mw, exports_mw = random.uniform(-300, 500, (2, *shape))
+    terms = Terms(targets_mw, random.normal(0, 30, shape), random.random(shape), np.ones(5), 7, 0)
+    off_mw = exports_mw - targets_mw
+    linear = (terms.multipliers * off_mw + 7 * np.abs(off_mw)).sum()
+    square = ((terms.tie_weights * off_mw**2).sum() + (off_mw.sum(axis=0) ** 2).sum()) / 2
+    due = amount_due(charges_for(ties, terms), dict(zip("ab", exports_mw, strict=True)))
+    assert square <= due - linear <= square * 9 / 8

@@ -1,0 +1,37 @@
+"""A PyPSA area beside pglib areas on a real cluster."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+from tieline.generate import Networks, Settings
+
+from tests.cluster.rig import NORTH
+
+pytest.importorskip("pypsa", reason="`make test` installs it")
+from bench.pypsa_run import WHAT_IF, compare
+from bench.pypsa_study import MixedStudy
+
+
+@pytest.mark.filterwarnings("ignore::FutureWarning")
+def test_a_day_of_runs_matches_pypsas_central_solve(tmp_path: Path) -> None:
+    settings = Settings(
+        3, (6, 9), periods=8, period_minutes=180, seed=3, networks=Networks.ALL, buses=4
+    )
+    study = MixedStudy(tmp_path, settings, count=1)
+    assert (study.folder / "scenarios" / WHAT_IF / "areas" / f"{NORTH}.json").exists()
+    day_ahead, what_if, intraday = runs = list(compare(study, tmp_path, replicas=1))
+
+    assert [run.result.version for run in runs] == [1, None, 2]
+    assert what_if.central.cost > day_ahead.central.cost
+    for run in runs:
+        assert run.valid
+        assert run.honest
+        assert run.cost <= 1.02 * run.central.cost
+    before, after = (
+        json.loads(run.result.plan_json[NORTH])["series"]["storage_units/battery/state_of_charge"]
+        for run in (day_ahead, intraday)
+    )
+    assert np.ptp(before) > 10
+    assert after[: settings.event_period] == before[: settings.event_period]
