@@ -74,7 +74,6 @@ class Solution:
     plan: Mapping[str, ArrayLike]  # any named series, the decisions among them
     cost: float  # the area's own, without the charges
     gap: float  # proven: no solution's cost and charges are lower by more than this; 0 for an LP
-    duals: ArrayLike | None = None
 
 
 @dataclass(frozen=True)

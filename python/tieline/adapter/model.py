@@ -40,11 +40,6 @@ class Answer:
     cost: float
     objective: float  # with the charges
     gap: float
-    duals: Floats | None
-
-    @property
-    def bound(self) -> float:
-        return self.objective - self.gap
 
 
 class OwnModel:
@@ -89,7 +84,6 @@ class OwnModel:
             cost=float(solution.cost),
             objective=solution.cost + float(amount_due(charges, by_tie)),
             gap=float(solution.gap),
-            duals=None if solution.duals is None else np.asarray(solution.duals, float),
         )
 
     def plan(self, answer: Answer) -> Plan:

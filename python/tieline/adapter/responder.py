@@ -5,7 +5,6 @@ priced, never imposed. So each request has a solution if the first has, and the 
 notion of shortfall. journal/own-solver.md has the measurements.
 """
 
-import os
 from dataclasses import replace
 
 import numpy as np
@@ -24,8 +23,6 @@ from tieline.solvers.penalty import prices_only
 from tieline.solvers.relaxation import FREE, Fixings, Terms
 from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
-
-TRIAL = os.environ.get("TIELINE_TRIAL", "dive").split(",")
 
 
 class OwnResponder:
@@ -54,17 +51,14 @@ class OwnResponder:
 
     def _price(self, task: Task, state: State) -> FinishJobRequest:
         terms, state = self._terms.read(task), replace(state, fixings=self._model.nothing_fixed())
-        if "whole" in TRIAL:
-            return self._offer(terms, state, self._unfixed(terms, whole=True))
         return self._offer(terms, state, self._unfixed(terms))
 
     def _bound(self, task: Task, state: State) -> FinishJobRequest:
         """The stopping test compares a relaxed answer with the relaxation's own bound."""
         multipliers = self._terms.table(task.multipliers)
-        relaxed = self._lowest(multipliers, whole="whole" in TRIAL)
-        bound = (
-            relaxed if "lpbound" in TRIAL else max(relaxed, self._lowest(multipliers, whole=True))
-        )
+        relaxed = self._lowest(multipliers, whole=False)
+        tighter = self._lowest(multipliers, whole=True) if state.fixings.size else relaxed
+        bound = max(relaxed, tighter)
         state = replace(state, bound=bound, bound_multipliers=multipliers)
         return solved(state, Answer(residual=round_up(state.value() - relaxed)))
 
@@ -84,26 +78,37 @@ class OwnResponder:
     def _commit(self, task: Task, state: State) -> FinishJobRequest:
         terms, fixings = self._terms.read(task), state.fixings.copy()
         fixings[:, np.flatnonzero(task.release)] = FREE
-        if task.polish or "every" in TRIAL:
-            fixings = self._decide(terms, self._model.nothing_fixed())
-        elif "early" in TRIAL or "late" in TRIAL:
-            if "early" in TRIAL or task.commit_share >= 1:
-                fixings = self._decide(terms, fixings)
-        elif (doubt := _doubt(self._model.solve(terms, fixings).on)).any():
-            whole = self._decide(terms, fixings)
-            rows = np.argsort(-doubt)[: int(np.ceil(task.commit_share * np.count_nonzero(doubt)))]
-            fixings[rows] = whole[rows]
-            if task.commit_share >= 1:
-                fixings = whole
-        return self._offer(
-            terms, replace(state, fixings=fixings), self._model.solve(terms, fixings)
-        )
+        if task.polish:
+            fixings, answer = self._polish(terms, fixings)
+        else:
+            fixings, answer = self._dive(terms, fixings, task.commit_share)
+        return self._offer(terms, replace(state, fixings=fixings), answer)
+
+    def _dive(self, terms: Terms, fixings: Fixings, share: float) -> tuple[Fixings, model.Answer]:
+        """Decide the most doubtful share of what is fractional, as the best whole solution does."""
+        relaxed = self._model.solve(terms, fixings)
+        doubts = (np.minimum(relaxed.on, 1 - relaxed.on) * fractional(relaxed.on)).sum(axis=1)
+        if not doubts.any():
+            return fixings, relaxed
+        count = int(np.ceil(share * np.count_nonzero(doubts))) if share < 1 else len(doubts)
+        chosen = np.argsort(-doubts)[:count]
+        fixings[chosen] = self._decide(terms, fixings)[chosen]
+        return fixings, self._model.solve(terms, fixings)
+
+    def _polish(self, terms: Terms, fixings: Fixings) -> tuple[Fixings, model.Answer]:
+        """Decide everything afresh. A search that ran out of time may do worse than the last."""
+        tries = [self._unfixed(terms, whole=True)]
+        if (fixings != FREE).any():
+            tries.append(self._model.solve(terms, fixings))
+        whole = (answer for answer in tries if not fractional(answer.on).any())
+        best = min(whole, key=lambda answer: answer.objective)
+        return best.on.round().astype(np.int8), best
 
     def _decide(self, terms: Terms, fixings: Fixings) -> Fixings:
         """Every decision of the best whole solution under these fixings."""
         if (fixings == FREE).all():
-            return self._unfixed(terms, whole=True).on.round().astype(np.int8)
-        return self._model.solve(terms, fixings, whole=True).on.round().astype(np.int8)
+            return self._unfixed(terms, whole=True).on.astype(np.int8)
+        return self._model.solve(terms, fixings, whole=True).on.astype(np.int8)
 
     def _recommit(self, task: Task, state: State) -> FinishJobRequest:
         terms, fixings = self._terms.pinned(task), state.on.astype(np.int8)
@@ -169,17 +174,8 @@ class OwnResponder:
         )
 
 
-def _doubt(on: Floats) -> Floats:
-    """How many periods' worth of each decision rounding would add or remove."""
-    return np.asarray((np.minimum(on, 1 - on) * fractional(on)).sum(axis=1))
-
-
 def _multipliers(terms: Terms, answer: model.Answer) -> Floats:
     """Those at which the exports are the area's best answer: the slope of the terms there."""
-    ties, periods = answer.exports_mw.shape
-    if answer.duals is not None and "duals" in TRIAL and ties:
-        duals = answer.duals[: (ties + 1) * periods].reshape(ties + 1, periods)
-        return np.asarray(-(duals[:-1] + duals[-1]))
     off_mw = answer.exports_mw - terms.targets_mw
     slopes = terms.tie_weights * off_mw + terms.net_weights * off_mw.sum(axis=0)
     return np.asarray(terms.multipliers + slopes)

@@ -69,11 +69,7 @@ class Model:
     def solve(self, request: Request) -> Solution | None:
         self._apply(request)
         try:
-            if request.whole:
-                (values, gap), duals = self._search(), None
-            else:
-                optimum = self._program.solve()
-                values, gap, duals = optimum.values, 0.0, optimum.duals[self._rows]
+            values, gap = self._search() if request.whole else (self._program.solve().values, 0)
         except InfeasibleError:
             return None
         values = np.append(values, 0)  # for index -1, a variable that PyPSA has left out
@@ -82,7 +78,6 @@ class Model:
             plan={name: values[row] for name, row in self._series.items()},
             cost=float(self._own_costs @ values[: len(self._own_costs)]),
             gap=gap,
-            duals=duals,
         )
 
     def _apply(self, request: Request) -> None:
@@ -110,12 +105,20 @@ class Model:
             highs.run()
             if highs.getModelStatus() != highspy.HighsModelStatus.kTimeLimit:
                 break
-        info = highs.getInfo()
         if highs.getModelStatus() in INFEASIBLE:
             raise InfeasibleError
-        if info.primal_solution_status != highspy.SolutionStatus.kSolutionStatusFeasible:
-            raise SolverError(f"HiGHS found no commitment in {self._file.time_limit_s:g} s")
-        gap = max(info.objective_function_value - info.mip_dual_bound, 0)
+        if not highs.getSolution().value_valid:  # a late commitment is better than none
+            highs.setOptionValue("time_limit", np.inf)
+            highs.setOptionValue("mip_max_improving_sols", 1)
+            highs.run()
+        if not highs.getSolution().value_valid:
+            raise SolverError(f"HiGHS ended with {highs.getModelStatus().name}")
+        info = highs.getInfo()
+        # A search that was stopped may not even have proved what the relaxation does.
+        bound = info.mip_dual_bound
+        if highs.getModelStatus() != highspy.HighsModelStatus.kOptimal:
+            bound = max(bound, self._program.solve().objective / self._program.money_unit)
+        gap = max(info.objective_function_value - bound, 0)
         return np.array(highs.getSolution().col_value), gap * self._program.money_unit
 
 
