@@ -3,7 +3,6 @@
 import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from datetime import UTC
 
 from rich import box
 from rich.console import Console
@@ -24,7 +23,7 @@ _IDLE_MW = 0.5
 
 
 def show_table(rows: Sequence[Mapping[str, object]], columns: Sequence[str]) -> None:
-    table = Table(*columns, box=box.SIMPLE_HEAD)
+    table = _table(columns)
     for row in rows:
         table.add_row(*(Text("" if row[name] is None else str(row[name])) for name in columns))
     _console().print(table)
@@ -34,7 +33,7 @@ def show_figures(
     names: Sequence[str], figures: Sequence[str], rows: Sequence[Sequence[str]]
 ) -> None:
     """Some columns of names, and then some of figures. No rows make no table."""
-    table = Table(*names, *(Column(name, justify="right") for name in figures), box=box.SIMPLE_HEAD)
+    table = _table(names, figures)
     for row in rows:
         table.add_row(*map(Text, row))
     if rows:
@@ -61,13 +60,11 @@ def show_changes(changes: Sequence[Change]) -> None:
 def show_runs(runs: Sequence[Run]) -> None:
     rows = [
         {
-            "run": run.id,
-            "submitted (UTC)": f"{run.submitted.ToDatetime(UTC):%Y-%m-%d %H:%M:%S}",
+            "run (by its time, in UTC)": run.id,
             "kind": _kind_of(run),
             "state": outcome_of(run) or stage_of(run),
             "version": run.version or None,
             "seconds": f"{seconds_taken(run):.1f}",
-            "rounds": run.progress.round,
         }
         for run in runs
     ]
@@ -105,6 +102,16 @@ def live_progress() -> Iterator[Callable[[Run], None]]:
     """One line on standard error, which is gone afterwards."""
     with Console(stderr=True).status("submitted") as line:
         yield lambda run: line.update(_progress_of(run))
+
+
+def _table(names: Sequence[str], figures: Sequence[str] = ()) -> Table:
+    """However narrow the terminal, the first column can be copied into another command."""
+    return Table(
+        *(Column(name, no_wrap=name == names[0], overflow="fold") for name in names),
+        *(Column(name, justify="right") for name in figures),
+        box=box.SIMPLE_HEAD,
+        collapse_padding=True,
+    )
 
 
 def _progress_of(run: Run) -> Text:
