@@ -1,0 +1,192 @@
+"""Lays a service over separate machines, and starts or injures each one's part. See README.md.
+
+Getting the folder to the machines, and running a command on each, is left to the caller.
+"""
+
+import argparse
+import itertools
+import json
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from urllib.request import ProxyHandler, Request, build_opener
+
+import psutil
+from prometheus_client.parser import text_string_to_metric_families
+from tieline.cli.options import solve_floors
+from tieline.client import Access, Coordinator, UnavailableError
+from tieline.cluster.processes import program
+from tieline.party.enrolment import monitor_at
+from tieline.party.party import Party, replica_name
+
+FIRST_PORT = 9400
+REPLICAS = 3
+PATIENCE_S = 10.0
+_DIRECT = build_opener(ProxyHandler({}))
+
+
+@dataclass(frozen=True)
+class Node:
+    """A replica uses `port` for its monitor, and the next two for its API and its peers."""
+
+    name: str
+    role: str
+    area: str | None
+    host: str
+    port: int
+
+    def folder(self, root: Path) -> Path:
+        return root / "nodes" / self.name
+
+    def get(self, root: Path, path: str) -> str:
+        """Asks its monitor, or raises OSError."""
+        token = (party_folder(root, self.area) / "monitor.token").read_text()
+        url = f"http://{self.host}:{self.port}{path}"
+        request = Request(url, headers={"Authorization": f"Bearer {token}"})
+        with _DIRECT.open(request, timeout=PATIENCE_S) as response:
+            return str(response.read().decode())
+
+    def metrics(self, root: Path) -> dict[str, float]:
+        """Each summed over its labels. There are none if the node does not answer."""
+        sums: dict[str, float] = {}
+        with suppress(OSError):
+            lines = self.get(root, "/metrics").splitlines()
+            ours = (n for n in lines if n.startswith(("tieline", "process")) and "_bucket" not in n)
+            for family in text_string_to_metric_families("\n".join(ours)):
+                for sample in family.samples:
+                    sums[sample.name] = sums.get(sample.name, 0) + sample.value
+        return sums
+
+
+def party_folder(root: Path, area: str | None) -> Path:
+    return root / "credentials" / (f"areas/{area}" if area else "coordination")
+
+
+def read_nodes(root: Path) -> list[Node]:
+    return [Node(**node) for node in json.loads((root / "nodes.json").read_bytes())]
+
+
+def deal(arguments: argparse.Namespace, areas: list[str]) -> list[Node]:
+    """Deals each role's nodes to its hosts in turn. No two nodes have a port in common."""
+    nodes, ports = [], itertools.count(FIRST_PORT, 3)
+    coordinators, gateways = map(itertools.cycle, (arguments.coordinators, arguments.gateways))
+    for area, index in itertools.product([None, *areas], range(REPLICAS)):
+        role, hosts = ("gateway", gateways) if area else ("coordinator", coordinators)
+        nodes.append(Node(replica_name(area, index), role, area, next(hosts), next(ports)))
+    each = arguments.workers_an_area or max(1, len(arguments.workers) // len(areas))
+    workers = itertools.product(range(each), areas)
+    for (index, area), host in zip(workers, itertools.cycle(arguments.workers)):
+        nodes.append(Node(f"{area}-worker-{index}", "worker", area, host, next(ports)))
+    return nodes
+
+
+def lay_out(arguments: argparse.Namespace) -> None:
+    """Does in one folder what docs/runbook.md has each party do by itself."""
+    root, floors_s = arguments.folder, solve_floors(arguments.solve_floor)
+    areas = json.loads((arguments.study / "grid.json").read_bytes())["areas"]
+    nodes, parties = deal(arguments, areas), {}
+    for area in [None, *areas]:
+        replicas = [f"{n.host}:{n.port + 1}" for n in nodes if n.area == area][:REPLICAS]
+        parties[area] = Party.found(party_folder(root, area), area, replicas)
+    for area in areas:
+        parties[None].admit(parties[area].card)
+    for area in areas:
+        parties[area].admit(parties[None].card)
+    for node in nodes:
+        settings: dict[str, object] = {"monitor": monitor_at(f":{node.port}")}
+        if node.role == "worker":
+            settings["solve_floor_s"] = floors_s.get(node.area or "", floors_s.get("", 0.0))
+        parties[node.area].enrol(node.folder(root), node.role, node.name, **settings)
+    (root / "nodes.json").write_text(json.dumps([asdict(node) for node in nodes]))
+
+
+def start(arguments: argparse.Namespace) -> None:
+    """Starts this host's nodes in the background. A replica's first start founds its store."""
+    for node in own_nodes(arguments):
+        folder = node.folder(arguments.folder)
+        config, log = folder / "node.json", folder / "node.log"
+        command = [program("tielined"), Path("serve"), config]
+        if node.role == "worker":
+            command = [program("tieline"), Path("worker"), config]
+        elif not log.exists():
+            subprocess.run([program("tielined"), "init", config], check=True)
+        with log.open("ab") as output:
+            process = subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                start_new_session=True,
+            )
+        (folder / "node.pid").write_text(str(process.pid))
+
+
+def stop(arguments: argparse.Namespace) -> None:
+    """Kills this host's nodes."""
+    for node in own_nodes(arguments):
+        kill(arguments.folder, node)
+
+
+def kill_leaders(arguments: argparse.Namespace) -> None:
+    """Waits until a publishing run reaches a round, and kills whichever of these groups' leaders
+    is on this host. Run it on the hosts of all their replicas."""
+    root, groups = arguments.folder, arguments.groups
+    replicas = [n for n in own_nodes(arguments) if n.role != "worker"]
+    replicas = [n for n in replicas if (n.area or n.role) in groups]
+    with Coordinator(Access.open(root).endpoint()) as coordinator:
+        while replicas:
+            # Looking first, or we might kill the successor of one that another host has killed.
+            leaders = [node for node in replicas if node.metrics(root).get("tieline_leader")]
+            if publishing_round(coordinator) >= arguments.round:
+                for node in leaders:
+                    kill(root, node)
+                    print(json.dumps({"killed": node.name, "at": time.time()}))
+                return
+            time.sleep(0.5)
+
+
+def publishing_round(coordinator: Coordinator) -> int:
+    with suppress(UnavailableError):
+        publishing = (run for run in coordinator.runs(5) if not run.request.what_if)
+        return max((run.progress.round for run in publishing), default=0)
+    return 0
+
+
+def own_nodes(arguments: argparse.Namespace) -> list[Node]:
+    return [node for node in read_nodes(arguments.folder) if node.host == arguments.host]
+
+
+def kill(root: Path, node: Node) -> None:
+    with suppress(psutil.NoSuchProcess, FileNotFoundError):
+        process = psutil.Process(int((node.folder(root) / "node.pid").read_text()))
+        if str(node.folder(root) / "node.json") in process.cmdline():  # or the pid was reused
+            process.kill()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands, added = parser.add_subparsers(required=True), {}
+    for command in (lay_out, start, stop, kill_leaders):
+        own = commands.add_parser(command.__name__.replace("_", "-"), help=command.__doc__)
+        own.set_defaults(command=command)
+        own.add_argument("folder", type=lambda text: Path(text).resolve())
+        if command is not lay_out:
+            own.add_argument("host", help="this machine, as it was named to lay-out")
+        added[command] = own.add_argument
+    add = added[lay_out]
+    add("study", type=Path)
+    for role in ("coordinators", "gateways", "workers"):
+        add(f"--{role}", nargs="+", required=True, metavar="HOST")
+    add("--workers-an-area", type=int, metavar="N", help="by default, one on each host")
+    add("--solve-floor", action="append", default=[], metavar="[AREA=]SECONDS")
+    added[kill_leaders]("groups", nargs="+", help="`coordinator`, or an area")
+    added[kill_leaders]("--round", type=int, default=10)
+    arguments = parser.parse_args()
+    sys.exit(arguments.command(arguments))
+
+
+if __name__ == "__main__":
+    main()
