@@ -75,7 +75,7 @@ func (l *logins) recheck(ctx context.Context, key string, last *records.Login) (
 // store is unavailable: that is when a dispatcher most needs to see the group's health.
 func (l *logins) read(ctx context.Context, key string, last *records.Login) (record *records.Login, err error) {
 	if last == nil {
-		if !l.guesses.Allow() {
+		if !l.guesses.AllowN(l.now(), 1) {
 			return nil, errBusy
 		}
 		err = store.Read(ctx, l.store, store.One(key, &record))

@@ -1,0 +1,66 @@
+package controlroom
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+func TestManyPagesCauseFewReadsAndNoneIsStale(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pages, polls = 300, 5
+		b, start := newBatches(rate.NewLimiter(readsPerSecond, readBurst)), time.Now()
+		var reads atomic.Int64
+		readClock := func(w http.ResponseWriter) {
+			reads.Add(1)
+			fmt.Fprint(w, time.Now().UnixNano())
+			time.Sleep(30 * time.Millisecond)
+		}
+		var open sync.WaitGroup
+		for page := range pages {
+			open.Go(func() {
+				time.Sleep(time.Duration(page) * time.Second / pages)
+				for range polls {
+					asked := time.Now()
+					a, err := b.ask(t.Context(), "", question{}, readClock)
+					if err != nil {
+						t.Error(err)
+					} else if read, _ := strconv.ParseInt(a.String(), 10, 64); read < asked.UnixNano() {
+						t.Errorf("page %d got an answer from before it asked", page)
+					}
+					time.Sleep(time.Second)
+				}
+			})
+		}
+		open.Wait()
+		if most := readBurst + readsPerSecond*time.Since(start).Seconds(); float64(reads.Load()) > most {
+			t.Errorf("%d reads, and the limit is %.0f", reads.Load(), most)
+		}
+	})
+}
+
+func TestOneOrganisationCannotFillTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := rate.NewLimiter(readsPerSecond, 1)
+		turns.Allow()
+		b, nothing := newBatches(turns), func(http.ResponseWriter) {}
+		for i := range mostWaiting {
+			go b.ask(t.Context(), "north", question{body: fmt.Sprint(i)}, nothing)
+		}
+		synctest.Wait()
+		if _, err := b.ask(t.Context(), "north", question{}, nothing); !errors.Is(err, errBusy) {
+			t.Errorf("north's next question got %v", err)
+		}
+		if _, err := b.ask(t.Context(), "south", question{}, nothing); err != nil {
+			t.Errorf("south's first question got %v", err)
+		}
+	})
+}

@@ -1,0 +1,175 @@
+package controlroom
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tieline/internal/identity"
+	"tieline/internal/identity/identitytest"
+	"tieline/internal/store"
+)
+
+// shelf is a store without conditions, whose entries are in the order of writing.
+type shelf struct {
+	entries []store.Entry
+	down    bool
+	reads   int
+}
+
+func (s *shelf) Read(_ context.Context, spans []store.Span) ([][]store.Entry, error) {
+	if s.reads++; s.down {
+		return nil, store.ErrUnavailable
+	}
+	found := make([][]store.Entry, len(spans))
+	for i, span := range spans {
+		for _, entry := range s.entries {
+			if entry.Key == span.Key || span.Prefix && strings.HasPrefix(entry.Key, span.Key) {
+				found[i] = append(found[i], entry)
+			}
+		}
+	}
+	return found, nil
+}
+
+func (s *shelf) Write(_ context.Context, change store.Change) (bool, error) {
+	for _, span := range change.Delete {
+		s.entries = slices.DeleteFunc(s.entries, func(entry store.Entry) bool { return entry.Key == span.Key })
+	}
+	s.entries = append(s.entries, change.Put...)
+	return true, nil
+}
+
+// group is two replicas' logins, on one store and one clock.
+type group struct {
+	*testing.T
+	shelf
+	now         time.Time
+	revoked     bool
+	authorities *identitytest.Authorities
+	one, other  *logins
+}
+
+var (
+	north      = identity.Identity{Area: "north", Role: identity.Operator, Name: "n"}
+	dispatcher = identity.Identity{Role: identity.Dispatcher, Name: "d"}
+)
+
+func newGroup(t *testing.T) *group {
+	g := &group{T: t, now: time.Now(), authorities: identitytest.New(t, "north")}
+	coordinator := g.authorities.Credentials(identity.Identity{Role: identity.Coordinator, Name: "c"})
+	verify := func(chain []*x509.Certificate) (identity.Identity, error) {
+		if g.revoked {
+			return identity.Identity{}, errors.New("revoked")
+		}
+		return coordinator.Verify(chain)
+	}
+	now := func() time.Time { return g.now }
+	g.one, g.other = newLogins(&g.shelf, verify, now), newLogins(&g.shelf, verify, now)
+	return g
+}
+
+func (g *group) chain(holder identity.Identity) []*x509.Certificate {
+	leaf, err := x509.ParseCertificate(g.authorities.Issue(holder.Area, holder).Certificate[0])
+	if err != nil {
+		g.Fatal(err)
+	}
+	return []*x509.Certificate{leaf}
+}
+
+func (g *group) logIn(holder identity.Identity, lifetime time.Duration) string {
+	login, _, err := g.one.create(g.Context(), holder, g.chain(holder), lifetime)
+	if err != nil {
+		g.Fatal(err)
+	}
+	return login
+}
+
+// expect checks a login at the replica that did not make it, some time later.
+func (g *group) expect(login string, after time.Duration, want error) {
+	g.Helper()
+	g.now = g.now.Add(after)
+	if _, err := g.other.check(g.Context(), login); !errors.Is(err, want) {
+		g.Fatalf("got %v, want %v", err, want)
+	}
+}
+
+func TestALoginHoldsAtEveryReplicaUntilItExpires(t *testing.T) {
+	g := newGroup(t)
+	login := g.logIn(north, time.Minute)
+	if s, err := g.other.check(t.Context(), login); err != nil || s.holder != north {
+		t.Fatalf("the holder is %v: %v", s.holder, err)
+	}
+	g.expect(login+"x", 0, errNoLogin)
+	g.expect(login, time.Minute-time.Millisecond, nil)
+	g.expect(login, time.Millisecond, errNoLogin)
+}
+
+func TestALoginEndsWithItsCertificate(t *testing.T) {
+	g := newGroup(t)
+	chain := g.chain(north)
+	if _, expires, _ := g.one.create(t.Context(), north, chain, 1<<62); !expires.Equal(chain[0].NotAfter) {
+		t.Errorf("it lasts until %v, and its certificate until %v", expires, chain[0].NotAfter)
+	}
+	login := g.logIn(north, time.Hour)
+	g.expect(login, 0, nil)
+	g.revoked, g.down = true, true
+	g.expect(login, recheckInterval, errNoLogin)
+}
+
+func TestALogoutReachesTheOtherReplicas(t *testing.T) {
+	g := newGroup(t)
+	login := g.logIn(north, time.Hour)
+	g.expect(login, 0, nil)
+	if err := g.one.end(t.Context(), login); err != nil {
+		t.Fatal(err)
+	}
+	g.expect(login, recheckInterval, errNoLogin)
+}
+
+func TestWithoutAMajorityOnlyKnownLoginsHoldAndNoneIsSaidToHaveEnded(t *testing.T) {
+	g := newGroup(t)
+	known, unknown := g.logIn(north, time.Hour), g.logIn(north, time.Hour)
+	g.expect(known, 0, nil)
+	g.down = true
+	g.expect(known, time.Minute, nil)
+	g.expect(unknown, 0, store.ErrUnavailable)
+}
+
+func TestAnOrganisationPushesOutOnlyItsOwnLogins(t *testing.T) {
+	g := newGroup(t)
+	theirs, oldest, second := g.logIn(dispatcher, time.Hour), g.logIn(north, time.Hour), g.logIn(north, time.Hour)
+	for range loginsKept - 1 {
+		g.logIn(north, time.Hour)
+	}
+	g.expect(oldest, 0, errNoLogin)
+	g.expect(second, 0, nil)
+	g.expect(theirs, 0, nil)
+}
+
+func TestTheStoreHoldsNoSecret(t *testing.T) {
+	g := newGroup(t)
+	_, secret, _ := strings.Cut(g.logIn(north, time.Hour), ".")
+	if entry := g.entries[0]; strings.Contains(entry.Key+string(entry.Value), secret) {
+		t.Errorf("%s gives the login away", entry.Key)
+	}
+}
+
+func TestGuessesAreRationedAndLockNobodyOut(t *testing.T) {
+	g := newGroup(t)
+	login := g.logIn(north, time.Hour)
+	g.expect(login, 0, nil)
+	g.reads = 0
+	for range 10 * guessesPerSecond {
+		_, _ = g.other.check(t.Context(), "guess")
+	}
+	if g.reads > guessesPerSecond {
+		t.Errorf("guesses caused %d reads at one instant", g.reads)
+	}
+	g.other.guesses.SetLimit(0)
+	g.expect(login, recheckInterval, nil)
+}

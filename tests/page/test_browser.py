@@ -1,0 +1,202 @@
+"""The page in a real browser, on a real cluster. Set TIELINE_BROWSER if none is on the path."""
+
+import os
+import re
+import shutil
+from collections.abc import Iterator
+
+import pytest
+from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
+
+from tests.cluster.rig import BASIN, PERIODS
+from tests.page.room import Room, ask, read
+from tests.waiting import PATIENCE_S
+
+NAMES = os.environ.get("TIELINE_BROWSER"), "chromium", "chromium-browser", "google-chrome"
+BROWSER = next(filter(None, (shutil.which(name) for name in NAMES if name)), None)
+
+pytestmark = [
+    pytest.mark.xdist_group("page"),
+    pytest.mark.skipif(not BROWSER, reason="needs Chromium on the path, or in TIELINE_BROWSER"),
+]
+expect.set_options(timeout=1000 * PATIENCE_S)
+
+
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Browser]:
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=BROWSER)
+
+
+@pytest.fixture
+def page(browser: Browser) -> Iterator[Page]:
+    """A tab whose test fails if a script does, or if anything is fetched from another host."""
+    faults: list[object] = []
+    with browser.new_context(viewport={"width": 1500, "height": 900}) as context:
+        tab = context.new_page()
+        tab.set_default_timeout(1000 * PATIENCE_S)
+        tab.on("pageerror", lambda error: faults.append(error))
+        tab.on("console", lambda said: faults.append(said) if "Policy" in said.text else None)
+        tab.on("request", lambda r: None if r.url.startswith("http://127.") else faults.append(r))
+        yield tab
+    assert faults == []
+
+
+def region(page: Page, name: str) -> Locator:
+    return page.get_by_role("region", name=name, exact=True)
+
+
+def cells(page: Page, tie: str) -> Locator:
+    return page.locator(f'tr[data-tie="{tie}"] td')
+
+
+def number(cell: Locator) -> float:
+    return float(re.sub(r"\s", "", cell.inner_text()).replace("\N{MINUS SIGN}", "-"))
+
+
+def test_the_map_shows_the_flows_of_the_chosen_period(room: Room, page: Page) -> None:
+    page.goto(room.up().stdout.split()[-1])
+    schedule = room.schedule()
+    expect(region(page, "Schedule")).to_contain_text(f"Version {schedule['version']} in force")
+    assert "login" not in page.url
+    page.reload()
+    for period in (0, PERIODS - 1):
+        page.get_by_label("Period").fill(str(period))
+        for name, tie in room.ties().items():
+            mw = schedule["flows"][name][period]
+            sender, receiver = (tie["from"], tie["to"])[:: -1 if mw <= -0.5 else 1]
+            expect(cells(page, name).first).to_contain_text(f"{sender} → {receiver}")
+            assert number(cells(page, name).nth(1)) == pytest.approx(abs(mw), abs=0.5)
+            if abs(mw) >= 0.5:
+                assert nearest_to_arrowhead(page, name) == receiver
+            limit_mw = tie["limit_mw"] if mw > 0 else tie["reverse_limit_mw"]
+            congested = page.locator(f'.tie.congested[data-tie="{name}"]').count()
+            assert congested == (abs(mw) >= 0.99 * limit_mw)
+
+
+def nearest_to_arrowhead(page: Page, tie: str) -> str | None:
+    def middle(shape: Locator) -> complex:
+        box = shape.bounding_box()
+        assert box
+        return complex(box["x"] + box["width"] / 2, box["y"] + box["height"] / 2)
+
+    head = middle(page.locator(f'.tie[data-tie="{tie}"] .head'))
+    areas = page.locator(".area").all()
+    return min(areas, key=lambda area: abs(middle(area) - head)).get_attribute("data-area")
+
+
+def test_an_area_sees_every_flow_and_its_own_prices(room: Room, page: Page) -> None:
+    area = room.outer_areas()[0]
+    page.goto(room.links(area)[0])
+    expect(page.locator(".label .flow")).to_have_count(len(room.ties()))
+    priced = page.locator(".label:has(.price)").all()
+    assert {label.get_attribute("data-tie") for label in priced} == room.ties_of(area)
+
+
+def test_a_what_if_or_a_version_is_compared_with_another(room: Room, page: Page) -> None:
+    def assert_changes(shown: dict[str, list[float]], other: dict[str, list[float]]) -> None:
+        page.get_by_label("Period").fill(str(PERIODS - 1))
+        changes = {tie: abs(shown[tie][-1] - other[tie][-1]) for tie in other}
+        assert max(changes.values()) > 1
+        for tie, change in changes.items():
+            assert abs(number(cells(page, tie).nth(3))) == pytest.approx(change, abs=0.5)
+
+    link = room.links()[0]
+    first, second = (room.schedule("--version", version)["flows"] for version in (1, 2))
+    what_if = {f["tie"]: f["mw"] for f in read(link, "GetDetail", run=room.what_if)["flows"]}
+    page.goto(link)
+    region(page, "History").get_by_role("button", name="What-if tie-outage").click()
+    expect(region(page, "Schedule")).to_contain_text("not published")
+    assert_changes(what_if, second)
+    page.get_by_label("Compare with").select_option("version/1")
+    assert_changes(what_if, first)
+
+    region(page, "History").get_by_role("button", name="Version 1").click()
+    expect(region(page, "Schedule")).to_contain_text("Version 1 superseded")
+    page.get_by_label("Compare with").select_option("version/2")
+    assert_changes(first, second)
+
+
+def test_a_run_is_followed_to_its_refusal(room: Room, page: Page) -> None:
+    page.goto(room.links()[0])
+    kept = room.schedule()["version"]
+    expect(region(page, "Runs").locator("canvas")).to_be_visible()
+    with room.paused(*(f"{BASIN}-gateway-{i}" for i in range(3))):
+        running = room.start_run()
+        expect(region(page, "Runs")).to_contain_text(f"Waiting for {BASIN} (not attending)")
+        expect(region(page, "Runs")).to_contain_text(re.compile(r"\d min \d\d s left"))
+        expect(page.locator("[aria-current=step]")).to_have_text("price")
+        expect(page.get_by_role("status")).to_have_text(f"{BASIN} not attending")
+        assert room("cancel", page.locator(".live").get_attribute("data-run")).status in (0, 3)
+        running.wait()
+    alarm = page.get_by_role("alert").filter(has_text="REFUSED")
+    expect(alarm).to_contain_text("The run was cancelled")
+    expect(alarm).to_contain_text(f"Version {kept} stays in force")
+    expect(page).to_have_title("REFUSED · Tieline")
+
+    room.run().json()  # A later version must not hide a refusal that nobody has seen.
+    expect(alarm).to_contain_text(f"Version {kept} was kept, and {kept + 1} is now in force")
+    alarm.get_by_role("button", name="Acknowledge").click()
+    expect(alarm).to_have_count(0)
+
+
+def test_a_missed_slot_is_an_alarm(room: Room, page: Page) -> None:
+    def add_slot(route: Route) -> None:
+        overview = route.fetch().json()
+        slot = {"kind": "KIND_INTRADAY", "opens": overview["now"], "reason": "nobody was in"}
+        route.fulfill(json=overview | {"missedSlots": [slot]})
+
+    page.route("**/GetOverview", add_slot)
+    page.goto(room.links()[0])
+    expect(page.get_by_role("alert")).to_contain_text(re.compile("MISSED.*Nobody was in", re.S))
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_versions_of_different_days_are_compared_hour_by_hour(room: Room, page: Page) -> None:
+    page.goto(room.links()[0])
+    changes = page.evaluate("""async () => {
+        const { readDetail, tiesIn } = await import("./detail.js");
+        const ties = [{ name: "t", limitMw: [99, 99], reverseLimitMw: [99, 99] }];
+        const version = (start, mw) => readDetail(
+            { grid: { periods: 2, periodMinutes: 1440, start, ties }, flows: [{ tie: "t", mw }] });
+        const [monday, tuesday] = [version("2030-01-07", [1, 2]), version("2030-01-08", [12, 13])];
+        return [0, 1].map((period) => String(tiesIn(tuesday, monday, period)[0].mw));
+    }""")
+    assert changes == ["10", "NaN"]
+
+
+def test_the_page_outlives_its_replica_and_says_when_it_is_stale(room: Room, page: Page) -> None:
+    page.goto(room.links()[0])
+    expect(page.get_by_role("status")).to_have_text("Coordinator and 3 areas in touch")
+    serving = region(page, "Health").locator("header span").inner_text().split()[1]
+    second, third = (f"coordinator-{i}" for i in range(3) if f"coordinator-{i}" != serving)
+    stale = page.get_by_role("alert").filter(has_text="STALE")
+
+    room.kill(serving)
+    version = room.run().json()["version"]
+    expect(region(page, "Schedule")).to_contain_text(f"Version {version} in force")
+    expect(page.get_by_role("status")).to_have_text(f"{serving} down")
+    room.kill(second)
+    expect(stale).to_contain_text(f"{third} answers, but")
+    expect(page.get_by_role("status")).to_have_text("The coordinator has no leader")
+    room.kill(third)
+    expect(stale).to_contain_text("No replica of the coordinator answers")
+    expect(page.get_by_role("status")).to_have_text("Health unknown")
+
+    room.up()
+    expect(page.get_by_role("status")).to_have_text("Coordinator and 3 areas in touch")
+    expect(stale).to_have_count(0)
+
+
+def test_an_ended_login_leaves_nothing_on_the_screen(room: Room, page: Page) -> None:
+    link = room.links()[0]
+    page.goto(link)
+    expect(page.locator(".area")).to_have_count(3)
+    ask(link, "/login", method="DELETE")
+    expect(page.locator("body")).to_contain_text("You are not logged in")
+    expect(page.locator("main")).to_have_count(0)
+
+    page.goto(link.partition("#")[0] + "#" + room.links()[0].partition("#")[2])
+    expect(page.locator(".area")).to_have_count(3)
+    page.get_by_role("button", name="Log out").click()
+    expect(page.locator("body")).to_contain_text("You are not logged in")

@@ -1,0 +1,132 @@
+"""What the page's port tells whom. These tests need no browser."""
+
+import json
+import math
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from tieline.client import ControlRoom, Coordinator
+from tieline.cluster import Cluster
+from tieline.party.party import Party
+
+from tests.cluster.rig import BASIN, NORTH, PERIODS, tieline, write_json
+from tests.page.room import SERVICE, Room, ask, read
+from tests.waiting import eventually
+
+pytestmark = pytest.mark.xdist_group("page")
+
+READS = "GetOverview", "ListVersions", "GetDetail", "GetHealth"
+
+
+def priced(link: str, **request: object) -> set[str]:
+    return {price["tie"] for price in read(link, "GetDetail", **request)["prices"]}
+
+
+def test_nothing_is_read_without_a_login(room: Room) -> None:
+    link = room.links()[0]
+    for stranger in (link.partition("/#")[0], link[:-1] + "0", link.rpartition(".")[0] + "."):
+        assert {ask(stranger, SERVICE + call, {})[0] for call in READS} == {401}
+        assert ask(stranger, "/login")[0] == 401
+
+
+def test_a_login_only_reads(room: Room) -> None:
+    link = room.links()[0]
+    submit = "/tieline.v1.CoordinatorService/SubmitRun"
+    assert ask(link, submit, {"deadline": "60s"})[0] == 405
+    assert ask(link, SERVICE + "CreateLogin", {})[0] == 405
+
+
+def test_an_area_gets_the_prices_of_its_own_ties_only(room: Room) -> None:
+    viewers = [(room.links()[0], set(room.ties()))]
+    viewers += [(room.links(area)[0], room.ties_of(area)) for area in room.outer_areas()]
+    first = read(viewers[0][0], "ListVersions")["runs"][-1]["id"]
+    # All at once and at one replica, which shares what answers it can.
+    viewers = [(viewers[0][0].split("#")[0] + "#" + link.split("#")[1], t) for link, t in viewers]
+    requests: list[dict[str, object]] = [{}, {"version": 1}, {"run": first}, {"run": room.what_if}]
+    cases = [(link, request, ties) for request in requests for link, ties in viewers * 4]
+    with ThreadPoolExecutor(len(cases)) as pool:
+        assert list(pool.map(lambda c: priced(c[0], **c[1]), cases)) == [c[2] for c in cases]
+
+    area = room.outer_areas()[0]
+    with ControlRoom(room.keys(area).endpoint()) as api:
+        assert {price.tie for price in api.detail().prices} == room.ties_of(area)
+
+
+def test_power_flows_to_the_dearer_end_and_the_past_keeps_its_prices(room: Room) -> None:
+    link = room.links()[0]
+    first, second = (read(link, "GetDetail", version=number) for number in (1, 2))
+    rents: list[float] = []
+    for flow, price, later in zip(first["flows"], first["prices"], second["prices"], strict=True):
+        assert len(price["perMwh"]) == PERIODS
+        assert min(price["perMwh"]) > 0
+        assert later["perMwh"][:2] == price["perMwh"][:2]
+        assert later["perMwh"][2:] != price["perMwh"][2:]
+        rents += map(math.prod, zip(flow["mw"], price["spreadPerMwh"], strict=True))
+    assert sum(rents) > 0.9 * sum(map(abs, rents)) > 0
+
+
+def test_a_run_keeps_its_convergence(room: Room) -> None:
+    progress = read(room.links()[0], "GetDetail", version=1)["run"]["progress"]
+    first, *_, last = progress["history"]
+    assert (first["round"], first["stage"], last["round"]) == (1, "STAGE_PRICE", progress["round"])
+    assert (
+        max(s.get("mismatchMw", 0) for s in progress["history"]) > 0.5 >= last.get("mismatchMw", 0)
+    )
+
+
+def test_an_area_is_not_told_which_other_was_short(room: Room) -> None:
+    write_json(room.study / f"scenarios/dark/areas/{BASIN}.json", {"demand": [1e5] * PERIODS})
+    assert room("load").status == 0
+    refused = room.run("--scenario", "dark", "--what-if").json(status=3)
+    assert BASIN in refused["reason"]
+
+    link = room.links(NORTH)[0]
+    shown = [
+        read(link, "GetOverview")["whatIfs"][0],
+        read(link, "GetDetail", run=refused["run"])["run"],
+    ]
+    assert [(run["id"], run["refusal"]) for run in shown] == [
+        (refused["run"], "REFUSAL_NO_AGREEMENT")
+    ] * 2
+    own_keys = room.keys(NORTH)
+    with Coordinator(own_keys.endpoint()) as coordinator:
+        listed = coordinator.runs(1)[0]
+    followed = tieline("follow", refused["run"], "--dir", own_keys.folder, "--json").json(status=3)
+    for run in shown:
+        assert BASIN not in json.dumps(run | {"progress": None})
+    assert BASIN not in listed.reason + followed["reason"]
+
+
+def test_a_login_ends_when_it_expires_or_is_logged_out(room: Room) -> None:
+    brief, links = room("login", "--for", "0.2s", "--json").json()["links"], room.links()
+    assert [ask(link, "/login")[0] for link in links] == [200] * 3
+    assert ask(links[0], "/login", method="DELETE")[0] == 200
+    eventually(lambda: {ask(link, "/login")[0] for link in brief + links} == {401})
+    room("login", "--for", "169h").assert_bad_input("lifetime")
+
+
+def test_a_login_ends_when_its_certificate_is_revoked(room: Room) -> None:
+    party, alice = room.keys(NORTH).folder, room.folder / "alice"
+    Party(party).enrol(alice, "operator", "alice")
+    theirs = tieline("login", "--dir", alice, "--json").json()["links"]
+    others = room("login", "--area", NORTH, "--json").json()["links"]
+    assert [ask(link, "/login")[1]["name"] for link in theirs] == ["alice"] * 3
+    fingerprint = tieline("party", "revoke", party, "alice", "--json").json()["fingerprint"]
+    coordination, card = room.keys(None).folder, party / "card.json"
+    assert tieline("party", "admit", coordination, card, "--fingerprint", fingerprint).status == 0
+    eventually(lambda: {ask(link, SERVICE + "GetDetail", {})[0] for link in theirs} == {401})
+    assert [ask(link, "/login")[1]["area"] for link in others] == [NORTH] * 3
+
+
+def test_the_page_is_served_over_tls_if_its_url_says_so(room: Room) -> None:
+    cluster = Cluster.open(room.folder)
+    node = cluster.node("coordinator-2")
+    plain = json.loads(node.config.read_bytes())
+    write_json(node.config, plain | {"page": {"listen": node.page, "url": f"https://{node.page}"}})
+    try:
+        room.restart(node.name)
+        link = next(link for link in room.links() if link.startswith("https://"))
+        assert ask(link, "/login", ca=cluster.organisation(None) / "ca.pem")[0] == 200
+    finally:
+        write_json(node.config, plain)
+        room.restart(node.name)
