@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tieline.arrays import Bools, Floats, Ints
+from tieline.solvers.columns.compiled import compiled, helper
 from tieline.solvers.columns.fleet import Fleet, Schedules
 
 _OUTPUT_LEVELS = 10**9  # outputs closer than this part of a unit's range are the same
@@ -43,60 +44,76 @@ class Arcs(NamedTuple):
 
 def cut_into_arcs(fleet: Fleet, schedules: Schedules) -> Arcs:
     """Return the arcs of at most one schedule for each unit."""
-    unit, on = schedules.unit, schedules.on
-    periods = on.shape[1]
-    above_mw = schedules.output_mw - fleet.minimum_mw[unit, None]
-    was_on = np.column_stack([fleet.initially_on[unit], on[:, :-1]])
-    # For how many periods, this one included, the unit has been as it is; ample if from the start.
-    time = np.arange(periods)
-    held = time + 1 - np.maximum.accumulate(np.where(on != was_on, time, -periods), axis=1)
-
+    periods, size = schedules.on.shape[1], schedules.on.size
+    cell, tail, head, idle = np.zeros((4, size), np.int64)
+    cost, flow = np.zeros((2, size))
+    on = schedules.on.flatten()
+    output_mw, reserve_mw = schedules.output_mw.flatten(), schedules.reserve_mw.flatten()
+    arcs = Arcs(cell, tail, head, on, output_mw, reserve_mw, cost, flow, np.zeros_like(on), idle)
     levels = min(_OUTPUT_LEVELS, 2**60 // ((len(fleet.bus) + 1) * (periods + 1) ** 2))
+    _cut(fleet, schedules.unit, periods, levels, arcs)
+    return arcs
+
+
+@compiled
+def _cut(fleet: Fleet, units: Ints, periods: int, levels: int, arcs: Arcs) -> None:
+    """Fill in the cells, states and costs."""
     states_a_cell = 4 * (periods + 1) * levels
-    cell = unit[:, None] * periods + time
-    tail, head = cell * states_a_cell, (cell + 1) * states_a_cell
-    states = _states(fleet, unit, on, above_mw[:, :-1], held[:, :-1], levels)
-    tail[:, 1:] += states
-    head[:, :-1] += states
-
-    cost = np.where(on, _production_cost(fleet.curve[unit], above_mw), 0)
-    # A start is charged to the period before it, after which the time spent off no longer matters.
-    row, start = np.nonzero(on & ~was_on)
-    lag = np.where(start > 0, held[row, start - 1], periods)
-    np.add.at(cost, (row, np.maximum(start - 1, 0)), _start_cost(fleet, unit[row], start, lag))
-    tables = (cell, tail, head, on, schedules.output_mw, schedules.reserve_mw, cost)
-    unused = (np.zeros(on.size, kind) for kind in (np.float64, np.bool_, np.int64))
-    return Arcs._make((*(table.ravel() for table in tables), *unused))
-
-
-def _states(fleet: Fleet, unit: Ints, on: Bools, above_mw: Floats, held: Ints, levels: int) -> Ints:
-    """Number the state after each period but the last."""
-    periods = on.shape[1]
-    before, after = on[:, :-1], on[:, 1:]
-    memory_off = np.maximum(fleet.min_down_periods, fleet.max_lag.max(axis=1))
-    memory = np.where(before, fleet.min_up_periods[unit, None], memory_off[unit, None])
-    to_run = np.maximum(np.minimum(memory, periods) - held, 0) * (before == after)
-
-    range_mw = fleet.range_mw[unit, None]
-    cannot_fall = above_mw > fleet.ramp_down_mw[unit, None]
-    cannot_rise = above_mw + fleet.ramp_up_mw[unit, None] < range_mw
-    share = np.clip(above_mw / np.maximum(range_mw, 1), 0, 1)
-    level = 1 + np.rint(share * (levels - 2)).astype(np.int64)
-    level *= before & after & (cannot_fall | cannot_rise)
-    return np.asarray((level * (periods + 1) + to_run) * 4 + 2 * before + after)
+    for row, u in enumerate(units):
+        # For how many periods the unit has been as it was; ample if from the start.
+        was_on, held = fleet.initially_on[u], periods
+        for t in range(periods):
+            arc, cell = row * periods + t, u * periods + t
+            is_on, above_mw = arcs.on[arc], arcs.output_mw[arc] - fleet.minimum_mw[u]
+            if is_on:
+                arcs.cost[arc] += _production_cost(fleet.curve[u], above_mw)
+            # A start is charged to the period before it, after which the time off is forgotten.
+            if is_on and not was_on:
+                arcs.cost[arc - (t > 0)] += _start_cost(fleet, u, t, held)
+            was_on, held = is_on, held + 1 if is_on == was_on else 1
+            arcs.cell[arc], arcs.head[arc] = cell, (cell + 1) * states_a_cell
+            arcs.tail[arc] = arcs.head[arc - 1] if t > 0 else cell * states_a_cell
+            if t + 1 < periods:
+                after = arcs.on[arc + 1]
+                level = _level(fleet, u, above_mw, levels) if is_on and after else 0
+                to_run = max(min(_memory(fleet, u, is_on), periods) - held, 0) * (is_on == after)
+                arcs.head[arc] += (level * (periods + 1) + to_run) * 4 + 2 * is_on + after
 
 
-def _production_cost(curves: Floats, above_mw: Floats) -> Floats:
+@helper
+def _level(fleet: Fleet, u: int, above_mw: float, levels: int) -> int:
+    """Number an output, or return 0 if no ramp from it could bind."""
+    range_mw = fleet.range_mw[u]
+    if above_mw <= fleet.ramp_down_mw[u] and above_mw + fleet.ramp_up_mw[u] >= range_mw:
+        return 0
+    return 1 + int(np.rint(min(max(above_mw / max(range_mw, 1), 0), 1) * (levels - 2)))
+
+
+@helper
+def _memory(fleet: Fleet, u: int, is_on: bool) -> int:
+    """Return for how many periods it matters when the unit started, or stopped."""
+    memory: int = fleet.min_up_periods[u] if is_on else fleet.min_down_periods[u]
+    if not is_on:
+        for lag in fleet.max_lag[u]:
+            memory = max(memory, lag)
+    return memory
+
+
+@helper
+def _production_cost(curve: Floats, above_mw: float) -> float:
     """A convex curve is the highest of its pieces."""
-    cost = np.full(above_mw.shape, -np.inf)
-    for piece in range(curves.shape[1] - 1):
-        rows = np.flatnonzero(np.isfinite(curves[:, piece, 0]))
-        mw, value, slope = curves[rows, piece].T[:, :, None]
-        cost[rows] = np.maximum(cost[rows], value + slope * (above_mw[rows] - mw))
+    cost, piece = -np.inf, 0
+    while curve[piece, 0] < np.inf:
+        cost = max(cost, curve[piece, 1] + curve[piece, 2] * (above_mw - curve[piece, 0]))
+        piece += 1
     return cost
 
 
-def _start_cost(fleet: Fleet, unit: Ints, period: Ints, lag: Ints) -> Floats:
-    in_range = (fleet.min_lag[unit] <= lag[:, None]) & (lag[:, None] < fleet.max_lag[unit])
-    is_open = fleet.always_open[unit, :, period] | fleet.opened_by_stop[unit, :, period] & in_range
-    return np.asarray(np.where(is_open, fleet.startup_cost[unit], np.inf).min(axis=1))
+@helper
+def _start_cost(fleet: Fleet, u: int, t: int, lag: int) -> float:
+    cost = np.inf
+    for category in range(fleet.startup_cost.shape[1]):
+        in_range = fleet.min_lag[u, category] <= lag < fleet.max_lag[u, category]
+        if fleet.always_open[u, category, t] or (fleet.opened_by_stop[u, category, t] and in_range):
+            cost = min(cost, fleet.startup_cost[u, category])
+    return cost

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from tieline.arrays import Floats, Ints
+from tieline.solvers.columns.compiled import compiled
 from tieline.solvers.columns.groups import begins_group
 
 
@@ -71,18 +72,15 @@ class Curves:
         return np.flatnonzero(np.roll(begins_group(self.variable), -1))
 
     def cost(self, values: Floats) -> float:
-        reached = np.clip(values[self.variable], self.start, self.end)
-        return self.constant + float((self.slope * (reached - self.zero)).sum())
-
-    def first_unprofitable(self, prices: Floats) -> Ints:
-        """Return each variable's first segment not cheaper than its price, or one past its last."""
-        profitable = self.slope < prices[self.variable]
-        return np.asarray(self.first + np.add.reduceat(profitable, self.first, dtype=np.int64))
+        return self.constant + _cost(
+            self.variable, self.start, self.end, self.slope, self.zero, values
+        )
 
     def best_response(self, prices: Floats) -> Floats:
         """Return the values that minimise cost less price times value."""
-        stop = self.first_unprofitable(prices)
-        return np.where(stop > self.first, self.end[stop - 1], self.start[self.first])
+        values = self.start[self.first]
+        _fill_profitable(self.variable, self.end, self.slope, prices, values)
+        return values
 
     def widened(self, variables: Ints, width: Floats, slope: Floats, below: Floats) -> "Curves":
         """Merge in segments, [variable, segment], of which a total width `below` lies under zero.
@@ -99,3 +97,22 @@ class Curves:
         passed = np.cumsum(width) - width
         start = lowest[variable] + passed - passed[np.searchsorted(variable, variable)]
         return Curves(variable, start, start + width, slope[order], start)
+
+
+@compiled
+def _cost(
+    variable: Ints, start: Floats, end: Floats, slope: Floats, zero: Floats, values: Floats
+) -> float:
+    cost = 0.0
+    for s, j in enumerate(variable):
+        cost += slope[s] * (min(max(values[j], start[s]), end[s]) - zero[s])
+    return cost
+
+
+@compiled
+def _fill_profitable(
+    variable: Ints, end: Floats, slope: Floats, prices: Floats, values: Floats
+) -> None:
+    for s, j in enumerate(variable):
+        if slope[s] < prices[j]:
+            values[j] = end[s]

@@ -8,6 +8,8 @@ import numpy as np
 from tieline.area.build_unit import NOISE_MW
 from tieline.area.problem import Unit
 from tieline.arrays import Bools, Floats, Ints
+from tieline.solvers.columns.compiled import compiled
+from tieline.solvers.columns.groups import sum_rows_by_index
 
 
 class Fleet(NamedTuple):
@@ -81,6 +83,10 @@ class Fleet(NamedTuple):
         """
         return self._replace(min_lag=np.zeros_like(self.min_lag))
 
+    def supply_mw(self, output_mw: Floats, reserve_mw: Floats, buses: int) -> Floats:
+        """Turn tables [unit, period] into a Coupling's supply."""
+        return np.append(sum_rows_by_index(self.bus, output_mw, buses), reserve_mw.sum(axis=0))
+
 
 def _pack_curves(units: Sequence[Unit]) -> Floats:
     knots = max((len(unit.curve_mw) for unit in units), default=1)
@@ -117,8 +123,20 @@ class Prices(NamedTuple):
 
     def values(self, bus: Ints, cost: Floats, output_mw: Floats, reserve_mw: Floats) -> Floats:
         """Return the cost less the earnings of some schedules."""
-        energy = np.einsum("st,st->s", output_mw, self.energy[bus])
-        return np.asarray(cost - energy - np.einsum("st,t->s", reserve_mw, self.reserve))
+        values = cost.copy()
+        _deduct_earnings(self, bus, output_mw, reserve_mw, values)
+        return values
+
+
+@compiled
+def _deduct_earnings(
+    prices: Prices, bus: Ints, output_mw: Floats, reserve_mw: Floats, values: Floats
+) -> None:
+    for s in range(len(values)):
+        energy, earnings = prices.energy[bus[s]], 0.0
+        for t in range(len(energy)):
+            earnings += energy[t] * output_mw[s, t] + prices.reserve[t] * reserve_mw[s, t]
+        values[s] -= earnings
 
 
 class Schedules(NamedTuple):

@@ -3,6 +3,7 @@
 import numpy as np
 
 from tieline.arrays import Bools, Floats, Ints
+from tieline.solvers.columns.compiled import compiled
 
 
 def begins_group(index: Ints) -> Bools:
@@ -19,6 +20,13 @@ def sum_by_index(index: Ints, values: Floats | Bools, count: int) -> Floats:
 
 def sum_rows_by_index(index: Ints, table: Floats, count: int) -> Floats:
     """Return, for each of `count` indices, the sum of the rows that have it."""
-    width = table.shape[1]
-    cells = (index[:, None] * width + np.arange(width)).ravel()
-    return sum_by_index(cells, table.ravel(), count * width).reshape(count, width)
+    sums = np.zeros((count, table.shape[1]))
+    _add_rows(index, table, sums)
+    return sums
+
+
+@compiled
+def _add_rows(index: Ints, table: Floats, sums: Floats) -> None:
+    for row in range(len(index)):
+        for column in range(table.shape[1]):
+            sums[index[row], column] += table[row, column]

@@ -6,16 +6,18 @@ the recombination of Sadykov and Vanderbeck, Column generation for extended form
 doi:10.1007/s13675-013-0009-9.
 """
 
+from copy import copy
+
 import numpy as np
 
 from tieline.arrays import Bools, Floats
 from tieline.solvers.columns.arcs import Arcs, cut_into_arcs
+from tieline.solvers.columns.compiled import compiled
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.dual_simplex import minimise
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 from tieline.solvers.columns.graph import Graph, find_known, merge
-from tieline.solvers.columns.groups import begins_group, sum_by_index
 from tieline.solvers.columns.mixture import Mixture
 from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.sparse import Block, Sparse
@@ -28,7 +30,7 @@ _INERTIA = 1e-7  # in units of money: among equal paths, the one with the flow i
 
 
 class Master:
-    """The known arcs, and the `mixture` of the last solve. A shallow copy is a snapshot.
+    """The known arcs, and the `mixture` of the last solve.
 
     Every cell has a *key*, its arc with the most flow. In most cells no other is known, and those
     stay out of the graph and the programme. Keys go to the right-hand side, and a column is its
@@ -43,7 +45,14 @@ class Master:
         self._arcs = keys.take(keys.cell[:0])
         self._place = fleet.bus[keys.cell // self._periods] * self._periods
         self._place += keys.cell % self._periods  # each cell's in a flat [bus, period]
-        self.mixture = Mixture.of(self._keys, self._arcs, self._periods)
+        self.mixture = Mixture.of(keys, self._periods)
+
+    def copy(self) -> "Master":
+        """Take a snapshot. Only the keys and the mixture are ever changed in place."""
+        twin = copy(self)
+        twin._keys = Arcs._make(field.copy() for field in self._keys)
+        twin.mixture = Mixture._make(table.copy() for table in self.mixture)
+        return twin
 
     def add(self, schedules: Schedules) -> bool:
         """Add at most one schedule for each unit. Return whether any arc was new."""
@@ -87,19 +96,9 @@ class Master:
         idle = np.where(flow > 0, 0, arcs.idle + 1)
         kept = graph.survivors((idle > _IDLE_PASSES) & ~basic & ~is_best, basic)
         arcs = arcs._replace(flow=flow, basic=basic, idle=idle)
-        self._adopt(arcs.take(np.flatnonzero(kept & ~graph.is_only_way())))
-
-    def _adopt(self, arcs: Arcs) -> None:
-        """Take on a flow, without the rounding in its sum over each cell."""
-        is_first = begins_group(arcs.cell)
-        first, group = np.flatnonzero(is_first), np.cumsum(is_first) - 1
-        self._arcs = arcs._replace(flow=arcs.flow / np.add.reduceat(arcs.flow, first)[group])
-        winners = np.flatnonzero(arcs.flow == np.maximum.reduceat(arcs.flow, first)[group])
-        first[group[winners]] = winners
-        self._keys = Arcs._make(field.copy() for field in self._keys)
-        for field, heaviest in zip(self._keys, self._arcs.take(first), strict=True):
-            field[arcs.cell[first]] = heaviest
-        self.mixture = Mixture.of(self._keys, self._arcs, self._periods)
+        self.mixture.follow(arcs)
+        _choose_keys(arcs, self._keys)
+        self._arcs = arcs.take(np.flatnonzero(kept & ~graph.is_only_way()))
 
     def _values(self, prices: Prices, masks: Masks) -> Floats:
         """Return each arc's cost less its earnings, or infinity if the masks forbid it."""
@@ -112,9 +111,11 @@ class Master:
     def _programme(self, coupling: Coupling, graph: Graph, is_allowed: Bools) -> Separable:
         keys, arcs = self._keys, self._arcs
         places = coupling.feed.width - self._periods
-        reserve_mw = keys.reserve_mw.reshape(-1, self._periods).sum(axis=0)
+        output_mw, reserve_mw = (
+            each.reshape(-1, self._periods) for each in (keys.output_mw, keys.reserve_mw)
+        )
         base = coupling.programme(
-            np.append(sum_by_index(self._place, keys.output_mw, places), reserve_mw)
+            self._fleet.supply_mw(output_mw, reserve_mw, places // self._periods)
         )
         rows, variables = base.matrix.height, base.matrix.width
         junctions, inflow, first_exits = graph.conservation()
@@ -143,3 +144,13 @@ class Master:
         place = np.append(self._place[cell], places + cell % self._periods)
         real = np.abs(change_mw) > _ROUNDING_MW
         return Block(place[real], np.tile(graph.chain, 2)[real], change_mw[real])
+
+
+@compiled
+def _choose_keys(arcs: Arcs, keys: Arcs) -> None:
+    for arc, cell in enumerate(arcs.cell):
+        if arc == 0 or arcs.cell[arc - 1] != cell or arcs.flow[arc] >= keys.flow[cell]:
+            keys.tail[cell], keys.head[cell] = arcs.tail[arc], arcs.head[arc]
+            keys.on[cell], keys.output_mw[cell] = arcs.on[arc], arcs.output_mw[arc]
+            keys.reserve_mw[cell], keys.cost[cell] = arcs.reserve_mw[arc], arcs.cost[arc]
+            keys.flow[cell] = arcs.flow[arc]

@@ -1,17 +1,18 @@
 """What the units do under a flow: for each, a weighted mean of feasible schedules."""
 
-from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
 from tieline.arrays import Bools, Floats
 from tieline.solvers.columns.arcs import Arcs
+from tieline.solvers.columns.compiled import compiled
 from tieline.solvers.columns.fleet import Masks
-from tieline.solvers.columns.groups import begins_group, sum_by_index
+
+_FRACTIONS = 1e12  # `on` is rounded to this many, so that flows which add up to one give 1
 
 
-@dataclass(frozen=True)
-class Mixture:
+class Mixture(NamedTuple):
     """Tables are [unit, period]."""
 
     on: Floats
@@ -20,24 +21,33 @@ class Mixture:
     cost: Floats
 
     @staticmethod
-    def of(keys: Arcs, arcs: Arcs, periods: int) -> "Mixture":
-        """Follow the flow on `arcs` in their cells, and `keys`, one arc a cell, in the others."""
-        is_first = begins_group(arcs.cell)
-        cells, group = arcs.cell[is_first], np.cumsum(is_first) - 1
+    def of(keys: Arcs, periods: int) -> "Mixture":
+        """Follow one arc in every cell."""
+        tables = keys.on, keys.output_mw, keys.reserve_mw, keys.cost
+        return Mixture._make(table.astype(np.float64).reshape(-1, periods) for table in tables)
 
-        def mix(of_keys: Floats | Bools, of_arcs: Floats | Bools) -> Floats:
-            table = of_keys.astype(np.float64)
-            table[cells] = sum_by_index(group, arcs.flow * of_arcs, len(cells))
-            return table.reshape(-1, periods)
-
-        return Mixture(
-            mix(keys.on, arcs.on).round(12),
-            mix(keys.output_mw, arcs.output_mw),
-            mix(keys.reserve_mw, arcs.reserve_mw),
-            mix(keys.cost, arcs.cost),
-        )
+    def follow(self, arcs: Arcs) -> None:
+        """Change the cells of these arcs to their flow, and rid its sum over each of rounding."""
+        _follow(arcs, *(table.ravel() for table in self))
 
     def breaks(self, masks: Masks) -> Bools:
         """Return, for each unit, whether some of its flow goes where the masks forbid."""
         broken = (self.on > 0) & ~masks.may_be_on | (self.on < 1) & ~masks.may_be_off
         return np.asarray(broken.any(axis=1))
+
+
+@compiled
+def _follow(arcs: Arcs, on: Floats, output_mw: Floats, reserve_mw: Floats, cost: Floats) -> None:
+    stop = 0
+    while stop < len(arcs.cell):
+        first, cell, total = stop, arcs.cell[stop], 0.0
+        while stop < len(arcs.cell) and arcs.cell[stop] == cell:
+            total, stop = total + arcs.flow[stop], stop + 1
+        on[cell] = output_mw[cell] = reserve_mw[cell] = cost[cell] = 0.0
+        for arc in range(first, stop):
+            arcs.flow[arc] = flow = arcs.flow[arc] / total
+            on[cell] += flow * arcs.on[arc]
+            output_mw[cell] += flow * arcs.output_mw[arc]
+            reserve_mw[cell] += flow * arcs.reserve_mw[arc]
+            cost[cell] += flow * arcs.cost[arc]
+        on[cell] = np.rint(on[cell] * _FRACTIONS) / _FRACTIONS

@@ -12,7 +12,6 @@ from tieline.area.problem import AreaProblem
 from tieline.arrays import Bools, Floats
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
-from tieline.solvers.columns.groups import sum_rows_by_index
 from tieline.solvers.columns.master import Master
 from tieline.solvers.columns.predictor import Predictor
 from tieline.solvers.columns.start_cost import last_stop_decides, start_cost
@@ -140,7 +139,7 @@ class ColumnRelaxation:
     def _start_warm(self, terms: Terms, fixings: Fixings, masks: Masks, is_same: bool) -> None:
         """Take up a snapshot, and give every unit a schedule that obeys the masks."""
         nearest = min(reversed(self._snapshots), key=lambda old: old.distance(fixings))
-        self._master, self._coupling = copy(nearest.master), copy(nearest.coupling)
+        self._master, self._coupling = nearest.master.copy(), copy(nearest.coupling)
         if not is_same:
             self._coupling.set_terms(terms)
         self._coupling.forget_slack_lines()
@@ -164,10 +163,11 @@ class ColumnRelaxation:
             self.passes += 1
             master.solve(coupling, masks, money_unit(self._price))
             mixture = master.mixture
-            is_valid = not coupling.watch_overloads(
+            is_valid = not self._problem.lines or not coupling.watch_overloads(
                 self._supply_mw(mixture.output_mw, mixture.reserve_mw)
             )
-            if is_valid and (passes > _MOST_PASSES or self._is_close(bound, terms)):
+            enough = self._sufficient_bound(terms) if is_valid else np.inf
+            if is_valid and (passes > _MOST_PASSES or bound >= enough):
                 break
             if passes > _MOST_PASSES:
                 continue  # only until no line is overloaded unseen
@@ -175,7 +175,7 @@ class ColumnRelaxation:
             latest, found = self._answer(duals, masks)
             if latest > bound:
                 bound, best_duals = latest, duals
-            if is_valid and self._is_close(bound, terms):
+            if bound >= enough:
                 break
             if not master.add(found) and is_valid:
                 break
@@ -191,7 +191,8 @@ class ColumnRelaxation:
         bound = self._coupling.least_value(duals) + float(known.sum() - gains.sum())
         return bound, found.take(np.sort(np.argsort(-gains)[:_MOST_ANSWERS]))
 
-    def _is_close(self, bound: float, terms: Terms) -> bool:
+    def _sufficient_bound(self, terms: Terms) -> float:
+        """Return the lower bound that would prove the master's optimum good enough."""
         coupling = self._coupling
         cost, exports_mw = self._master.mixture.cost.sum(), coupling.exports_mw()
         at_stake = abs(cost) + np.abs(terms.multipliers * exports_mw).sum() + self._price
@@ -203,7 +204,7 @@ class ColumnRelaxation:
         ):
             if miss_mw > _ROUNDING_MW and miss_price > 0:
                 allowed = min(allowed, miss_mw * miss_price / 10)
-        return bool(cost + coupling.cost() - bound <= allowed)
+        return float(cost + coupling.cost() - allowed)
 
     def _mixture_values(self, prices: Prices) -> Floats:
         mixture = self._master.mixture
@@ -211,10 +212,7 @@ class ColumnRelaxation:
         return prices.values(self._fleet.bus, cost, mixture.output_mw, mixture.reserve_mw)
 
     def _supply_mw(self, output_mw: Floats, reserve_mw: Floats) -> Floats:
-        """Turn tables by unit into a Coupling's supply."""
-        buses = len(self._problem.load_share)
-        by_bus_mw = sum_rows_by_index(self._fleet.bus, output_mw, buses)
-        return np.append(by_bus_mw, reserve_mw.sum(axis=0))
+        return self._fleet.supply_mw(output_mw, reserve_mw, len(self._problem.load_share))
 
     def _overcharge(self, on: Floats) -> float:
         """Return what whole schedules were charged too much, by counting only their last stops."""

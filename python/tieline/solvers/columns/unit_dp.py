@@ -32,13 +32,15 @@ def cheapest_schedules(
     schedule obeys the masks.
     """
     shape = masks.may_be_on.shape
-    on, output_mw, reserve_mw = np.zeros(shape, np.bool_), np.zeros(shape), np.zeros(shape)
+    on, output_mw, reserve_mw = np.empty(shape, np.bool_), np.empty(shape), np.empty(shape)
     values = cutoffs.copy()
     scratch = _Scratch.sized(shape[1], fleet.curve.shape[1])
     _schedule_fleet(fleet, prices, masks, scratch, values, on, output_mw, reserve_mw)
     better = np.flatnonzero(values < cutoffs)
     output_mw, reserve_mw = output_mw[better], reserve_mw[better]
-    cost = values[better] - prices.values(fleet.bus[better], np.zeros(1), output_mw, reserve_mw)
+    cost = values[better] - prices.values(
+        fleet.bus[better], np.zeros(len(better)), output_mw, reserve_mw
+    )
     return Schedules(better, on[better], output_mw, reserve_mw, cost), values
 
 
@@ -53,15 +55,19 @@ class _Unit(NamedTuple):
     shutdown_cap_mw: float
     initial_mw: float
     min_up_periods: int
+    min_down_periods: int
 
 
 class _Scratch(NamedTuple):
     """Working space, reused from unit to unit. A spell that lasts to the end stops at `periods`."""
 
     functions: Floats
-    # [period]: lower bounds on the value from this period on, if the unit is on, or off, in it.
+    # [period]: lower bounds on the value from this period on, by what the unit does in it.
     rest_if_on: Floats
     rest_if_off: Floats
+    rest_if_started: Floats  # the cost of the start left out
+    rest_if_stopped: Floats
+    rest_if_always_on: Floats  # even where the masks forbid it
     stop_value: Floats  # [stop]: the least value of all periods before it
     start_of: Ints  # [stop]: the start of the spell that achieves that
     last_mw: Floats  # [stop, (best output before the last period, output in the last period)]
@@ -75,6 +81,9 @@ class _Scratch(NamedTuple):
             functions=np.empty((3, times * (knots + 3) + 4, 3)),
             rest_if_on=np.empty(times),
             rest_if_off=np.empty(times),
+            rest_if_started=np.empty(times),
+            rest_if_stopped=np.empty(times),
+            rest_if_always_on=np.empty(times),
             stop_value=np.empty(times),
             start_of=np.empty(times, np.int64),
             last_mw=np.empty((times, 2)),
@@ -107,10 +116,13 @@ def _schedule_fleet(
             fleet.shutdown_cap_mw[u],
             fleet.initial_mw[u],
             fleet.min_up_periods[u],
+            fleet.min_down_periods[u],
         )
         value, stop = _schedule_unit(fleet, u, unit, prices, masks, scratch, values[u])
         if value < values[u]:
             values[u] = value
+            for t in range(on.shape[1]):
+                on[u, t], output_mw[u, t], reserve_mw[u, t] = False, 0.0, 0.0
             while stop > 0:
                 start = scratch.start_of[stop]
                 _trace_spell(unit, start, stop, scratch, on[u], output_mw[u], reserve_mw[u])
@@ -130,7 +142,7 @@ def _schedule_unit(
         cheapest_start = min(cheapest_start, cost)
     _bound_rest(unit, curve, energy, reserve, cheapest_start, may_be_on, may_be_off, scratch)
 
-    stop_value, rest_if_on = scratch.stop_value, scratch.rest_if_on
+    stop_value = scratch.stop_value
     for t in range(periods + 1):
         stop_value[t] = np.inf
     # Of the ways to be off since some stop and free to start, the best so far.
@@ -143,10 +155,10 @@ def _schedule_unit(
 
     earliest_stop = 0
     for t in range(periods):
-        latest_stop = t - fleet.min_down_periods[u]
+        latest_stop = t - unit.min_down_periods
         if latest_stop >= earliest_stop and stop_value[latest_stop] < idle_value:
             idle_value, idle_since = stop_value[latest_stop], latest_stop
-        if idle_value + cheapest_start + rest_if_on[t] < best:
+        if idle_value + cheapest_start + scratch.rest_if_started[t] < best:
             value, scratch.stop_before[t] = _start(
                 fleet, u, t, idle_value, idle_since, earliest_stop, stop_value
             )
@@ -171,19 +183,23 @@ def _bound_rest(
     may_be_off: Bools,
     scratch: _Scratch,
 ) -> None:
-    """Fill in `rest_if_on` and `rest_if_off`, by ignoring ramps and minimum times."""
-    on = off = 0.0
-    periods = len(energy)
-    scratch.rest_if_on[periods] = scratch.rest_if_off[periods] = 0.0
+    """Fill in the bounds on the rest, by ignoring ramps and the dearer starts."""
+    on, off, always_on = scratch.rest_if_on, scratch.rest_if_off, scratch.rest_if_always_on
+    started, stopped, periods = scratch.rest_if_started, scratch.rest_if_stopped, len(energy)
+    on[periods] = off[periods] = started[periods] = stopped[periods] = always_on[periods] = 0.0
     for t in range(periods - 1, -1, -1):
         margin, k = energy[t] - reserve[t], 0
         while curve[k, SLOPE] < margin and curve[k + 1, MW] < np.inf:
             k += 1
         mw = unit.range_mw if curve[k, SLOPE] < margin else curve[k, MW]
         earnings = energy[t] * unit.minimum_mw + reserve[t] * unit.range_mw + margin * mw
-        on, off = _along(curve, k, mw) - earnings + min(on, off), min(off, on + start_cost)
-        scratch.rest_if_on[t] = on = on if may_be_on[t] else np.inf
-        scratch.rest_if_off[t] = off = off if may_be_off[t] else np.inf
+        value = _along(curve, k, mw) - earnings
+        always_on[t] = value + always_on[t + 1]
+        on[t] = value + min(on[t + 1], stopped[t + 1]) if may_be_on[t] else np.inf
+        off[t] = min(off[t + 1], start_cost + started[t + 1]) if may_be_off[t] else np.inf
+        up, down = min(t + unit.min_up_periods, periods), min(t + unit.min_down_periods, periods)
+        started[t] = max(on[t], always_on[t] - always_on[up] + min(on[up], stopped[up]))
+        stopped[t] = max(off[t], off[down - 1])
 
 
 @helper
@@ -239,7 +255,9 @@ def _run_spell(
         cap_mw = _cap_mw(unit, t == start, not at_end)
         top_mw = cap_mw if at_end else min(cap_mw, unit.ramp_down_mw)
         may_stop = at_end or start == BEFORE or stop - start >= unit.min_up_periods
-        if may_stop and scratch.rest_if_off[stop] < np.inf:
+        least = value + scratch.rest_if_always_on[t] - scratch.rest_if_always_on[stop]
+        may_pay = least < scratch.stop_value[stop] and least + scratch.rest_if_stopped[stop] < best
+        if may_stop and may_pay:
             count, before_mw = _ramp(so_far, knots, unit, cap_mw, reserve[t], spread)
             count = _produce(spread, count, unit, curve, energy[t], reserve[t], top_mw, trial)
             k = _lowest(trial, count)
