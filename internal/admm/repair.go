@@ -125,6 +125,9 @@ func newCall(involved []*area, gapMW float64, attempts int, random *rand.Rand) c
 	leader := turn / 2 % len(involved)
 	if turn%2 == 0 {
 		c.Areas, c.MW = involved[leader:leader+1], c.MW*math.Exp2(4*random.Float64())
+		if turn >= int(knob("hop", 2))*len(involved) {
+			c.MW = involved[leader].CapacityMW * (2*random.Float64() - 1)
+		}
 	} else {
 		c.Areas = slices.Delete(involved, leader, leader+1)
 	}
