@@ -27,21 +27,28 @@ type agreement struct {
 
 // agreementNow reads the agreement off the confirmed answers. It takes the mean of each tie's two
 // ends: both keep the tie's limits and ramps, so their mean does.
-//
-// With one price λ for both ends, the areas' bounds min[f + λ·x] add up to a lower bound on the
-// central optimum. A residual is f(x) + λ·x less that bound, so the residuals less Σ λ·x, which is
-// the value of the remaining mismatch, bound the schedule's excess cost.
 func (r *Run) agreementNow() *agreement {
-	found := &agreement{MismatchValue: mismatchPrice * r.TypicalPrice * r.totalMismatchMW()}
+	found := &agreement{GapBound: r.gapNow(), MismatchValue: mismatchPrice * r.TypicalPrice * r.totalMismatchMW()}
 	found.FlowsMW = r.sumByTie(func(a *area, i, t int) float64 {
 		return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] / 2
 	})
 	for _, a := range r.Areas {
 		found.States = append(found.States, a.State)
-		found.GapBound += a.Residual - r.rowsOf(a, r.Pricing.Prices).dot(a.Latest.ExportsMW)
 	}
-	found.GapBound = max(found.GapBound, 0)
 	return found
+}
+
+// gapNow bounds the excess cost of the latest answers.
+//
+// With one price λ for both ends, the areas' bounds min[f + λ·x] add up to a lower bound on the
+// central optimum. A residual is f(x) + λ·x less that bound, so the residuals less Σ λ·x, which is
+// the value of the remaining mismatch, bound the schedule's excess cost.
+func (r *Run) gapNow() float64 {
+	gap := 0.0
+	for _, a := range r.Areas {
+		gap += a.Residual - r.rowsOf(a, r.Pricing.Prices).dot(a.Latest.ExportsMW)
+	}
+	return max(gap, 0)
 }
 
 // keepIfBetter makes the confirmed answers the run's agreement, unless it has a better one. The
@@ -58,12 +65,12 @@ func (g *agreement) score() float64 { return g.GapBound + g.MismatchValue }
 
 // conclude ends the run, or commits again in another way if the gap is wide and time is ample.
 func (r *Run) conclude() {
-	if r.Agreement.GapBound > briskGap*r.Pricing.Traded && r.leaveShortWay() {
-		return
-	}
-	if r.worthAnotherPass() {
+	switch {
+	case r.worthRevisiting():
+		r.startRevisiting()
+	case r.worthAnotherPass():
 		r.startCommitting()
-	} else {
+	default:
 		r.finish()
 	}
 }
@@ -75,8 +82,8 @@ func (r *Run) worthAnotherPass() bool {
 		return false
 	}
 	gap, passes := r.Agreement.GapBound/r.Pricing.Traded, r.Committing.Passes
-	unnoticed := r.Span-r.Left < min(unnoticedWait, r.Span/4)
-	return gap > wideGap && unnoticed && passes < mostPasses ||
+	unnoticed := r.Span-r.Left < min(time.Duration(knob("wait", 3))*time.Second, r.Span/4)
+	return gap > wideGap && unnoticed && passes < int(knob("passes", mostPasses)) ||
 		gap > veryWideGap*float64(passes*passes) && passes < mostPasses/2
 }
 

@@ -116,13 +116,16 @@ func (r *Run) resettle() bool {
 	for _, a := range r.Areas {
 		a.Missed = nil
 	}
-	if !again {
+	switch {
+	case !again:
 		r.restore(r.Settling.Start)
 		r.enter(stageSettle)
-		return true
+	case slices.Max(p.Attempts) > mostAttempts:
+		r.startRepairing()
+	default:
+		r.inviteAll(calls)
+		r.enter(stageRepair)
 	}
-	r.inviteAll(calls)
-	r.enter(stageRepair)
 	return true
 }
 

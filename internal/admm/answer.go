@@ -137,7 +137,7 @@ func (r *Run) absorb(a *area, task *pb.Task, answer *pb.Answer) {
 	previous := a.Latest
 	a.Latest = r.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers())
 	a.Whole, a.Short = answer.GetWhole(), answer.GetShort()
-	if kind == pb.Task_KIND_COMMIT || kind == pb.Task_KIND_ROUND {
+	if kind == pb.Task_KIND_COMMIT {
 		a.Latest = r.tempered(a, a.Latest)
 	}
 	a.Recommitted = answer.GetRecommitted()
@@ -156,6 +156,13 @@ func (r *Run) absorb(a *area, task *pb.Task, answer *pb.Answer) {
 		a.Curve = asked.toward(a.Latest, plainStep)
 		if kind == pb.Task_KIND_SETTLE {
 			r.tighten(a, asked)
+		} else if dt := knob("dt", 1); dt > 1 {
+			r.rescale(a, func(t int) (float64, float64) {
+				if furthestMW(a.Latest, asked, t) > knob("dtmw", 20) && furthestMW(a.Latest, previous, t) < 0.2*furthestMW(a.Latest, asked, t) {
+					return dt, dt
+				}
+				return 1, 1
+			})
 		}
 	}
 }

@@ -15,29 +15,11 @@ import (
 // reserveShare of the value traded is the most that a second auction pays for a repair.
 const reserveShare = 0.02
 
-// An effort is how widely bidders search. Successive attempts go round these.
-type effort struct {
-	// Minimum times tie a period to its neighbours, so these many on each side are released too.
-	marginPeriods int
-	// How much the other periods' targets matter. The way out may be to open a gap elsewhere,
-	// where the other areas can close it.
-	elsewhere float64
-	exact     bool
-}
-
-var efforts = []effort{
-	{2, 1, false}, {4, 1, false}, {8, 0.03, false}, {16, 0.003, true},
-	{2, 0.03, true}, {32, 1, false}, {4, 0.003, false}, {64, 0.03, true},
-}
-
-func effortOf(attempt int) effort { return efforts[max(attempt-1, 0)%len(efforts)] }
-
 // A bidder is an area's part in one auction.
 type bidder struct {
 	Area      int
 	TargetsMW table
 	Released  []bool
-	PinShares []float64
 	// What it had before, which it keeps if it loses.
 	State     uint64
 	Latest    point
@@ -59,19 +41,9 @@ func (r *Run) inviteAll(calls []call) {
 // invite stretches an area's own share of each gap to the whole. It returns nil if none calls it.
 func (r *Run) invite(index int, calls []call) *bidder {
 	a, attempts := r.Areas[index], r.Repairing.Attempts
-	// To open gaps elsewhere undoes earlier repairs, so it is for when nobody else can help, and
-	// otherwise for every second pass.
-	elsewhere := effortOf(slices.Max(attempts)).elsewhere
-	if r.Committing.Passes%2 == 1 && slices.ContainsFunc(calls, func(c call) bool { return c.Shared }) {
-		elsewhere = 1
-	}
 	b := &bidder{
 		Area: index, State: a.State, Latest: a.Latest, Short: a.Short, Residual: a.Residual, Confirmed: a.Confirmed,
-		Released:  make([]bool, r.Periods),
-		PinShares: slices.Repeat([]float64{elsewhere}, r.Periods),
-	}
-	if a.Anchored { // it would be held to whatever gaps it opened elsewhere
-		b.PinShares = slices.Repeat([]float64{1}, r.Periods)
+		Released: make([]bool, r.Periods),
 	}
 	stretch := make([]float64, r.Periods)
 	for t, c := range calls {
@@ -81,11 +53,7 @@ func (r *Run) invite(index int, calls []call) *bidder {
 		if ownMW := a.shareMW(r.Repairing.MismatchesMW, t); ownMW > 0 {
 			stretch[t] = c.MW / ownMW
 		}
-		b.PinShares[t] = 1
-		margin := effortOf(attempts[t]).marginPeriods
-		for s := max(t-margin, 0); s < min(t+margin+1, r.Periods); s++ {
-			b.Released[s] = true
-		}
+		release(b.Released, t, 1<<min(attempts[t], 5))
 	}
 	if !slices.Contains(b.Released, true) {
 		return nil
@@ -96,22 +64,23 @@ func (r *Run) invite(index int, calls []call) *bidder {
 	return b
 }
 
+// release marks a period, and so many on each side: minimum times tie it to its neighbours.
+func release(released []bool, t, margin int) {
+	for s := max(t-margin, 0); s < min(t+margin+1, len(released)); s++ {
+		released[s] = true
+	}
+}
+
 // repair collects the bids, awards the gaps, and settles again from the start.
 func (r *Run) repair() {
 	if !r.poll(r.biddingTask) {
 		return
 	}
-	won := r.award()
-	if r.Repairing.Fruitless++; won {
-		r.Repairing.Fruitless = 0
-	}
-	if r.inviteAnchored(won) {
+	if r.inviteAnchored(r.award()) {
 		r.enter(stageRepair)
 		return
 	}
-	r.Settling.Exhausted = false
-	r.restore(r.Settling.Start)
-	r.enter(stageSettle)
+	r.resumeSettling()
 }
 
 func (r *Run) biddingTask(a *area) *pb.Task {
@@ -121,10 +90,8 @@ func (r *Run) biddingTask(a *area) *pb.Task {
 			return &pb.Task{
 				Kind:      pb.Task_KIND_RECOMMIT,
 				TargetsMw: b.TargetsMW.flatten(),
-				PinShares: b.PinShares,
 				Release:   b.Released,
 				Variation: uint32(attempt - 1),
-				Polish:    effortOf(attempt).exact,
 			}
 		}
 	}

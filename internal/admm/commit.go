@@ -33,6 +33,8 @@ type committing struct {
 	Passes   int // through this stage, so far
 	Length   int // of this pass's dive, in rounds
 	Step     int
+	Narrow bool
+	Window   []bool
 	WholeFor int // the latest rounds in a row that left nothing fractional
 }
 
@@ -43,7 +45,7 @@ func (r *Run) startCommitting() {
 	}
 	earlier, repairs := r.Committing.Passes, r.Repairing.Attempts
 	r.Committing = committing{Passes: earlier + 1, Length: min(divingRounds, max(r.affordableRounds()/4, 2))}
-	r.Repairing = repairing{Attempts: make([]int, r.Periods)}
+	r.Repairing, r.Pumping = repairing{Attempts: make([]int, r.Periods)}, pumping{}
 	for _, a := range r.Areas {
 		a.Afresh, a.Whole, a.Anchored = true, false, false
 	}
@@ -54,6 +56,7 @@ func (r *Run) startCommitting() {
 			if earlier > 0 && repairs[t] > 0 { // rely less on the others where that went wrong
 				factor *= math.Pow10(earlier % 3)
 			}
+			factor = max(factor, knob("floor", 0)*openingWeight(r.TypicalPrice, a.CapacityMW)/a.Penalty.Net[t])
 			return factor, factor
 		})
 	}
@@ -61,11 +64,17 @@ func (r *Run) startCommitting() {
 }
 
 func (r *Run) commit() {
-	if r.commitBriskly() || r.tooStale() || !r.commitLaggards() {
+	if r.tooStale() || !r.commitLaggards() {
 		return
 	}
 	c := &r.Committing
 	whole := r.every(func(a *area) bool { return a.Whole })
+	if whole && r.StageRounds > 0 && r.nothingToPolish() {
+		r.stiffen(math.Pow(diveStiffening, 1-c.depth()))
+		c.Narrow = c.Window == nil
+		r.startSettling()
+		return
+	}
 	if whole && c.Step >= c.Length+polishingRounds+followingRounds || r.every(anchored) {
 		r.startSettling()
 		return
@@ -82,6 +91,33 @@ func (r *Run) commit() {
 		task.CommitShare, task.Polish = c.share(), c.polishes(slices.Index(r.Areas, a))
 		return task
 	})
+}
+
+// nothingToPolish takes the residuals alone, since the mismatch is still worth more than they are.
+func (r *Run) nothingToPolish() bool {
+	if r.Committing.Window != nil && knob("wpol", 0) == 0 {
+		return true
+	}
+	return r.every(idle) && r.residualSum() <= knob("narrow", 3e-3)*r.Pricing.Traded
+}
+
+func (r *Run) worthRevisiting() bool {
+	return r.Revisits < int(knob("revisits", 0)) && r.Agreement.GapBound > knob("wide", 0.015)*r.Pricing.Traded && !r.kept()
+}
+
+func (r *Run) startRevisiting() {
+	r.Revisits++
+	passes := r.Committing.Passes
+	r.Committing = committing{Passes: passes, Length: int(knob("wlen", 8)), Window: make([]bool, r.Periods)}
+	half := max(int(knob("half", 4)), 1)
+	release(r.Committing.Window, (half+(r.Revisits-1)*(half+half/2))%r.Periods, half)
+	r.Repairing, r.Pumping = repairing{Attempts: make([]int, r.Periods)}, pumping{}
+	r.restore(r.Pricing.Converged)
+	for i, a := range r.Areas {
+		a.Afresh, a.Whole, a.State = true, false, r.Agreement.States[i]
+	}
+	r.stiffen(passStiffening[r.Revisits%4])
+	r.enter(stageCommit)
 }
 
 func (c *committing) step(whole bool) {
@@ -110,8 +146,14 @@ func (c *committing) polishes(area int) bool {
 func (r *Run) commitTask(a *area) *pb.Task {
 	task := a.task(pb.Task_KIND_COMMIT)
 	task.Variation = uint32(r.Committing.Passes - 1)
+	if r.Committing.Window != nil {
+		task.Variation = uint32(1 + r.Revisits%3)
+	}
 	if a.Afresh {
 		task.Release, a.Afresh = slices.Repeat([]bool{true}, r.Periods), false
+		if r.Committing.Window != nil {
+			task.Release = r.Committing.Window
+		}
 	}
 	return task
 }

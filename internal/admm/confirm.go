@@ -26,7 +26,7 @@ func (r *Run) confirm() {
 		r.keepIfBetter()
 	}
 	if r.StageRounds == 0 && !agreed || r.confirmed() && r.mismatchMW() > exactMW && r.StageRounds < mostConfirmPasses {
-		r.yield()
+		r.yield(func(a *area) bool { return a.Confirmed })
 		r.ask(func(a *area) *pb.Task {
 			if a.Confirmed && (a.within(exactMW/2) || a.Anchored) {
 				return nil
@@ -41,6 +41,11 @@ func (r *Run) confirm() {
 
 func (r *Run) leaveConfirming() {
 	switch {
+	case r.Pumping.Found && r.Settling.Agreed && r.Agreement.GapBound <= knob("narrow", 3e-3)*r.Pricing.Traded:
+		r.conclude()
+	case r.Pumping.Found:
+		r.Pumping.Found = false
+		r.resumeSettling()
 	case r.Settling.GoalMW > finelySettledMW && (!r.confirmed() || r.totalMismatchMW() > toleratedMW):
 		r.Settling.GoalMW = finelySettledMW
 		r.enter(stageSettle)
@@ -84,11 +89,11 @@ func (a *area) within(mw float64) bool {
 	return true
 }
 
-// yield moves each flow to the confirmed end that is further from its target.
-func (r *Run) yield() {
+// yield moves each flow to the end that is further from its target, of those that count.
+func (r *Run) yield(counts func(*area) bool) {
 	shift := newTable(len(r.Ties), r.Periods)
 	for _, a := range r.Areas {
-		if !a.Confirmed {
+		if !counts(a) {
 			continue
 		}
 		for i, e := range a.Ends {
@@ -99,8 +104,13 @@ func (r *Run) yield() {
 			}
 		}
 	}
+	r.retarget(func(k, t int) float64 { return shift[k][t] })
+}
+
+// retarget shifts the flows within their limits, and the areas' targets with them.
+func (r *Run) retarget(shiftMW func(k, t int) float64) {
 	r.FlowsMW = tabulate(len(r.Ties), r.Periods, func(k, t int) float64 {
-		return clamp(r.FlowsMW[k][t]+shift[k][t], r.Ties[k].LowMW[t], r.Ties[k].HighMW[t])
+		return clamp(r.FlowsMW[k][t]+shiftMW(k, t), r.Ties[k].LowMW[t], r.Ties[k].HighMW[t])
 	})
 	for _, a := range r.Areas {
 		a.Terms.ExportsMW = r.exportsOf(a, r.FlowsMW)

@@ -2,7 +2,6 @@ package admm
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 )
 
@@ -13,77 +12,56 @@ const (
 	involvedStrain = 0.2
 	// A bidder aims this far past the gap, so that the repair does not end on a knife's edge.
 	headroomMW = 1
-	// After so many attempts at one period, areas take turns instead of bidding; after so many more,
-	// the run suspects that no agreement exists at all.
-	attemptsBeforeTurns = 3
-	attemptsBeforeProof = 6
-	// A pass is given up for a new one after so many repairs that left no fewer periods stuck, or
-	// so many in a row that nobody won. It gets more the more it has mended, and fewer if it
-	// would only better an agreement.
-	mostRepairs         = 40
-	mostFruitless       = 8
-	mostOptionalRepairs = 5
+	// Auctions are given up after so many for one period, or so many in all.
+	mostAttempts, mostAuctions = 3, 6
 )
 
 type repairing struct {
-	Total     int   // in this pass
-	Fruitless int   // the latest auctions in a row that nobody won
-	NextProof int   // the total at which to try again to prove that no agreement exists
-	Attempts  []int // for each period
-	// The fewest periods that an auction was about, and the total then.
-	Fewest, NarrowedAt int
-	MismatchesMW       table // when the auction opened
-	GapMW              []float64
-	Bidders            []*bidder
+	Auctions     int   // in this pass
+	Attempts     []int // for each period
+	MismatchesMW table // when the auction opened
+	GapMW        []float64
+	Bidders      []*bidder
 	// MissedPeriods are those in which an anchored area has missed its targets.
 	MissedPeriods []int
 }
 
 // A call asks some areas to move so far in one period.
 type call struct {
-	Areas  []*area
-	MW     float64
-	Shared bool // other areas could close the gap too
+	Areas []*area
+	MW    float64
 }
 
 func (r *Run) startRepairing() {
 	p := &r.Repairing
-	p.Total++
 	switch {
-	case p.Total > briskRepairs && r.leaveShortWay():
-	case r.Agreement != nil && p.Total > mostOptionalRepairs:
-		r.conclude()
-	case p.Total-p.NarrowedAt > mostRepairs+3*p.NarrowedAt || p.Fruitless >= mostFruitless+p.NarrowedAt:
-		r.startCommitting()
-	default:
+	case (r.Committing.Narrow && knob("ps", 0) > 0 || knob("always", 0) > 0) && r.Pumping.Misses == nil:
+		r.startPumping()
+	case r.Pumping.Misses == nil && slices.Max(p.Attempts) < int(knob("att", mostAttempts)) && p.Auctions < 2*int(knob("att", mostAttempts)):
 		r.openAuction()
+	case r.Agreement != nil: // it was only looking for a better one
+		r.conclude()
+	case r.Pumping.Misses == nil:
+		r.startPumping()
+	default:
+		r.startCommitting()
 	}
 }
 
 func (r *Run) openAuction() {
 	p := &r.Repairing
-	random := rand.New(rand.NewPCG(uint64(r.Round), 0))
+	p.Auctions++
+	p.MismatchesMW, p.GapMW = r.mismatchesMW(), make([]float64, r.Periods)
 	calls := make([]call, r.Periods)
-	p.MismatchesMW = r.mismatchesMW()
-	p.GapMW = make([]float64, r.Periods)
 	for t := range calls {
 		var involved []*area
 		if involved, p.GapMW[t] = r.shortage(t); len(involved) > 0 {
-			calls[t] = newCall(involved, p.GapMW[t], p.Attempts[t], random)
+			calls[t] = call{involved, p.GapMW[t] + headroomMW}
 			p.Attempts[t]++
 		}
 	}
-	open := len(slices.DeleteFunc(slices.Clone(calls), func(c call) bool { return len(c.Areas) == 0 }))
-	if p.Fewest == 0 || open < p.Fewest && r.StageRounds >= leastSettleRounds {
-		p.Fewest, p.NarrowedAt = open, p.Total
-	}
 	r.inviteAll(calls)
-	if slices.Max(p.Attempts) >= attemptsBeforeProof && p.Total >= p.NextProof {
-		p.NextProof = 4 * p.Total
-		r.tryToDisprove(stageRepair)
-	} else {
-		r.enter(stageRepair)
-	}
+	r.enter(stageRepair)
 }
 
 // shortage finds the areas that could close a period's gap, and its size. The multipliers point
@@ -111,25 +89,4 @@ func (a *area) shareMW(mismatchesMW table, t int) float64 {
 		sum += math.Abs(mismatchesMW[e.Tie][t])
 	}
 	return sum
-}
-
-// newCall asks all for the gap. When that does not help, the way out may be for one area to
-// overshoot and the others to come back. So in turn one is asked for a random multiple of the gap,
-// which also keeps a repair from retracing an earlier one, and then the others for what is left.
-func newCall(involved []*area, gapMW float64, attempts int, random *rand.Rand) call {
-	c := call{involved, gapMW + headroomMW, len(involved) > 1}
-	turn := attempts - attemptsBeforeTurns
-	if turn < 0 || !c.Shared {
-		return c
-	}
-	leader := turn / 2 % len(involved)
-	if turn%2 == 0 {
-		c.Areas, c.MW = involved[leader:leader+1], c.MW*math.Exp2(4*random.Float64())
-		if turn >= int(knob("hop", 2))*len(involved) {
-			c.MW = involved[leader].CapacityMW * (2*random.Float64() - 1)
-		}
-	} else {
-		c.Areas = slices.Delete(involved, leader, leader+1)
-	}
-	return c
 }

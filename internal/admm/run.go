@@ -37,6 +37,8 @@ type negotiation struct {
 	Committing committing
 	Settling   settling
 	Repairing  repairing
+	Pumping    pumping
+	Revisits   int
 
 	// FailedConfirmations counts the times that settled flows could not be confirmed.
 	FailedConfirmations uint32
@@ -94,6 +96,7 @@ const (
 	stageRepair
 	stageConfirm
 	stageKeep
+	stagePump
 	stageDone
 )
 
@@ -173,6 +176,8 @@ func (r *Run) advance() {
 		r.settle()
 	case stageRepair:
 		r.repair()
+	case stagePump:
+		r.pump()
 	case stageConfirm:
 		r.confirm()
 	case stageKeep:
@@ -219,7 +224,7 @@ func (r *Run) startOver() {
 }
 
 func (r *Run) recompute() {
-	r.Committing = committing{}
+	r.Committing, r.Pumping = committing{}, pumping{}
 	for _, a := range r.Areas {
 		a.State, a.Open, a.Confirmed, a.Anchored = 0, nil, false, false
 	}
@@ -277,6 +282,7 @@ var publicStages = map[stage]pb.Progress_Stage{
 	stageScrutinise: pb.Progress_STAGE_COMMIT,
 	stageCommit:     pb.Progress_STAGE_COMMIT,
 	stageRepair:     pb.Progress_STAGE_COMMIT,
+	stagePump:       pb.Progress_STAGE_COMMIT,
 	stageSettle:     pb.Progress_STAGE_SETTLE,
 	stageConfirm:    pb.Progress_STAGE_CONFIRM,
 	stageDone:       pb.Progress_STAGE_PUBLISH,

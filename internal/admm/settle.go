@@ -26,14 +26,24 @@ const (
 
 type settling struct {
 	Start     *snapshot
+	Calm      *snapshot // the last state before any multiplier began to run away
 	GoalMW    float64
 	Agreed    bool // on these commitments
 	Exhausted bool // settling has done all that it can
 }
 
 func (r *Run) startSettling() {
-	r.stiffen(settlingSoftening)
+	r.stiffen(knob("soft", settlingSoftening))
 	r.Settling = settling{Start: r.snapshot(), GoalMW: settledMW}
+	r.Settling.Calm = r.Settling.Start
+	r.enter(stageSettle)
+}
+
+// resumeSettling begins again, on new commitments.
+func (r *Run) resumeSettling() {
+	r.Settling.Exhausted = false
+	r.restore(r.Settling.Calm)
+	r.Settling.Calm = r.Settling.Start // should that fail too, give the flows more freedom
 	r.enter(stageSettle)
 }
 
@@ -43,11 +53,14 @@ func (r *Run) settle() {
 	}
 	r.reviewAnchors()
 	r.clear()
+	if r.Repairing.Auctions < int(knob("calmn", 2)) && !r.anywhere(r.stirring) {
+		r.Settling.Calm = r.snapshot()
+	}
 	answered := r.StageRounds > 0 || r.every(anchored)
 	switch {
 	case answered && r.settled():
 		r.enter(stageConfirm)
-	case answered && r.anywhere(r.stuck):
+	case answered && r.anywhere(r.stuck), r.Committing.Narrow && r.Pumping.Misses == nil && r.StageRounds > 0 && r.StageRounds == int(knob("ps", 0)):
 		r.startRepairing()
 	default:
 		r.ask(func(a *area) *pb.Task {
@@ -71,9 +84,9 @@ func (r *Run) tighten(a *area, asked point) {
 		case offMW[t] <= r.Settling.GoalMW/2:
 			return 1, 1
 		case a.WasOffMW != nil && offMW[t] > 0.8*a.WasOffMW[t]:
-			return stalledGrowth, stalledGrowth
+			return knob("stall", 5), knob("stall", 5)
 		default:
-			return steadyGrowth, steadyGrowth
+			return knob("steady", 2), knob("steady", 2)
 		}
 	})
 	a.WasOffMW = offMW
@@ -86,7 +99,24 @@ func (r *Run) settled() bool {
 }
 
 func (r *Run) unsettled(a *area, t int) bool {
-	return a.shortIn(t) || !a.Anchored && furthestMW(a.Latest, a.Terms, t) > r.Settling.GoalMW
+	goalMW := r.Settling.GoalMW
+	if r.strain(a, t) > knob("sg", 0.3) {
+		goalMW = finelySettledMW // many ends may be sharing a real gap
+	}
+	return a.shortIn(t) || !a.Anchored && furthestMW(a.Latest, a.Terms, t) > goalMW
+}
+
+func (r *Run) stirring(a *area, t int) bool {
+	return a.shortIn(t) || !a.Anchored && r.usualPrices(a, t) > knob("calm", 2)
+}
+
+// usualPrices is the size of the area's largest multiplier, against what it usually is.
+func (r *Run) usualPrices(a *area, t int) float64 {
+	size := 0.0
+	for i := range a.Ends {
+		size = max(size, math.Abs(a.Terms.Multipliers[i][t])/r.usualPrice(a, i, t))
+	}
+	return size
 }
 
 // stuck reports whether the commitments, the area's own or others', keep it from its targets.
@@ -101,12 +131,8 @@ func (r *Run) strain(a *area, t int) float64 {
 	if a.Anchored || r.StageRounds < leastSettleRounds {
 		return 0
 	}
-	strain := 0.0
-	for i := range a.Ends {
-		strain = max(strain, math.Abs(a.Terms.Multipliers[i][t])/r.usualPrice(a, i, t))
-	}
 	// After a repair that did not help, allow that the price may truly be that high.
-	return strain / (strainedPrices * float64(1+min(r.Repairing.Attempts[t], 10)))
+	return r.usualPrices(a, t) / (strainedPrices * float64(1+min(r.Repairing.Attempts[t], 10)))
 }
 
 func (a *area) shortIn(t int) bool { return len(a.Short) > 0 && a.Short[t] }

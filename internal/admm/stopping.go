@@ -11,6 +11,8 @@ const (
 	mismatchTolerance = 2e-2
 	estimateTolerance = 1e-4
 	residualTolerance = 1e-3
+	// Where rounds are cheap, a few more of them narrow the gap bound and spare some repairs.
+	leisurelyEstimateTolerance = 2e-5
 	// The estimate is not trusted to hold up the real test for longer than this.
 	mostEstimatedSweeps = 20
 
@@ -20,8 +22,12 @@ const (
 
 // worthChecking is the part of the stopping test that costs no solver call.
 func (r *Run) worthChecking() bool {
+	tolerance := estimateTolerance * r.leniency() * r.leniency()
+	if r.leniency() == 1 && !r.Base.Warm {
+		tolerance = leisurelyEstimateTolerance
+	}
 	return r.flowsMeet() && (r.Pricing.Sweeps >= mostEstimatedSweeps ||
-		r.estimatedGap() <= estimateTolerance*r.leniency()*r.leniency()*r.valueTraded() && r.caughtUp())
+		r.estimatedGap() <= tolerance*r.valueTraded() && r.caughtUp())
 }
 
 func (r *Run) flowsMeet() bool {
@@ -30,15 +36,19 @@ func (r *Run) flowsMeet() bool {
 
 // pricesConverged is the part that needs the areas' optimality residuals.
 func (r *Run) pricesConverged() bool {
-	sum := 0.0
-	for _, a := range r.Areas {
-		sum += a.Residual
-	}
 	leniency := r.leniency()
 	if slices.ContainsFunc(r.Areas, r.lagging) {
 		leniency = max(leniency, hurriedLeniency) // to fail would cost it the calls that repairs need
 	}
-	return sum <= residualTolerance*leniency*r.valueTraded()
+	return r.residualSum() <= residualTolerance*leniency*r.valueTraded()
+}
+
+func (r *Run) residualSum() float64 {
+	sum := 0.0
+	for _, a := range r.Areas {
+		sum += a.Residual
+	}
+	return sum
 }
 
 // leniency widens the tolerances when calls are dear, and more when time is short. Beyond that the

@@ -43,8 +43,6 @@ type warmArea struct {
 type inheritance struct {
 	// Warm says that the market came from a warm start, which has not proved misleading.
 	Warm bool
-	// Brisk says that the run is trying the short way first: see brisk.go.
-	Brisk bool
 	// AttainedGap is the base's gap bound, or zero if it was short of time to look for a better one.
 	AttainedGap float64
 	// FlowsMW are the base's flows, or nil once it is known that its plans cannot stand.
@@ -124,7 +122,6 @@ func (r *Run) inherit(encoded []byte) bool {
 		a.Latest = a.Curve
 	}
 	r.Base.Warm, r.Base.AttainedGap = true, warm.AttainedGap
-	r.Base.Brisk = warm.AttainedGap <= briskGap*r.valueTraded()*float64(warm.GapPeriods)/float64(r.Periods)
 	return true
 }
 

@@ -41,7 +41,6 @@ class OwnResponder:
             Task.KIND_BOUND: self._bound,
             Task.KIND_REACH: self._reach,
             Task.KIND_COMMIT: self._commit,
-            Task.KIND_ROUND: self._commit,
             Task.KIND_RECOMMIT: self._recommit,
             Task.KIND_SETTLE: self._settle,
             Task.KIND_CONFIRM: self._confirm,

@@ -9,6 +9,8 @@ import numpy as np
 from tieline.area.problem import AreaProblem
 from tieline.area.stretch import Stretch, fractional, stretches
 from tieline.arrays import Bools
+from tieline.knob import knob
+TOL=knob('tol',3e-4);RATIO=knob('ratio',2);PRUNE=knob('prune',2e-4);UP=knob('up',0.02);PERSIST=knob('persist',1);FREEISH=knob('freeish',0)
 from tieline.solvers.relaxation import (
     OFF,
     ON,
@@ -76,8 +78,11 @@ class Diver:
     def advance(self, node: Node, share: float) -> Node:
         """Decide the given share of what is fractional, and more while that is nearly free."""
         goal_mw = (1 - share) * self._undecided_mw(node)
+        before = node
         for node, sibling in self._descend(node):  # noqa: B020
-            if sibling and self._undecided_mw(node) <= goal_mw:
+            free = not sibling and node.objective - before.objective <= FREEISH * abs(node.solution.cost)
+            before = node
+            if not free and share < 1 and self._undecided_mw(node) <= goal_mw:
                 break
         return node
 
@@ -100,7 +105,7 @@ class Diver:
                 if node.objective >= cutoff:
                     break
             else:
-                best, cutoff = node, node.objective - node.negligible
+                best, cutoff = node, node.objective - PRUNE * abs(node.solution.cost)
             if self.solves >= limit:
                 break
         return best
@@ -111,8 +116,15 @@ class Diver:
         Large units come first, so that smaller ones can make up the difference. While rounding
         costs next to nothing, as it mostly does in a large area, each step rounds more units.
         """
-        batch = 1
+        batch, wait, backoff = 1, 0, 1
         while not node.whole:
+            wait -= 1
+            if TOL and wait < 0:
+                if rounded := self._round_class(node):
+                    node, backoff = rounded, 1
+                    yield node, None
+                    continue
+                wait, backoff = backoff, backoff + 1
             chosen = self._most_pressing(node)[:batch]
             rounded = self.fix(node.fixings, [(stretch, _nearest(stretch)) for stretch in chosen])
             if rounded and rounded.objective - node.objective <= len(chosen) * node.negligible:
@@ -123,6 +135,25 @@ class Diver:
             else:
                 node, sibling = self._branch(node, chosen[0], rounded)
             yield node, sibling
+
+    def _round_class(self, node: Node) -> Node | None:
+        on = node.solution.on
+        doubtful = fractional(on).any(axis=1)
+        units = self.sizes_mw >= self.sizes_mw[doubtful].max() / RATIO
+        tried = []
+        for threshold in (0.5, UP):
+            fixings = node.fixings.copy()
+            fixings[units] = on[units] > threshold
+            if tried and (fixings == tried[-1]).all():
+                break
+            tried.append(fixings)
+            try:
+                rounded = self.solve(fixings)
+            except ImpossibleFixingsError:
+                continue
+            if rounded.objective - node.objective <= TOL * abs(node.solution.cost):
+                return rounded
+        return None
 
     def _branch(
         self, node: Node, stretch: Stretch, rounded: Node | None

@@ -14,7 +14,6 @@ from tieline.area.inputs import AreaInputs
 from tieline.area.problem import AreaProblem, InfeasibleAreaError, without_costs
 from tieline.area.replies import round_up, solved
 from tieline.area.revision import polish, recommit, recommit_exactly
-from tieline.area.rounding import Rounder
 from tieline.area.standing import standing_plan
 from tieline.area.state import State
 from tieline.area.stretch import fractional
@@ -80,7 +79,6 @@ class Responder:
             Task.KIND_SETTLE: self._settle,
             Task.KIND_CONFIRM: self._confirm,
             Task.KIND_KEEP: self._keep,
-            Task.KIND_ROUND: self._round,
         }
         return calls[job.task.kind](job.task, state)
 
@@ -106,12 +104,14 @@ class Responder:
 
     def _commit(self, task: Task, state: State) -> FinishJobRequest:
         diver = Diver(self._solver, self._problem, self._terms.read(task), task.variation)
-        fixings = state.fixings.copy()
-        fixings[:, np.flatnonzero(task.release)] = FREE
+        fixings = state.released(task.release) if task.release else state.fixings
         node = diver.advance(diver.solve(fixings), task.commit_share)
         if task.polish:
             node = polish(diver, node)
-        return self._offer(task, replace(state, fixings=node.fixings), node.solution)
+        reply = self._offer(task, replace(state, fixings=node.fixings), node.solution)
+        if node.whole:
+            reply.answer.residual = round_up(self._after(task, state, node.solution).residual())
+        return reply
 
     def _recommit(self, task: Task, state: State) -> FinishJobRequest:
         terms, released = self._terms.pinned(task), np.array(task.release)
@@ -121,7 +121,7 @@ class Responder:
             on = recommit_exactly(self._problem, terms, solution.on > 0.5, released)
             solution = self._solver.solve(terms, on.astype(np.int8))
         reply = self._offer(task, state, solution)
-        after = State.from_bytes(reply.state)
+        after = self._after(task, state, solution)
         reply.answer.recommitted = bool((after.on != state.on).any())
         reply.answer.residual = round_up(after.value() - state.value())
         return reply
@@ -160,26 +160,22 @@ class Responder:
             reply.answer.status = Answer.STATUS_NOT_CONFIRMED
         return reply
 
-    def _round(self, task: Task, state: State) -> FinishJobRequest:
-        diver = Diver(self._solver, self._problem, self._terms.read(task), seed=0)
-        node = Rounder(diver).advance(diver.solve(state.fixings), task.commit_share)
-        return self._offer(task, replace(state, fixings=node.fixings), node.solution)
-
     def _offer(self, task: Task, state: State, solution: Solution) -> FinishJobRequest:
         """Report a solution's exports and prices, and remember it."""
-        shortfall_cost = self._terms.shortfall_price(task) * float(solution.shortfall_mw.sum())
-        state = replace(state, cost=solution.cost + shortfall_cost, exports_mw=solution.exports_mw)
-        whole = not fractional(solution.on).any()
-        if whole:
-            state = replace(state, on=solution.on > 0.5)
         short = solution.shortfall_mw > SHORT_MW
         answer = Answer(
             exports_mw=solution.exports_mw.ravel().tolist(),
             multipliers=self._terms.multipliers_for(task, solution).ravel().tolist(),
-            whole=whole,
+            whole=not fractional(solution.on).any(),
             short=short.tolist() if short.any() else [],
         )
-        return solved(state, answer)
+        return solved(self._after(task, state, solution), answer)
+
+    def _after(self, task: Task, state: State, solution: Solution) -> State:
+        shortfall_cost = self._terms.shortfall_price(task) * float(solution.shortfall_mw.sum())
+        on = state.on if fractional(solution.on).any() else solution.on > 0.5
+        cost = solution.cost + shortfall_cost
+        return replace(state, on=on, cost=cost, exports_mw=solution.exports_mw)
 
 
 def _failure(status: Answer.Status.ValueType, text: str) -> FinishJobRequest:

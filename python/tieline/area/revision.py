@@ -11,7 +11,8 @@ from tieline.solvers.relaxation import FREE, OFF, ON, Terms
 
 # An area polishes for as many solves as its distance from its own relaxation is worth, that
 # distance being a share of its cost. Nearer than the last share, it has nothing to regret.
-POLISH_SOLVES = ((0.015, 250), (3e-4, 60))
+from tieline.knob import knob
+POLISH_SOLVES = ((0.015, 250), (knob('pol',1.5e-3), 60))
 POLISH_MARGIN_PERIODS = 2
 WINDOW_SOLVES = 40
 EXACT_SEARCH_S = 5
@@ -54,6 +55,13 @@ def _worthwhile_solves(best: Node, free: Node) -> int:
 def recommit(diver: Diver, on: Bools, released: Bools) -> Node:
     """Search each window of released periods in turn, and then alone each that is still off."""
     best = diver.solve(on.astype(np.int8))
+    if knob('once',1):
+        fixings = on.astype(np.int8)
+        fixings[:, released] = FREE
+        root = diver.solve(fixings)
+        best = diver.search(root, best.objective - best.negligible, 0) or best
+        if best.objective - root.objective <= knob('good',1e-3) * abs(best.solution.cost):
+            return best
     for window in windows(released):
         best = _search_window(diver, best, window)
     for period in np.flatnonzero(released & diver.misses(best)):

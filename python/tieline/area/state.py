@@ -5,6 +5,7 @@ The gateway stores it, so that any worker can take the next call. It never leave
 
 import io
 import zlib
+from collections.abc import Sequence
 from dataclasses import dataclass, fields
 from typing import Self
 
@@ -56,6 +57,12 @@ class State:
         for field in fields(self):
             np.save(buffer, getattr(self, field.name))
         return zlib.compress(buffer.getvalue(), level=1)
+
+    def released(self, periods: Sequence[bool]) -> Fixings:
+        """The latest whole commitment as fixings, but for the chosen periods."""
+        fixings = self.on.astype(np.int8)
+        fixings[:, np.flatnonzero(periods)] = FREE
+        return fixings
 
     def value(self) -> float:
         """The latest answer's cost, less what its exports earn at the bound's multipliers."""

@@ -40,7 +40,7 @@ class TermsReader:
 
     def shortfall_price(self, task: Task) -> float:
         """While it searches, an area leaves a shortfall to repair rather than pay anything."""
-        searching = task.kind in (Task.KIND_COMMIT, Task.KIND_ROUND, Task.KIND_RECOMMIT)
+        searching = task.kind in (Task.KIND_COMMIT, Task.KIND_RECOMMIT)
         pin_price = self._pin_price(task) if searching else self._highest_pin_price(task)
         return SHORTFALL_IN_PIN_PRICES * pin_price
 
@@ -68,6 +68,8 @@ class TermsReader:
         )
         if not task.multipliers:
             return terms
+        if task.pin_shares:
+            return replace(terms, multipliers=self.table(task.multipliers))
         premium = PREMIUM_IN_TYPICAL_PRICES * task.typical_price
         return replace(terms, multipliers=self.table(task.multipliers), pin_price=premium)
 

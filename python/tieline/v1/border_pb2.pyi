@@ -215,7 +215,7 @@ class Task(_message.Message):
         KIND_REACH: Task._Kind.ValueType  # 3
         """Report how far the area is forced beyond its targets in the direction of the multipliers."""
         KIND_COMMIT: Task._Kind.ValueType  # 4
-        """Fix more commitment decisions, and solve as for KIND_PRICE."""
+        """Fix more commitment decisions, and solve as for KIND_PRICE. A whole answer has a residual."""
         KIND_SETTLE: Task._Kind.ValueType  # 5
         """Keep every commitment decision, and solve as for KIND_PRICE."""
         KIND_CONFIRM: Task._Kind.ValueType  # 6
@@ -228,8 +228,6 @@ class Task(_message.Message):
         """Have the validator check the base version's plan, whose flows are the targets, and report its
         optimality residual. Unless the state has a bound, prove one as for KIND_BOUND.
         """
-        KIND_ROUND: Task._Kind.ValueType  # 9
-        """As KIND_COMMIT, but by rounding many decisions at once, without a search."""
 
     class Kind(_Kind, metaclass=_KindEnumTypeWrapper): ...
     KIND_UNSPECIFIED: Task.Kind.ValueType  # 0
@@ -240,7 +238,7 @@ class Task(_message.Message):
     KIND_REACH: Task.Kind.ValueType  # 3
     """Report how far the area is forced beyond its targets in the direction of the multipliers."""
     KIND_COMMIT: Task.Kind.ValueType  # 4
-    """Fix more commitment decisions, and solve as for KIND_PRICE."""
+    """Fix more commitment decisions, and solve as for KIND_PRICE. A whole answer has a residual."""
     KIND_SETTLE: Task.Kind.ValueType  # 5
     """Keep every commitment decision, and solve as for KIND_PRICE."""
     KIND_CONFIRM: Task.Kind.ValueType  # 6
@@ -253,8 +251,6 @@ class Task(_message.Message):
     """Have the validator check the base version's plan, whose flows are the targets, and report its
     optimality residual. Unless the state has a bound, prove one as for KIND_BOUND.
     """
-    KIND_ROUND: Task.Kind.ValueType  # 9
-    """As KIND_COMMIT, but by rounding many decisions at once, without a search."""
 
     KIND_FIELD_NUMBER: _builtins.int
     FROM_STATE_FIELD_NUMBER: _builtins.int
@@ -297,7 +293,9 @@ class Task(_message.Message):
 
     @_builtins.property
     def release(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bool]:
-        """The periods whose commitments are to be decided afresh. One a period, or none."""
+        """The periods whose commitments are to be decided afresh, while the others keep the latest whole
+        commitment. One a period, or none.
+        """
 
     @_builtins.property
     def pin_shares(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:

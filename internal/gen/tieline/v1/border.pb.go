@@ -141,7 +141,7 @@ const (
 	Task_KIND_BOUND Task_Kind = 2
 	// Report how far the area is forced beyond its targets in the direction of the multipliers.
 	Task_KIND_REACH Task_Kind = 3
-	// Fix more commitment decisions, and solve as for KIND_PRICE.
+	// Fix more commitment decisions, and solve as for KIND_PRICE. A whole answer has a residual.
 	Task_KIND_COMMIT Task_Kind = 4
 	// Keep every commitment decision, and solve as for KIND_PRICE.
 	Task_KIND_SETTLE Task_Kind = 5
@@ -153,8 +153,6 @@ const (
 	// Have the validator check the base version's plan, whose flows are the targets, and report its
 	// optimality residual. Unless the state has a bound, prove one as for KIND_BOUND.
 	Task_KIND_KEEP Task_Kind = 8
-	// As KIND_COMMIT, but by rounding many decisions at once, without a search.
-	Task_KIND_ROUND Task_Kind = 9
 )
 
 // Enum value maps for Task_Kind.
@@ -169,7 +167,6 @@ var (
 		6: "KIND_CONFIRM",
 		7: "KIND_RECOMMIT",
 		8: "KIND_KEEP",
-		9: "KIND_ROUND",
 	}
 	Task_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -181,7 +178,6 @@ var (
 		"KIND_CONFIRM":     6,
 		"KIND_RECOMMIT":    7,
 		"KIND_KEEP":        8,
-		"KIND_ROUND":       9,
 	}
 )
 
@@ -567,7 +563,8 @@ type Task struct {
 	TypicalPrice float64 `protobuf:"fixed64,7,opt,name=typical_price,json=typicalPrice,proto3" json:"typical_price,omitempty"`
 	// For KIND_COMMIT: the share of what is still fractional to fix in this call, from 0 to 1.
 	CommitShare float64 `protobuf:"fixed64,8,opt,name=commit_share,json=commitShare,proto3" json:"commit_share,omitempty"`
-	// The periods whose commitments are to be decided afresh. One a period, or none.
+	// The periods whose commitments are to be decided afresh, while the others keep the latest whole
+	// commitment. One a period, or none.
 	Release []bool `protobuf:"varint,9,rep,packed,name=release,proto3" json:"release,omitempty"`
 	// How many tries came before this one. With each, the area chooses its commitments differently,
 	// and pays more to meet a pinned target.
@@ -1903,7 +1900,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04ties\x18\x06 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\x17\n" +
 	"\awhat_if\x18\a \x01(\bR\x06whatIf\x12\"\n" +
 	"\rstart_unix_ms\x18\b \x01(\x03R\vstartUnixMs\x12\x1b\n" +
-	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\"\xbf\x04\n" +
+	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\"\xb5\x04\n" +
 	"\x04Task\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.tieline.v1.Task.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -1922,7 +1919,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	" \x01(\rR\tvariation\x12\x16\n" +
 	"\x06polish\x18\v \x01(\bR\x06polish\x12\x1d\n" +
 	"\n" +
-	"pin_shares\x18\f \x03(\x01R\tpinShares\"\xb2\x01\n" +
+	"pin_shares\x18\f \x03(\x01R\tpinShares\"\xa8\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1935,9 +1932,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vKIND_SETTLE\x10\x05\x12\x10\n" +
 	"\fKIND_CONFIRM\x10\x06\x12\x11\n" +
 	"\rKIND_RECOMMIT\x10\a\x12\r\n" +
-	"\tKIND_KEEP\x10\b\x12\x0e\n" +
-	"\n" +
-	"KIND_ROUND\x10\t\"\xc7\x03\n" +
+	"\tKIND_KEEP\x10\b\"\x04\b\t\x10\t\"\xc7\x03\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
