@@ -140,15 +140,11 @@ func (r *Run) absorb(a *area, task *pb.Task, answer *pb.Answer) {
 	if kind == pb.Task_KIND_COMMIT {
 		a.Latest = r.tempered(a, a.Latest)
 	}
-	a.Recommitted = answer.GetRecommitted()
 	switch {
 	case task.GetTypicalPrice() == 0:
 		a.Curve = a.Latest
-	case kind == pb.Task_KIND_CONFIRM || kind == pb.Task_KIND_RECOMMIT:
+	case kind == pb.Task_KIND_CONFIRM:
 		a.Latest.Multipliers = previous.Multipliers // a pinned solve shows no true price
-		if a.Anchored && kind == pb.Task_KIND_CONFIRM {
-			r.pin(a)
-		}
 	case kind == pb.Task_KIND_PRICE:
 		r.learn(a, r.readPoint(a, task.GetTargetsMw(), task.GetMultipliers()), previous)
 	default:
@@ -156,13 +152,6 @@ func (r *Run) absorb(a *area, task *pb.Task, answer *pb.Answer) {
 		a.Curve = asked.toward(a.Latest, plainStep)
 		if kind == pb.Task_KIND_SETTLE {
 			r.tighten(a, asked)
-		} else if dt := knob("dt", 1); dt > 1 {
-			r.rescale(a, func(t int) (float64, float64) {
-				if furthestMW(a.Latest, asked, t) > knob("dtmw", 20) && furthestMW(a.Latest, previous, t) < 0.2*furthestMW(a.Latest, asked, t) {
-					return dt, dt
-				}
-				return 1, 1
-			})
 		}
 	}
 }

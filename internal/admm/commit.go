@@ -33,7 +33,6 @@ type committing struct {
 	Passes   int // through this stage, so far
 	Length   int // of this pass's dive, in rounds
 	Step     int
-	Narrow bool
 	Window   []bool
 	WholeFor int // the latest rounds in a row that left nothing fractional
 }
@@ -43,9 +42,8 @@ func (r *Run) startCommitting() {
 	if r.startScrutiny() {
 		return
 	}
-	earlier, repairs := r.Committing.Passes, r.Repairing.Attempts
+	earlier, misses := r.Committing.Passes, r.Pump.Misses
 	r.Committing = committing{Passes: earlier + 1, Length: min(divingRounds, max(r.affordableRounds()/4, 2))}
-	r.Repairing, r.Pumping = repairing{Attempts: make([]int, r.Periods)}, pumping{}
 	for _, a := range r.Areas {
 		a.Afresh, a.Whole, a.Anchored = true, false, false
 	}
@@ -53,7 +51,7 @@ func (r *Run) startCommitting() {
 	for _, a := range r.Areas {
 		r.rescale(a, func(t int) (net, split float64) {
 			factor := passStiffening[earlier%len(passStiffening)]
-			if earlier > 0 && repairs[t] > 0 { // rely less on the others where that went wrong
+			if earlier > 0 && misses[t] > 2 { // rely less on the others where that went wrong
 				factor *= math.Pow10(earlier % 3)
 			}
 			factor = max(factor, knob("floor", 0)*openingWeight(r.TypicalPrice, a.CapacityMW)/a.Penalty.Net[t])
@@ -71,7 +69,6 @@ func (r *Run) commit() {
 	whole := r.every(func(a *area) bool { return a.Whole })
 	if whole && r.StageRounds > 0 && r.nothingToPolish() {
 		r.stiffen(math.Pow(diveStiffening, 1-c.depth()))
-		c.Narrow = c.Window == nil
 		r.startSettling()
 		return
 	}
@@ -98,8 +95,10 @@ func (r *Run) nothingToPolish() bool {
 	if r.Committing.Window != nil && knob("wpol", 0) == 0 {
 		return true
 	}
-	return r.every(idle) && r.residualSum() <= knob("narrow", 3e-3)*r.Pricing.Traded
+	return r.every(idle) && r.narrow(r.residualSum())
 }
+
+func (r *Run) narrow(gap float64) bool { return gap <= knob("narrow", 3e-3)*r.Pricing.Traded }
 
 func (r *Run) worthRevisiting() bool {
 	return r.Revisits < int(knob("revisits", 0)) && r.Agreement.GapBound > knob("wide", 0.015)*r.Pricing.Traded && !r.kept()
@@ -110,8 +109,10 @@ func (r *Run) startRevisiting() {
 	passes := r.Committing.Passes
 	r.Committing = committing{Passes: passes, Length: int(knob("wlen", 8)), Window: make([]bool, r.Periods)}
 	half := max(int(knob("half", 4)), 1)
-	release(r.Committing.Window, (half+(r.Revisits-1)*(half+half/2))%r.Periods, half)
-	r.Repairing, r.Pumping = repairing{Attempts: make([]int, r.Periods)}, pumping{}
+	mid := (half + (r.Revisits-1)*(half+half/2)) % r.Periods
+	for s := max(mid-half, 0); s < min(mid+half+1, r.Periods); s++ {
+		r.Committing.Window[s] = true
+	}
 	r.restore(r.Pricing.Converged)
 	for i, a := range r.Areas {
 		a.Afresh, a.Whole, a.State = true, false, r.Agreement.States[i]

@@ -8,53 +8,96 @@ import (
 
 const (
 	// The promise allows the ends of a tie to differ by 0.5 MW. That is not free energy: the run
-	// aims at exactMW, and takes toleratedMW only when settling further cannot do better.
-	exactMW           = 1e-3
-	toleratedMW       = 0.25
-	mostConfirmPasses = 5
+	// aims at exactMW, and takes toleratedMW only when more rounds do no better.
+	exactMW     = 1e-3
+	toleratedMW = 0.25
+	// After so many rounds that is tolerated over all ties together, and after so many on each.
+	exactRounds, strictRounds = 5, 12
+	// Every so many rounds, the areas that still miss their targets search exactly.
+	roundsPerExactSearch = 12
 )
 
-// confirm has every area meet its targets exactly and validate the plan. An area that cannot, being
-// at the edge of what its units allow, gets its way, and its neighbours confirm again.
+// confirm has every area come as near to its targets as is worth the premium, and validate that
+// plan. Between rounds the pump moves the flows, until all have confirmed the same ones.
 func (r *Run) confirm() {
-	if !r.every(idle) || r.resettle() {
+	if !r.every(idle) {
 		return
 	}
-	agreed := r.confirmed() && r.mismatchMW() <= toleratedMW
-	if agreed {
-		r.Settling.Agreed = true
-		r.keepIfBetter()
+	r.reviewAnchors()
+	if r.StageRounds == 0 {
+		r.startPump()
+	} else {
+		if r.confirmed() && r.mismatchMW() <= toleratedMW {
+			r.keepIfBetter()
+		}
+		switch {
+		case r.agreed():
+			r.leaveConfirming()
+			return
+		case r.pumpedInVain():
+			r.abandonPass()
+			return
+		}
+		r.pump()
 	}
-	if r.StageRounds == 0 && !agreed || r.confirmed() && r.mismatchMW() > exactMW && r.StageRounds < mostConfirmPasses {
-		r.yield(func(a *area) bool { return a.Confirmed })
-		r.ask(func(a *area) *pb.Task {
-			if a.Confirmed && (a.within(exactMW/2) || a.Anchored) {
-				return nil
-			}
-			return r.confirmation(a)
-		})
+	// An anchored area's calls are precious, so it waits until the others have confirmed.
+	r.askToConfirm(func(a *area) bool { return !a.Anchored })
+	if r.every(idle) {
+		r.askToConfirm(anchored)
 	}
 	if r.every(idle) {
-		r.leaveConfirming()
+		r.leaveConfirming() // every plan is at its targets
 	}
 }
 
+func (r *Run) askToConfirm(chosen func(*area) bool) {
+	r.ask(func(a *area) *pb.Task {
+		if !chosen(a) || a.Confirmed && (a.Anchored || a.within(exactMW/2)) {
+			return nil
+		}
+		multipliers, premiums := r.offer(a)
+		if a.Anchored {
+			a.AnchoredCalls++
+			r.Pump.HeldUntil = r.StageRounds + heldRounds
+		}
+		return &pb.Task{
+			Kind:        pb.Task_KIND_CONFIRM,
+			TargetsMw:   a.Terms.ExportsMW.flatten(),
+			Multipliers: multipliers.flatten(),
+			Premiums:    premiums,
+			Variation:   uint32(r.StageRounds / roundsPerJump),
+			Polish:      r.StageRounds%roundsPerExactSearch == roundsPerExactSearch-1,
+		}
+	})
+}
+
+func (r *Run) confirmed() bool { return r.every(func(a *area) bool { return a.Confirmed }) }
+
+func (r *Run) agreed() bool {
+	if !r.confirmed() {
+		return false
+	}
+	return r.mismatchMW() <= exactMW ||
+		r.StageRounds >= exactRounds && r.totalMismatchMW() <= toleratedMW ||
+		r.StageRounds >= strictRounds && r.mismatchMW() <= toleratedMW
+}
+
+// leaveConfirming settles once more if the pump had work to do and that may have been costly: it
+// moves flows to where they fit, not to where they are cheapest.
 func (r *Run) leaveConfirming() {
-	switch {
-	case r.Pumping.Found && r.Settling.Agreed && r.Agreement.GapBound <= knob("narrow", 3e-3)*r.Pricing.Traded:
+	r.keepIfBetter()
+	if r.StageRounds > 1 && !r.Settling.Again && !r.narrow(r.Agreement.GapBound) && !r.every(anchored) {
+		r.settleAgain()
+	} else {
 		r.conclude()
-	case r.Pumping.Found:
-		r.Pumping.Found = false
-		r.resumeSettling()
-	case r.Settling.GoalMW > finelySettledMW && (!r.confirmed() || r.totalMismatchMW() > toleratedMW):
-		r.Settling.GoalMW = finelySettledMW
-		r.enter(stageSettle)
-	case r.Settling.Agreed:
+	}
+}
+
+func (r *Run) abandonPass() {
+	if r.Agreement != nil { // it was only looking for a better one
 		r.conclude()
-	default:
-		r.Settling.Exhausted = true
-		r.FailedConfirmations++
-		r.startRepairing()
+	} else {
+		r.startCommitting()
 	}
 }
 
@@ -66,18 +109,6 @@ func (r *Run) totalMismatchMW() float64 {
 	return sum
 }
 
-func (r *Run) confirmed() bool { return r.every(func(a *area) bool { return a.Confirmed }) }
-
-func (r *Run) confirmation(a *area) *pb.Task {
-	task := &pb.Task{Kind: pb.Task_KIND_CONFIRM, TargetsMw: a.Terms.ExportsMW.flatten(), Variation: r.FailedConfirmations}
-	if a.Anchored && !a.Pinned {
-		// It has had no say in these targets, so it may decline those that would cost it far more
-		// than it quoted. At the market's prices instead, it could swing by thousands of MW.
-		task.Multipliers = a.Latest.Multipliers.flatten()
-	}
-	return task
-}
-
 func (a *area) within(mw float64) bool {
 	for i, row := range a.Terms.ExportsMW {
 		for t := range row {
@@ -87,32 +118,4 @@ func (a *area) within(mw float64) bool {
 		}
 	}
 	return true
-}
-
-// yield moves each flow to the end that is further from its target, of those that count.
-func (r *Run) yield(counts func(*area) bool) {
-	shift := newTable(len(r.Ties), r.Periods)
-	for _, a := range r.Areas {
-		if !counts(a) {
-			continue
-		}
-		for i, e := range a.Ends {
-			for t := range r.Periods {
-				if off := e.Sign * a.offTargetMW(i, t); math.Abs(off) > math.Abs(shift[e.Tie][t]) {
-					shift[e.Tie][t] = off
-				}
-			}
-		}
-	}
-	r.retarget(func(k, t int) float64 { return shift[k][t] })
-}
-
-// retarget shifts the flows within their limits, and the areas' targets with them.
-func (r *Run) retarget(shiftMW func(k, t int) float64) {
-	r.FlowsMW = tabulate(len(r.Ties), r.Periods, func(k, t int) float64 {
-		return clamp(r.FlowsMW[k][t]+shiftMW(k, t), r.Ties[k].LowMW[t], r.Ties[k].HighMW[t])
-	})
-	for _, a := range r.Areas {
-		a.Terms.ExportsMW = r.exportsOf(a, r.FlowsMW)
-	}
 }

@@ -7,7 +7,11 @@ type tie struct {
 	Name          string
 	LowMW, HighMW []float64
 	PastMW        []float64
+	Sides         []side
 }
+
+// A side finds one of a tie's two ends: the area, and the end among its own.
+type side struct{ Area, End int }
 
 // An end is one area's end of a tie. Sign turns the tie's flow into the area's export.
 type end struct {

@@ -4,134 +4,139 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-
-	pb "tieline/internal/gen/tieline/v1"
 )
 
-// Where auctions keep failing, few commitments fit together and prices do not point to them. The run
-// then looks for any agreement at all, with a feasibility pump (Fischetti, Glover and Lodi 2005).
-// Each area comes as near to the flows as any commitment lets it, the flows move to the end that
-// stayed further away, and where that goes round in a circle they jump. Periods that agree stay put.
+// ADMM never quite arrives, and the commitments may not fit together at all. So the run ends with a
+// feasibility pump (Fischetti, Glover and Lodi 2005) under an exact penalty: an area misses a target
+// only if meeting it would cost more than a premium, after trying other commitments. Each flow then
+// moves to the end that missed, and wherever a period stays open the premium rises, until someone
+// finds it worth closing the gap. journal/integers.md has the measurements.
 const (
-	// The flows of a period jump after so many rounds without agreement.
-	roundsPerJump = 3
-	// The pump gives way to a new pass after so many rounds that left no fewer periods open, and
-	// twice as many more as it has run to some purpose.
-	pumpPatience = 24
-	// Every so many rounds the areas search exactly.
-	roundsPerExactSearch = 8
+	// A period's premium starts at the typical price and triples with each round that it is open,
+	// up to steepPremium. Then it grows slowly: a fleet's last MW can cost almost anything.
+	premiumGrowth, steepPremium, lateGrowth, mostPremium = 3, 300, 1.5, 1e6
+	// An anchored area is offered this many times more with each call.
+	anchoredGrowth = 30
+	// The flows at its ties are held for so many rounds, while the others try to close the gaps.
+	heldRounds = 5
+	// A period that has been open for so many rounds is going in a circle, and every few rounds its
+	// flows jump.
+	roundsBeforeJumps, roundsPerJump = 9, 3
+	// The pump is given up after so many rounds, and three more for each that it took to get the
+	// open periods down to their fewest. It gets fewer if it would only better an agreement.
+	pumpPatience, optionalPatience = 24, 12
 )
 
-type pumping struct {
-	Misses             []int // for each period, the rounds that it has been open
-	Fewest, NarrowedAt int   // the fewest periods open after any round, and that round
-	// Found says that the flows being confirmed are the pump's, which ignore what they cost.
-	Found bool
-	Quotes []point
+type pump struct {
+	Misses []int // for each period, the rounds that it has been open
+	// Pushes counts, for each tie and period, the rounds in which its two ends together exported
+	// more than nothing, less those in which they exported less.
+	Pushes             table
+	Fewest, NarrowedAt int // the fewest periods open after any round, and that round
+	HeldUntil          int
 }
 
-func (r *Run) startPumping() {
-	r.Pumping = pumping{Misses: make([]int, r.Periods), Fewest: r.Periods + 1}
-	r.Pumping.Quotes = r.Settling.Calm.Curves
-	r.enter(stagePump)
+func (r *Run) startPump() {
+	r.Pump = pump{Misses: make([]int, r.Periods), Pushes: newTable(len(r.Ties), r.Periods), Fewest: r.Periods + 1, HeldUntil: heldRounds}
+	for _, a := range r.Areas {
+		a.AnchoredCalls = 0
+	}
+	r.moveFlows(func(k, t int) float64 {
+		return r.furthestMW(k, t, func(a *area) bool { return a.Anchored && a.Confirmed })
+	})
 }
 
 func (r *Run) pump() {
-	if !r.every(idle) {
-		return
-	}
-	p, mismatchesMW := &r.Pumping, r.mismatchesMW()
-	open := func(a *area, t int) bool {
-		return r.StageRounds > 0 && (a.shortIn(t) || a.shareMW(mismatchesMW, t) > exactMW)
-	}
-	if r.StageRounds > 0 {
-		if !r.anywhere((*area).shortIn) && r.totalMismatchMW() <= toleratedMW/2 {
-			r.leavePumping()
-			return
-		}
-		if p.count(r.StageRounds, func(t int) bool {
-			return !r.every(func(a *area) bool { return !open(a, t) })
-		}); r.StageRounds > pumpPatience+3*p.NarrowedAt || r.Agreement != nil && r.StageRounds > 12 {
-			r.startRepairing()
-			return
-		}
-		r.yield(func(*area) bool { return true })
-		r.jump(mismatchesMW)
-	}
-	r.ask(func(a *area) *pb.Task {
-		released := p.released(func(t int) bool { return open(a, t) })
-		if r.StageRounds > 0 && !slices.Contains(released, true) && a.within(exactMW) {
-			return nil
-		}
-		task := &pb.Task{
-			Kind:      pb.Task_KIND_RECOMMIT,
-			TargetsMw: a.Terms.ExportsMW.flatten(),
-			PinShares: p.pinShares(),
-			Release:   released,
-			Variation: uint32(r.StageRounds / roundsPerJump),
-			Polish:    r.StageRounds%roundsPerExactSearch == roundsPerExactSearch-1,
-		}
-		if share := knob("prem", 300) / 300 * math.Pow(knob("pg", 3), float64(r.StageRounds)); share < 1 {
-			task.Multipliers = p.Quotes[slices.Index(r.Areas, a)].Multipliers.flatten()
-			task.PinShares = slices.Repeat([]float64{share}, r.Periods)
-			task.Variation = 0
-		}
-		return task
-	})
-}
-
-func (p *pumping) count(round int, open func(t int) bool) {
-	count := 0
-	for t := range p.Misses {
-		if open(t) {
-			p.Misses[t]++
-			count++
-		}
-	}
-	if count < p.Fewest {
-		p.Fewest, p.NarrowedAt = count, round
-	}
-}
-
-// released widens the open periods, the more the longer they stay open: minimum times tie a period
-// to its neighbours.
-func (p *pumping) released(open func(t int) bool) []bool {
-	released := make([]bool, len(p.Misses))
-	for t, misses := range p.Misses {
-		if open(t) {
-			release(released, t, 2<<(misses/roundsPerJump%5))
-		}
-	}
-	return released
-}
-
-// pinShares make a period matter more the longer it has been open (Morris 1993). The way out may be
-// to open a gap elsewhere, where the other areas can close it.
-func (p *pumping) pinShares() []float64 {
-	shares, most := make([]float64, len(p.Misses)), slices.Max(p.Misses)
-	for t, misses := range p.Misses {
-		shares[t] = math.Pow(float64(misses+roundsPerJump)/float64(most+roundsPerJump), knob("breakout", 2))
-	}
-	return shares
-}
-
-// jump moves the flows that are due for it either way, by anything from their mismatch to their range.
-func (r *Run) jump(mismatchesMW table) {
+	mismatchesMW := r.mismatchesMW()
+	r.countMisses(mismatchesMW)
 	random := rand.New(rand.NewPCG(uint64(r.Round), 0))
-	r.retarget(func(k, t int) float64 {
-		tie, mismatchMW := r.Ties[k], math.Abs(mismatchesMW[k][t])
-		if r.StageRounds < int(knob("nj", 6)) || mismatchMW <= exactMW || r.Pumping.Misses[t]%roundsPerJump != 0 {
-			return 0
+	r.moveFlows(func(k, t int) float64 {
+		if r.held(k) {
+			return r.furthestMW(k, t, anchored)
 		}
-		reach := math.Pow((tie.HighMW[t]-tie.LowMW[t])/mismatchMW, random.Float64())
-		return math.Copysign(mismatchMW*reach, random.NormFloat64())
+		return r.furthestMW(k, t, func(*area) bool { return true }) + r.jumpMW(k, t, math.Abs(mismatchesMW[k][t]), random)
 	})
 }
 
-func (r *Run) leavePumping() {
-	r.Pumping.Found = !r.every(anchored)
-	for _, a := range r.Areas {
-		a.Pinned = a.Anchored
+func (r *Run) countMisses(mismatchesMW table) {
+	p, open := &r.Pump, 0
+	for t := range p.Misses {
+		missed := !r.every(func(a *area) bool { return !a.shortIn(t) })
+		for k := range r.Ties {
+			if mw := mismatchesMW[k][t]; math.Abs(mw) > exactMW {
+				missed = true
+				p.Pushes[k][t] += math.Copysign(1, mw)
+			}
+		}
+		if missed {
+			p.Misses[t]++
+			open++
+		}
 	}
-	r.enter(stageConfirm)
+	if open < p.Fewest {
+		p.Fewest, p.NarrowedAt = open, r.StageRounds
+	}
+}
+
+func (r *Run) pumpedInVain() bool {
+	return r.StageRounds > pumpPatience+3*r.Pump.NarrowedAt || r.Agreement != nil && r.StageRounds > optionalPatience
+}
+
+// held reports whether an anchored area is to have its way on the tie.
+func (r *Run) held(k int) bool {
+	return r.StageRounds <= r.Pump.HeldUntil && slices.ContainsFunc(r.Ties[k].Sides, func(s side) bool { return r.Areas[s.Area].Anchored })
+}
+
+// furthestMW is the shift that takes a flow to the end that is further from it, of those that count.
+func (r *Run) furthestMW(k, t int, counts func(*area) bool) float64 {
+	shiftMW := 0.0
+	for _, s := range r.Ties[k].Sides {
+		a := r.Areas[s.Area]
+		if offMW := a.Ends[s.End].Sign * a.offTargetMW(s.End, t); counts(a) && math.Abs(offMW) > math.Abs(shiftMW) {
+			shiftMW = offMW
+		}
+	}
+	return shiftMW
+}
+
+// jumpMW goes either way, by at least the mismatch. Its reach grows with each jump, to the tie's range.
+func (r *Run) jumpMW(k, t int, mismatchMW float64, random *rand.Rand) float64 {
+	late := r.Pump.Misses[t] - roundsBeforeJumps
+	if late < 0 || late%roundsPerJump != 0 || mismatchMW <= exactMW {
+		return 0
+	}
+	reach := min(math.Exp2(float64(2+late)), (r.Ties[k].HighMW[t]-r.Ties[k].LowMW[t])/mismatchMW)
+	return math.Copysign(mismatchMW*math.Pow(reach, random.Float64()), random.NormFloat64())
+}
+
+// moveFlows shifts the flows within their limits, and the areas' targets with them.
+func (r *Run) moveFlows(shiftMW func(k, t int) float64) {
+	r.FlowsMW = tabulate(len(r.Ties), r.Periods, func(k, t int) float64 {
+		return clamp(r.FlowsMW[k][t]+shiftMW(k, t), r.Ties[k].LowMW[t], r.Ties[k].HighMW[t])
+	})
+	for _, a := range r.Areas {
+		a.Terms.ExportsMW = r.exportsOf(a, r.FlowsMW)
+		a.followTargets()
+	}
+}
+
+// offer returns the multipliers and the premiums under which the area is to confirm.
+//
+// The multipliers are its own quotes from before settling, when they had not run away. They are
+// tilted by up to half the premium, so that an area passes a gap on and does not hand it back.
+func (r *Run) offer(a *area) (table, []float64) {
+	premiums := make([]float64, r.Periods)
+	for t, misses := range r.Pump.Misses {
+		premiums[t] = r.TypicalPrice * min(max(premium(misses), math.Pow(anchoredGrowth, float64(a.AnchoredCalls))), mostPremium)
+	}
+	quotes := r.Settling.Start.Curves[slices.Index(r.Areas, a)].Multipliers
+	return tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
+		pushes := r.Pump.Pushes[a.Ends[i].Tie][t]
+		return quotes[i][t] + knob("tilt", 0.5)*premiums[t]*pushes/(math.Abs(pushes)+1)
+	}), premiums
+}
+
+func premium(misses int) float64 {
+	steepAt := math.Log(steepPremium) / math.Log(premiumGrowth)
+	return min(knob("prem", 1)*math.Pow(knob("pg", premiumGrowth), float64(misses)), steepPremium*math.Pow(lateGrowth, max(float64(misses)-steepAt, 0)))
 }

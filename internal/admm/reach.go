@@ -81,10 +81,6 @@ func (r *Run) scrutinise() {
 // along one that separates the areas' feasible sets (Banjac et al. 2019). The ordinary prices
 // beside them would only blur it.
 func (r *Run) tryToDisprove(resume stage) {
-	if resume == stagePump && r.hurried() {
-		r.enter(resume) // the time is better spent on looking for an agreement
-		return
-	}
 	prices := r.meanMultipliers()
 	size := largest(prices)
 	r.Reaching.Resume = resume

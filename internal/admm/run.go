@@ -36,12 +36,8 @@ type negotiation struct {
 	Reaching   reaching
 	Committing committing
 	Settling   settling
-	Repairing  repairing
-	Pumping    pumping
+	Pump       pump
 	Revisits   int
-
-	// FailedConfirmations counts the times that settled flows could not be confirmed.
-	FailedConfirmations uint32
 
 	Agreement *agreement
 	Failure   *Failure
@@ -68,13 +64,11 @@ type area struct {
 	// Stands says that its plan of the base version holds on today's data.
 	Stands bool
 
-	Recommitted bool
-	Afresh      bool // its next commit task is to release every fixing
-	Anchored    bool
-	Pinned      bool      // anchored, and held to a plan that it has confirmed or bid
-	Missed      []bool    // the periods in which that plan missed its targets, until the run has responded
-	WasOffMW    []float64 // in its last answer while settling, for each period
-	AnsweredIn  uint32
+	Afresh        bool // its next commit task is to release every fixing
+	Anchored      bool
+	AnchoredCalls int       // to confirm, in this stage
+	WasOffMW      []float64 // in its last answer while settling, for each period
+	AnsweredIn    uint32
 
 	Open     *request
 	Asked    bool // in this stage
@@ -93,10 +87,8 @@ const (
 	stageScrutinise
 	stageCommit
 	stageSettle
-	stageRepair
 	stageConfirm
 	stageKeep
-	stagePump
 	stageDone
 )
 
@@ -109,8 +101,9 @@ func New(problem Problem) *Run {
 	}}
 	for _, name := range problem.Grid.GetAreas() {
 		a := &area{Name: name, Ends: readEnds(problem, name)}
-		for _, e := range a.Ends {
+		for i, e := range a.Ends {
 			a.CapacityMW += r.Ties[e.Tie].capacityMW()
+			r.Ties[e.Tie].Sides = append(r.Ties[e.Tie].Sides, side{len(r.Areas), i})
 		}
 		r.Areas = append(r.Areas, a)
 	}
@@ -174,10 +167,6 @@ func (r *Run) advance() {
 		r.commit()
 	case stageSettle:
 		r.settle()
-	case stageRepair:
-		r.repair()
-	case stagePump:
-		r.pump()
 	case stageConfirm:
 		r.confirm()
 	case stageKeep:
@@ -224,7 +213,7 @@ func (r *Run) startOver() {
 }
 
 func (r *Run) recompute() {
-	r.Committing, r.Pumping = committing{}, pumping{}
+	r.Committing = committing{}
 	for _, a := range r.Areas {
 		a.State, a.Open, a.Confirmed, a.Anchored = 0, nil, false, false
 	}
@@ -281,8 +270,6 @@ var publicStages = map[stage]pb.Progress_Stage{
 	stageKeep:       pb.Progress_STAGE_PRICE,
 	stageScrutinise: pb.Progress_STAGE_COMMIT,
 	stageCommit:     pb.Progress_STAGE_COMMIT,
-	stageRepair:     pb.Progress_STAGE_COMMIT,
-	stagePump:       pb.Progress_STAGE_COMMIT,
 	stageSettle:     pb.Progress_STAGE_SETTLE,
 	stageConfirm:    pb.Progress_STAGE_CONFIRM,
 	stageDone:       pb.Progress_STAGE_PUBLISH,

@@ -13,7 +13,7 @@ from tieline.area.dive import SHORT_MW, Diver
 from tieline.area.inputs import AreaInputs
 from tieline.area.problem import AreaProblem, InfeasibleAreaError, without_costs
 from tieline.area.replies import round_up, solved
-from tieline.area.revision import polish, recommit, recommit_exactly
+from tieline.area.revision import polish, recommit, recommit_exactly, to_release
 from tieline.area.standing import standing_plan
 from tieline.area.state import State
 from tieline.area.stretch import fractional
@@ -75,7 +75,6 @@ class Responder:
             Task.KIND_BOUND: self._bound,
             Task.KIND_REACH: self._reach,
             Task.KIND_COMMIT: self._commit,
-            Task.KIND_RECOMMIT: self._recommit,
             Task.KIND_SETTLE: self._settle,
             Task.KIND_CONFIRM: self._confirm,
             Task.KIND_KEEP: self._keep,
@@ -113,25 +112,25 @@ class Responder:
             reply.answer.residual = round_up(self._after(task, state, node.solution).residual())
         return reply
 
-    def _recommit(self, task: Task, state: State) -> FinishJobRequest:
-        terms, released = self._terms.pinned(task), np.array(task.release)
+    def _nearest_plan(self, task: Task, state: State) -> Solution:
+        terms = self._terms.pinned(task)
         diver = Diver(self._solver, self._problem, terms, task.variation)
-        solution = recommit(diver, state.on, released).solution
+        node = diver.solve(state.on.astype(np.int8))
+        if not (missed := diver.misses(node)).any():
+            return node.solution
+        solution = recommit(diver, node, to_release(missed, task.variation)).solution
         if solution.shortfall_mw.max() > SHORT_MW or task.polish:
+            released = to_release(missed, task.variation)
             on = recommit_exactly(self._problem, terms, solution.on > 0.5, released)
-            solution = self._solver.solve(terms, on.astype(np.int8))
-        reply = self._offer(task, state, solution)
-        after = self._after(task, state, solution)
-        reply.answer.recommitted = bool((after.on != state.on).any())
-        reply.answer.residual = round_up(after.value() - state.value())
-        return reply
+            return self._solver.solve(terms, on.astype(np.int8))
+        return solution
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:
         solution = self._solver.solve(self._terms.read(task), state.on.astype(np.int8))
         return self._offer(task, state, solution)
 
     def _confirm(self, task: Task, state: State) -> FinishJobRequest:
-        solution = self._solver.solve(self._terms.pinned(task), state.on.astype(np.int8))
+        solution = self._nearest_plan(task, state)
         plan = assemble_plan(self._inputs, self._problem, solution)
         verdict = validate(self._inputs, plan)
         reply = self._offer(task, state, solution)

@@ -14,6 +14,7 @@ from tieline.solvers.relaxation import FREE, OFF, ON, Terms
 from tieline.knob import knob
 POLISH_SOLVES = ((0.015, 250), (knob('pol',1.5e-3), 60))
 POLISH_MARGIN_PERIODS = 2
+MARGINS_PERIODS = (2, 2, 4, 8, 16, 32)
 WINDOW_SOLVES = 40
 EXACT_SEARCH_S = 5
 
@@ -52,16 +53,21 @@ def _worthwhile_solves(best: Node, free: Node) -> int:
     return next((solves for share, solves in POLISH_SOLVES if distance > share * cost), 0)
 
 
-def recommit(diver: Diver, on: Bools, released: Bools) -> Node:
-    """Search each window of released periods in turn, and then alone each that is still off."""
-    best = diver.solve(on.astype(np.int8))
-    if knob('once',1):
-        fixings = on.astype(np.int8)
-        fixings[:, released] = FREE
-        root = diver.solve(fixings)
-        best = diver.search(root, best.objective - best.negligible, 0) or best
-        if best.objective - root.objective <= knob('good',1e-3) * abs(best.solution.cost):
-            return best
+def to_release(missed: Bools, variation: int) -> Bools:
+    """Minimum times tie a period to its neighbours, so ever more of those go with it."""
+    margin = MARGINS_PERIODS[variation % len(MARGINS_PERIODS)]
+    return np.asarray(np.convolve(missed, np.ones(2 * margin + 1))[margin:-margin] > 0)
+
+
+def recommit(diver: Diver, best: Node, released: Bools) -> Node:
+    """Dive in all released periods at once. If that leaves much to gain, search each window of
+    them in turn, and then alone each period that is still off."""
+    fixings = best.fixings.copy()
+    fixings[:, released] = FREE
+    root = diver.solve(fixings)
+    best = diver.search(root, best.objective - best.negligible, solves=0) or best
+    if best.objective - root.objective <= knob('good',1e-3) * abs(best.solution.cost):
+        return best
     for window in windows(released):
         best = _search_window(diver, best, window)
     for period in np.flatnonzero(released & diver.misses(best)):

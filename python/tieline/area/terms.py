@@ -12,12 +12,10 @@ from tieline.solvers.money import typical_price
 from tieline.solvers.relaxation import Solution, Terms
 from tieline.v1.border_pb2 import Task
 
-# An area pays almost anything before it misses a pinned target, and misses it before it goes short.
-PIN_IN_TYPICAL_PRICES = 300
-PIN_IN_DEAREST_PRICES = 10
-SHORTFALL_IN_PIN_PRICES = 10
-# If the targets come with multipliers, it pays no more than this over them to meet a target.
-PREMIUM_IN_TYPICAL_PRICES = 1
+# An area pays almost anything before it goes short, and misses any target first.
+SHORTFALL_IN_TYPICAL_PRICES = 3000
+SHORTFALL_IN_DEAREST_PRICES = 100
+SHORTFALL_IN_PREMIUMS = 10
 
 
 class TermsReader:
@@ -39,10 +37,13 @@ class TermsReader:
         return np.array(values, dtype=float).reshape(self._shape)
 
     def shortfall_price(self, task: Task) -> float:
-        """While it searches, an area leaves a shortfall to repair rather than pay anything."""
-        searching = task.kind in (Task.KIND_COMMIT, Task.KIND_RECOMMIT)
-        pin_price = self._pin_price(task) if searching else self._highest_pin_price(task)
-        return SHORTFALL_IN_PIN_PRICES * pin_price
+        """A fleet's last MW can cost ten thousand times its typical one. While it dives, an area
+        leaves a shortfall for later rather than pay that."""
+        usual = SHORTFALL_IN_TYPICAL_PRICES * self._price(task)
+        highest = max(usual, SHORTFALL_IN_DEAREST_PRICES * self._dearest_price)
+        if task.kind == Task.KIND_COMMIT:
+            return min(usual * 4.0 ** min(task.variation, 20), highest)
+        return max(highest, SHORTFALL_IN_PREMIUMS * max(task.premiums, default=0))
 
     def read(self, task: Task) -> Terms:
         if not task.typical_price:
@@ -57,21 +58,15 @@ class TermsReader:
         )
 
     def pinned(self, task: Task) -> Terms:
-        """Terms under which the area meets its targets exactly, or comes as near as it can."""
-        terms = Terms(
+        """Terms under which the area meets its targets exactly, wherever the premium pays for it."""
+        return Terms(
             targets_mw=self.table(task.targets_mw),
-            multipliers=np.zeros(self._shape),
+            multipliers=self.table(task.multipliers),
             tie_weights=np.zeros(self._shape),
             net_weights=np.zeros(self._shape[1]),
-            pin_price=self._pin_price(task) * np.array(task.pin_shares or 1.0),
+            pin_price=np.array(task.premiums),
             shortfall_price=self.shortfall_price(task),
         )
-        if not task.multipliers:
-            return terms
-        if task.pin_shares:
-            return replace(terms, multipliers=self.table(task.multipliers))
-        premium = PREMIUM_IN_TYPICAL_PRICES * task.typical_price
-        return replace(terms, multipliers=self.table(task.multipliers), pin_price=premium)
 
     def multipliers_for(self, task: Task, solution: Solution) -> Floats:
         """The multipliers at which the solution's exports are the area's best answer."""
@@ -94,17 +89,6 @@ class TermsReader:
 
     def _price(self, task: Task) -> float:
         return max(task.typical_price, self._own_price or 0) or 1.0
-
-    def _pin_price(self, task: Task) -> float:
-        """A fleet's last MW can cost ten thousand times its typical one. The area pays that to meet
-        a target only after tries at lower prices have failed, which `variation` counts."""
-        usual = PIN_IN_TYPICAL_PRICES * self._price(task)
-        return min(usual * 4.0 ** min(task.variation, 20), self._highest_pin_price(task))
-
-    def _highest_pin_price(self, task: Task) -> float:
-        return max(
-            PIN_IN_TYPICAL_PRICES * self._price(task), PIN_IN_DEAREST_PRICES * self._dearest_price
-        )
 
 
 def _dearest_price(unit: Unit) -> float:

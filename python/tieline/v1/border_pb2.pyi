@@ -219,11 +219,9 @@ class Task(_message.Message):
         KIND_SETTLE: Task._Kind.ValueType  # 5
         """Keep every commitment decision, and solve as for KIND_PRICE."""
         KIND_CONFIRM: Task._Kind.ValueType  # 6
-        """Keep every commitment decision, meet the targets, and have the validator check the plan.
-        With multipliers, miss a target rather than pay a typical price more than they offer.
+        """Meet the targets, unless that costs more than the premiums over the multipliers even with
+        other commitments, and have the validator check the plan.
         """
-        KIND_RECOMMIT: Task._Kind.ValueType  # 7
-        """Search for other commitments in the released periods, with which to meet the targets."""
         KIND_KEEP: Task._Kind.ValueType  # 8
         """Have the validator check the base version's plan, whose flows are the targets, and report its
         optimality residual. Unless the state has a bound, prove one as for KIND_BOUND.
@@ -242,11 +240,9 @@ class Task(_message.Message):
     KIND_SETTLE: Task.Kind.ValueType  # 5
     """Keep every commitment decision, and solve as for KIND_PRICE."""
     KIND_CONFIRM: Task.Kind.ValueType  # 6
-    """Keep every commitment decision, meet the targets, and have the validator check the plan.
-    With multipliers, miss a target rather than pay a typical price more than they offer.
+    """Meet the targets, unless that costs more than the premiums over the multipliers even with
+    other commitments, and have the validator check the plan.
     """
-    KIND_RECOMMIT: Task.Kind.ValueType  # 7
-    """Search for other commitments in the released periods, with which to meet the targets."""
     KIND_KEEP: Task.Kind.ValueType  # 8
     """Have the validator check the base version's plan, whose flows are the targets, and report its
     optimality residual. Unless the state has a bound, prove one as for KIND_BOUND.
@@ -263,7 +259,7 @@ class Task(_message.Message):
     RELEASE_FIELD_NUMBER: _builtins.int
     VARIATION_FIELD_NUMBER: _builtins.int
     POLISH_FIELD_NUMBER: _builtins.int
-    PIN_SHARES_FIELD_NUMBER: _builtins.int
+    PREMIUMS_FIELD_NUMBER: _builtins.int
     kind: Global___Task.Kind.ValueType
     from_state: _builtins.int
     """The `state` of the earlier Answer to continue from, or 0 to start afresh."""
@@ -274,11 +270,9 @@ class Task(_message.Message):
     commit_share: _builtins.float
     """For KIND_COMMIT: the share of what is still fractional to fix in this call, from 0 to 1."""
     variation: _builtins.int
-    """How many tries came before this one. With each, the area chooses its commitments differently,
-    and pays more to meet a pinned target.
-    """
+    """How many tries came before this one. With each, the area chooses its commitments differently."""
     polish: _builtins.bool
-    """Spend more effort: reconsider earlier decisions, or for KIND_RECOMMIT search exactly."""
+    """Spend more effort: reconsider earlier decisions, or for KIND_CONFIRM search exactly."""
     @_builtins.property
     def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables."""
@@ -298,8 +292,8 @@ class Task(_message.Message):
         """
 
     @_builtins.property
-    def pin_shares(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """For KIND_RECOMMIT: how much it matters to meet the targets, from 0 to 1. One a period."""
+    def premiums(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """For KIND_CONFIRM: the price of a MW off target, one a period."""
 
     def __init__(
         self,
@@ -315,11 +309,11 @@ class Task(_message.Message):
         release: _abc.Iterable[_builtins.bool] | None = ...,
         variation: _builtins.int = ...,
         polish: _builtins.bool = ...,
-        pin_shares: _abc.Iterable[_builtins.float] | None = ...,
+        premiums: _abc.Iterable[_builtins.float] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["commit_share", b"commit_share", "from_state", b"from_state", "kind", b"kind", "multipliers", b"multipliers", "net_weights", b"net_weights", "pin_shares", b"pin_shares", "polish", b"polish", "release", b"release", "targets_mw", b"targets_mw", "tie_weights", b"tie_weights", "typical_price", b"typical_price", "variation", b"variation"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["commit_share", b"commit_share", "from_state", b"from_state", "kind", b"kind", "multipliers", b"multipliers", "net_weights", b"net_weights", "polish", b"polish", "premiums", b"premiums", "release", b"release", "targets_mw", b"targets_mw", "tie_weights", b"tie_weights", "typical_price", b"typical_price", "variation", b"variation"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -372,7 +366,6 @@ class Answer(_message.Message):
     EXCESS_MW_FIELD_NUMBER: _builtins.int
     WHOLE_FIELD_NUMBER: _builtins.int
     SHORT_FIELD_NUMBER: _builtins.int
-    RECOMMITTED_FIELD_NUMBER: _builtins.int
     status: Global___Answer.Status.ValueType
     state: _builtins.int
     """The gateway's random name for the private state that this call left behind."""
@@ -382,8 +375,6 @@ class Answer(_message.Message):
     """For KIND_REACH: a lower bound on the sum of multipliers * (exports - targets)."""
     whole: _builtins.bool
     """Whether every commitment decision behind these exports is whole."""
-    recommitted: _builtins.bool
-    """For KIND_RECOMMIT: whether the commitments changed. `residual` is then the residual's rise."""
     @_builtins.property
     def exports_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables: the area's exports, and the multipliers at which they are its best answer."""
@@ -405,11 +396,10 @@ class Answer(_message.Message):
         excess_mw: _builtins.float = ...,
         whole: _builtins.bool = ...,
         short: _abc.Iterable[_builtins.bool] | None = ...,
-        recommitted: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "recommitted", b"recommitted", "residual", b"residual", "short", b"short", "state", b"state", "status", b"status", "whole", b"whole"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "residual", b"residual", "short", b"short", "state", b"state", "status", b"status", "whole", b"whole"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -145,11 +145,9 @@ const (
 	Task_KIND_COMMIT Task_Kind = 4
 	// Keep every commitment decision, and solve as for KIND_PRICE.
 	Task_KIND_SETTLE Task_Kind = 5
-	// Keep every commitment decision, meet the targets, and have the validator check the plan.
-	// With multipliers, miss a target rather than pay a typical price more than they offer.
+	// Meet the targets, unless that costs more than the premiums over the multipliers even with
+	// other commitments, and have the validator check the plan.
 	Task_KIND_CONFIRM Task_Kind = 6
-	// Search for other commitments in the released periods, with which to meet the targets.
-	Task_KIND_RECOMMIT Task_Kind = 7
 	// Have the validator check the base version's plan, whose flows are the targets, and report its
 	// optimality residual. Unless the state has a bound, prove one as for KIND_BOUND.
 	Task_KIND_KEEP Task_Kind = 8
@@ -165,7 +163,6 @@ var (
 		4: "KIND_COMMIT",
 		5: "KIND_SETTLE",
 		6: "KIND_CONFIRM",
-		7: "KIND_RECOMMIT",
 		8: "KIND_KEEP",
 	}
 	Task_Kind_value = map[string]int32{
@@ -176,7 +173,6 @@ var (
 		"KIND_COMMIT":      4,
 		"KIND_SETTLE":      5,
 		"KIND_CONFIRM":     6,
-		"KIND_RECOMMIT":    7,
 		"KIND_KEEP":        8,
 	}
 )
@@ -566,13 +562,12 @@ type Task struct {
 	// The periods whose commitments are to be decided afresh, while the others keep the latest whole
 	// commitment. One a period, or none.
 	Release []bool `protobuf:"varint,9,rep,packed,name=release,proto3" json:"release,omitempty"`
-	// How many tries came before this one. With each, the area chooses its commitments differently,
-	// and pays more to meet a pinned target.
+	// How many tries came before this one. With each, the area chooses its commitments differently.
 	Variation uint32 `protobuf:"varint,10,opt,name=variation,proto3" json:"variation,omitempty"`
-	// Spend more effort: reconsider earlier decisions, or for KIND_RECOMMIT search exactly.
+	// Spend more effort: reconsider earlier decisions, or for KIND_CONFIRM search exactly.
 	Polish bool `protobuf:"varint,11,opt,name=polish,proto3" json:"polish,omitempty"`
-	// For KIND_RECOMMIT: how much it matters to meet the targets, from 0 to 1. One a period.
-	PinShares     []float64 `protobuf:"fixed64,12,rep,packed,name=pin_shares,json=pinShares,proto3" json:"pin_shares,omitempty"`
+	// For KIND_CONFIRM: the price of a MW off target, one a period.
+	Premiums      []float64 `protobuf:"fixed64,13,rep,packed,name=premiums,proto3" json:"premiums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,9 +679,9 @@ func (x *Task) GetPolish() bool {
 	return false
 }
 
-func (x *Task) GetPinShares() []float64 {
+func (x *Task) GetPremiums() []float64 {
 	if x != nil {
-		return x.PinShares
+		return x.Premiums
 	}
 	return nil
 }
@@ -707,9 +702,7 @@ type Answer struct {
 	// Whether every commitment decision behind these exports is whole.
 	Whole bool `protobuf:"varint,7,opt,name=whole,proto3" json:"whole,omitempty"`
 	// The periods in which these exports leave the area short. One a period, or none.
-	Short []bool `protobuf:"varint,8,rep,packed,name=short,proto3" json:"short,omitempty"`
-	// For KIND_RECOMMIT: whether the commitments changed. `residual` is then the residual's rise.
-	Recommitted   bool `protobuf:"varint,9,opt,name=recommitted,proto3" json:"recommitted,omitempty"`
+	Short         []bool `protobuf:"varint,8,rep,packed,name=short,proto3" json:"short,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,13 +791,6 @@ func (x *Answer) GetShort() []bool {
 		return x.Short
 	}
 	return nil
-}
-
-func (x *Answer) GetRecommitted() bool {
-	if x != nil {
-		return x.Recommitted
-	}
-	return false
 }
 
 // PlanKey names the plans that the areas prepare for one set of agreed flows.
@@ -1900,7 +1886,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04ties\x18\x06 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\x17\n" +
 	"\awhat_if\x18\a \x01(\bR\x06whatIf\x12\"\n" +
 	"\rstart_unix_ms\x18\b \x01(\x03R\vstartUnixMs\x12\x1b\n" +
-	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\"\xb5\x04\n" +
+	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\"\xab\x04\n" +
 	"\x04Task\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.tieline.v1.Task.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -1917,9 +1903,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\arelease\x18\t \x03(\bR\arelease\x12\x1c\n" +
 	"\tvariation\x18\n" +
 	" \x01(\rR\tvariation\x12\x16\n" +
-	"\x06polish\x18\v \x01(\bR\x06polish\x12\x1d\n" +
-	"\n" +
-	"pin_shares\x18\f \x03(\x01R\tpinShares\"\xa8\x01\n" +
+	"\x06polish\x18\v \x01(\bR\x06polish\x12\x1a\n" +
+	"\bpremiums\x18\r \x03(\x01R\bpremiums\"\x9b\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1930,9 +1915,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"KIND_REACH\x10\x03\x12\x0f\n" +
 	"\vKIND_COMMIT\x10\x04\x12\x0f\n" +
 	"\vKIND_SETTLE\x10\x05\x12\x10\n" +
-	"\fKIND_CONFIRM\x10\x06\x12\x11\n" +
-	"\rKIND_RECOMMIT\x10\a\x12\r\n" +
-	"\tKIND_KEEP\x10\b\"\x04\b\t\x10\t\"\xc7\x03\n" +
+	"\fKIND_CONFIRM\x10\x06\x12\r\n" +
+	"\tKIND_KEEP\x10\b\"\x04\b\a\x10\a\"\x04\b\t\x10\tJ\x04\b\f\x10\r\"\xab\x03\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -1942,8 +1926,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bresidual\x18\x05 \x01(\x01R\bresidual\x12\x1b\n" +
 	"\texcess_mw\x18\x06 \x01(\x01R\bexcessMw\x12\x14\n" +
 	"\x05whole\x18\a \x01(\bR\x05whole\x12\x14\n" +
-	"\x05short\x18\b \x03(\bR\x05short\x12 \n" +
-	"\vrecommitted\x18\t \x01(\bR\vrecommitted\"\xab\x01\n" +
+	"\x05short\x18\b \x03(\bR\x05short\"\xab\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATUS_SOLVED\x10\x01\x12\x14\n" +
@@ -1951,7 +1934,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x14STATUS_SOLVER_FAILED\x10\x03\x12\x15\n" +
 	"\x11STATUS_STATE_LOST\x10\x04\x12\x18\n" +
 	"\x14STATUS_NOT_CONFIRMED\x10\x05\x12\x15\n" +
-	"\x11STATUS_INFEASIBLE\x10\x06\"\xad\x01\n" +
+	"\x11STATUS_INFEASIBLE\x10\x06J\x04\b\t\x10\n" +
+	"\"\xad\x01\n" +
 	"\aPlanKey\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
