@@ -10,7 +10,7 @@ import (
 // commitsTo makes an area slow, and leaves it less room than it offered once it has committed.
 func (a *trader) commitsTo(mostMW float64) {
 	a.takes = func(task *pb.Task) time.Duration {
-		if task.GetKind() == pb.Task_KIND_CONFIRM && a.calls(pb.Task_KIND_RECOMMIT) == 0 {
+		if task.GetKind() == pb.Task_KIND_CONFIRM && !a.recommitted {
 			a.committedMW = mostMW
 		}
 		return slowCall
@@ -35,7 +35,7 @@ func TestAnchoredAreaRecommitsWhenItsNeighbourCannotGiveWay(t *testing.T) {
 			hub.relaxedMW, hub.committedMW, hub.takes = -190, -190, always(hubTakes)
 			east.commitsTo(180)
 			m.agree(195, 190, 6)
-			if east.calls(pb.Task_KIND_RECOMMIT) == 0 {
+			if !east.recommitted {
 				t.Error("east never recommitted")
 			}
 		})

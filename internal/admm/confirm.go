@@ -64,7 +64,7 @@ func (r *Run) askToConfirm(chosen func(*area) bool) {
 			Kind:        pb.Task_KIND_CONFIRM,
 			TargetsMw:   a.Terms.ExportsMW.flatten(),
 			Multipliers: multipliers.flatten(),
-			Premiums:    premiums,
+			Premiums:    premiums.flatten(),
 			Variation:   uint32(r.StageRounds / roundsPerJump),
 			Polish:      r.StageRounds%roundsPerExactSearch == roundsPerExactSearch-1,
 		}

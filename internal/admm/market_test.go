@@ -38,8 +38,10 @@ type trader struct {
 	forgetsAt int
 	// stands says whether its plan of the base version is still valid.
 	stands bool
-	// What its present commitment wastes, and what one from KIND_ROUND would.
-	planLoss, roundingLoss float64
+	// planLoss is what its present commitment wastes.
+	planLoss float64
+	// recommitted says that a premium has moved it to commit all that it has.
+	recommitted bool
 
 	tasks     []*pb.Task
 	exportsMW []float64
@@ -143,9 +145,6 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 		if !a.stands {
 			answer.Status = pb.Answer_STATUS_NOT_CONFIRMED
 		}
-	case pb.Task_KIND_ROUND:
-		a.planLoss = a.roundingLoss
-		a.trade(task, a.committedMW, answer)
 	case pb.Task_KIND_REACH:
 		for n, direction := range task.GetMultipliers() {
 			answer.ExcessMw += min(-direction*marketLimitMW, direction*a.relaxedMW) - direction*task.GetTargetsMw()[n]
@@ -154,9 +153,6 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 	case pb.Task_KIND_PRICE:
 		a.planLoss = 0
 		a.trade(task, a.relaxedMW, answer)
-	case pb.Task_KIND_RECOMMIT:
-		answer.Recommitted, a.committedMW = a.committedMW < a.relaxedMW, a.relaxedMW
-		a.meet(task, answer)
 	case pb.Task_KIND_CONFIRM:
 		a.meet(task, answer)
 		answer.Residual = a.residual()
@@ -189,6 +185,9 @@ func (a *trader) trade(task *pb.Task, mostMW float64, answer *pb.Answer) {
 }
 
 func (a *trader) meet(task *pb.Task, answer *pb.Answer) {
+	if slices.Max(task.GetTargetsMw()) > a.committedMW && a.committedMW < a.relaxedMW && slices.Max(task.GetPremiums()) > 10*a.price {
+		a.recommitted, a.committedMW = true, a.relaxedMW
+	}
 	a.exportsMW = nil
 	for _, target := range task.GetTargetsMw() {
 		a.exportsMW = append(a.exportsMW, clamp(target, -marketLimitMW, a.committedMW))

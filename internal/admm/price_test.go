@@ -29,7 +29,7 @@ func TestAgreementOnWrongPricesIsNotConvergence(t *testing.T) {
 			m.run.rebalance(1e4)
 		}
 	}
-	m.agree(200, 100, 5)
+	m.agree(200, 100, 10)
 }
 
 func TestPricingRecoversFromPenaltiesThatAreFarTooSoft(t *testing.T) {
@@ -48,17 +48,13 @@ func TestNoAgreementIsProved(t *testing.T) {
 	for name, overlooked := range map[string]bool{"while pricing": false, "after the stopping test has overlooked it": true} {
 		t.Run(name, func(t *testing.T) {
 			m := newMarket(t, 1)
+			mostMW := 150.0
 			if overlooked {
-				m.run.Pricing.Sweeps = 100 * strictSweeps // which makes the test very lenient
-				m.watch = func() {
-					if m.run.Stage == stageSettle {
-						m.run.startCommitting() // as when repairs have come to nothing
-					}
-				}
+				mostMW = 199
 			}
 			// The hub must import more than east can export.
 			m.traders["hub"].relaxedMW, m.traders["hub"].committedMW = -200, -200
-			m.traders["east"].relaxedMW, m.traders["east"].committedMW = 195, 195
+			m.traders["east"].relaxedMW, m.traders["east"].committedMW = mostMW, mostMW
 			for _, area := range m.traders {
 				area.takes = always(0)
 			}

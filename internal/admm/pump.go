@@ -122,18 +122,23 @@ func (r *Run) moveFlows(shiftMW func(k, t int) float64) {
 
 // offer returns the multipliers and the premiums under which the area is to confirm.
 //
-// The multipliers are its own quotes from before settling, when they had not run away. They are
-// tilted by up to half the premium, so that an area passes a gap on and does not hand it back.
-func (r *Run) offer(a *area) (table, []float64) {
-	premiums := make([]float64, r.Periods)
+// Together they span a range of marginal costs within which it meets a target. That range holds the
+// area's converged price and its latest, or a wrong price would tempt it away by thousands of MW, and
+// the period's premium beyond both. It is tilted by up to half of that, so that an area passes a gap
+// on and does not hand it back.
+func (r *Run) offer(a *area) (multipliers, premiums table) {
+	converged := r.Pricing.Converged.Curves[slices.Index(r.Areas, a)].Multipliers
+	latest := r.tempered(a, a.Latest).Multipliers
+	multipliers, premiums = newTable(len(a.Ends), r.Periods), newTable(len(a.Ends), r.Periods)
 	for t, misses := range r.Pump.Misses {
-		premiums[t] = r.TypicalPrice * min(max(premium(misses), math.Pow(anchoredGrowth, float64(a.AnchoredCalls))), mostPremium)
+		beyond := r.TypicalPrice * min(max(premium(misses), math.Pow(anchoredGrowth, float64(a.AnchoredCalls))*knob("prem", 1)), mostPremium)
+		for i, e := range a.Ends {
+			pushes := r.Pump.Pushes[e.Tie][t]
+			multipliers[i][t] = (converged[i][t]+latest[i][t])/2 + beyond*pushes/(math.Abs(pushes)+1)/2
+			premiums[i][t] = math.Abs(converged[i][t]-latest[i][t])/2 + beyond
+		}
 	}
-	quotes := r.Settling.Start.Curves[slices.Index(r.Areas, a)].Multipliers
-	return tabulate(len(a.Ends), r.Periods, func(i, t int) float64 {
-		pushes := r.Pump.Pushes[a.Ends[i].Tie][t]
-		return quotes[i][t] + knob("tilt", 0.5)*premiums[t]*pushes/(math.Abs(pushes)+1)
-	}), premiums
+	return multipliers, premiums
 }
 
 func premium(misses int) float64 {

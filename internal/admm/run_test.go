@@ -11,7 +11,7 @@ import (
 )
 
 func TestACheckpointLosesNothing(t *testing.T) {
-	// East's commitment does not fit the hub's, so the run passes through a repair too.
+	// East's commitment does not fit the hub's, so the pump has work to do.
 	troubled := func() *market {
 		m := newMarket(t, 1)
 		m.traders["hub"].relaxedMW, m.traders["hub"].committedMW = -190, -190
@@ -32,8 +32,8 @@ func TestACheckpointLosesNothing(t *testing.T) {
 	steady.agree(200, 190, 15)
 	restored.agree(200, 190, 15)
 
-	if steady.traders["east"].calls(pb.Task_KIND_RECOMMIT) == 0 {
-		t.Error("nothing was repaired")
+	if !steady.traders["east"].recommitted {
+		t.Error("east never recommitted")
 	}
 	for name, area := range steady.traders {
 		if !slices.EqualFunc(area.tasks, restored.traders[name].tasks, func(a, b *pb.Task) bool { return proto.Equal(a, b) }) {

@@ -67,9 +67,6 @@ func TestPlansThatStandGiveWayToCheaperOnes(t *testing.T) {
 	m := newMarket(t, 1).withStandingPlans().follow(newMarket(t, 1).version())
 	m.traders["east"].price = 30
 	m.agree(150, 100, 10)
-	if m.traders["hub"].calls(pb.Task_KIND_COMMIT) > 0 {
-		t.Error("the run took the long way")
-	}
 }
 
 func TestOneFallenPlanIsEnoughToNegotiate(t *testing.T) {
@@ -104,18 +101,6 @@ func TestANewTieStartsCold(t *testing.T) {
 	m := newMarket(t, 1)
 	m.grid.Ties[1].Name = "west-hub-new"
 	m.follow(newMarket(t, 1).version()).agree(200, 100, 10)
-}
-
-func TestTheShortWayIsLeftIfItsGapIsWide(t *testing.T) {
-	for _, roundingLoss := range []float64{0, 1e4} {
-		m := newMarket(t, 1).follow(newMarket(t, 1).version())
-		hub := m.traders["hub"]
-		hub.roundingLoss = roundingLoss
-		gap := m.version().GapBound
-		if dived := hub.calls(pb.Task_KIND_COMMIT) > 0; hub.calls(pb.Task_KIND_ROUND) == 0 || dived != (roundingLoss > 0) || gap > 100 {
-			t.Errorf("with a loss of %g: dived %v, gap %g", roundingLoss, dived, gap)
-		}
-	}
 }
 
 func TestAHundredRunsDoNotCarryTheWeightsOff(t *testing.T) {

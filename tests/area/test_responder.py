@@ -57,18 +57,22 @@ def test_the_relaxation_may_run_below_the_minimum_but_a_commitment_may_not() -> 
     assert committed.whole
 
 
-def test_settling_keeps_the_commitment_and_recommitting_changes_only_what_is_released() -> None:
+def test_settling_keeps_the_commitment() -> None:
     off = ask(Task.KIND_COMMIT, 5, commit_share=1)
     assert list(ask(Task.KIND_SETTLE, 50, after=off).answer.exports_mw) == pytest.approx([0, 0])
-    bid = ask(Task.KIND_RECOMMIT, 50, after=off, release=[False, True]).answer
-    assert list(bid.exports_mw) == pytest.approx([0, 50])
-    assert bid.recommitted
+
+
+def test_confirming_starts_a_unit_only_where_the_premium_pays_for_it() -> None:
+    off = ask(Task.KIND_COMMIT, 5, commit_share=1)
+    reply = ask(Task.KIND_CONFIRM, 50, price=6, after=off, premiums=[3, 5])
+    assert list(reply.answer.exports_mw) == pytest.approx([0, 50])
+    assert json.loads(reply.plan_json)["thermal"]["g"]["on"] == [0, 1]
 
 
 def test_the_residual_is_the_distance_from_the_best_answer_to_the_prices() -> None:
     bounded = ask(Task.KIND_BOUND, 0, price=12, after=ask(Task.KIND_PRICE, 50))
     committed = ask(Task.KIND_COMMIT, 50, after=bounded, commit_share=1)
-    confirmed = ask(Task.KIND_CONFIRM, 47, after=committed)
+    confirmed = ask(Task.KIND_CONFIRM, 47, after=committed, premiums=[10, 10])
     # At 12 it would fill the tie and earn 2 on each MW: 33 MW more, twice, is 132.
     assert confirmed.answer.residual == 140
     assert json.loads(confirmed.plan_json)["flows"] == {"ab": [47, 47]}
@@ -81,8 +85,9 @@ def test_reach_is_how_far_the_area_falls_short_of_a_target() -> None:
 
 
 def test_a_plan_that_leaves_the_area_short_is_not_confirmed() -> None:
-    task = Task(kind=Task.KIND_CONFIRM, typical_price=10, targets_mw=[-80, -80])
-    reply = responder(demand_mw=[80, 90]).answer(Job(task=task))
+    terms: dict[str, Any] = {"multipliers": [0, 0], "premiums": [10, 10]}
+    task = Task(kind=Task.KIND_CONFIRM, typical_price=10, targets_mw=[-80, -80], **terms)
+    reply = responder(demand_mw=[80, 190]).answer(Job(task=task))
     assert reply.answer.status == Answer.STATUS_NOT_CONFIRMED
     assert (list(reply.answer.short), reply.plan_json) == ([False, True], b"")
 

@@ -44,7 +44,7 @@ PATCHES = {
         }
     },
     "short-area": {"demand": 450},
-    # A fraction of the unit would meet the demand, and so the north is asked to commit again.
+    # A fraction of the unit would meet the demand, and so the north searches in vain to confirm.
     "lumpy-unit": {
         "demand": 450,
         "thermal_generators": {f"{NAME}-lumpy": unit_document(900, 1000, 50)},
@@ -115,7 +115,7 @@ class _Script:
         runs["what-if"] = self._run(what_if=True)
         for scenario in ("bad-patch", "stuck-unit", "short-area", "raising-solver"):
             runs[scenario] = self._run(scenario=scenario)
-        runs["lumpy-unit"] = self._run_until("lumpy-unit", border.Task.KIND_RECOMMIT)
+        runs["lumpy-unit"] = self._run_until("lumpy-unit", border.Task.KIND_CONFIRM)
         runs["lying-solver"] = self._run_until("lying-solver", border.Task.KIND_CONFIRM)
         # Only now, since the runs above can start warm from a day-ahead version alone.
         runs["intraday"] = self._run(from_period=1)

@@ -11,9 +11,11 @@ import numpy as np
 
 from tieline.adapter import model
 from tieline.adapter.model import NoSolutionError, OwnModel
+from tieline.area.dive import SHORT_MW
 from tieline.area.inputs import AreaInputs
 from tieline.area.problem import InfeasibleAreaError
 from tieline.area.replies import round_up, solved
+from tieline.area.revision import to_release
 from tieline.area.standing import standing_plan
 from tieline.area.state import State
 from tieline.area.stretch import fractional
@@ -41,7 +43,6 @@ class OwnResponder:
             Task.KIND_BOUND: self._bound,
             Task.KIND_REACH: self._reach,
             Task.KIND_COMMIT: self._commit,
-            Task.KIND_RECOMMIT: self._recommit,
             Task.KIND_SETTLE: self._settle,
             Task.KIND_CONFIRM: self._confirm,
             Task.KIND_KEEP: self._keep,
@@ -81,7 +82,11 @@ class OwnResponder:
             fixings, answer = self._polish(terms, fixings)
         else:
             fixings, answer = self._dive(terms, fixings, task.commit_share)
-        return self._offer(terms, replace(state, fixings=fixings), answer)
+        reply = self._offer(terms, replace(state, fixings=fixings), answer)
+        if reply.answer.whole:
+            after = replace(state, cost=answer.cost, exports_mw=answer.exports_mw)
+            reply.answer.residual = round_up(after.residual())
+        return reply
 
     def _dive(self, terms: Terms, fixings: Fixings, share: float) -> tuple[Fixings, model.Answer]:
         """Decide the most doubtful share of what is fractional, as the best whole solution does."""
@@ -109,14 +114,13 @@ class OwnResponder:
             return self._unfixed(terms, whole=True).on.astype(np.int8)
         return self._model.solve(terms, fixings, whole=True).on.astype(np.int8)
 
-    def _recommit(self, task: Task, state: State) -> FinishJobRequest:
-        terms, fixings = self._terms.pinned(task), state.on.astype(np.int8)
-        fixings[:, np.flatnonzero(task.release)] = FREE
-        reply = self._offer(terms, state, self._model.solve(terms, self._decide(terms, fixings)))
-        after = State.from_bytes(reply.state)
-        reply.answer.recommitted = bool((after.on != state.on).any())
-        reply.answer.residual = round_up(after.value() - state.value())
-        return reply
+    def _nearest_plan(self, task: Task, terms: Terms, state: State) -> model.Answer:
+        answer = self._model.solve(terms, state.on.astype(np.int8))
+        missed = np.abs(answer.exports_mw - terms.targets_mw).sum(axis=0) > SHORT_MW
+        if not missed.any():
+            return answer
+        fixings = state.released(to_release(missed, task.variation).tolist())
+        return self._model.solve(terms, self._decide(terms, fixings))
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.read(task)
@@ -124,7 +128,7 @@ class OwnResponder:
 
     def _confirm(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.pinned(task)
-        answer = self._model.solve(terms, state.on.astype(np.int8))
+        answer = self._nearest_plan(task, terms, state)
         plan, reply = self._model.plan(answer), self._offer(terms, state, answer)
         verdict = validate(self._inputs, plan)
         if verdict.violations or verdict.cost is None:

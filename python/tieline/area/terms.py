@@ -64,7 +64,7 @@ class TermsReader:
             multipliers=self.table(task.multipliers),
             tie_weights=np.zeros(self._shape),
             net_weights=np.zeros(self._shape[1]),
-            pin_price=np.array(task.premiums),
+            pin_price=self.table(task.premiums),
             shortfall_price=self.shortfall_price(task),
         )
 

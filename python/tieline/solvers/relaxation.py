@@ -32,7 +32,7 @@ class Terms:
     multipliers: Floats
     tie_weights: Floats
     net_weights: Floats
-    pin_price: float | Floats  # one for all periods, or one for each
+    pin_price: float | Floats  # one for all, or a table
     # The price of a MW of imbalance at a bus, either way, or of missing reserve. Allowing these
     # gives every call an answer; no plan that uses them is ever confirmed.
     shortfall_price: float

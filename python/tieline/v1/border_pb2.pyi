@@ -293,7 +293,7 @@ class Task(_message.Message):
 
     @_builtins.property
     def premiums(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """For KIND_CONFIRM: the price of a MW off target, one a period."""
+        """For KIND_CONFIRM: the price of a MW off target. A table."""
 
     def __init__(
         self,

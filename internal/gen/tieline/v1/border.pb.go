@@ -566,7 +566,7 @@ type Task struct {
 	Variation uint32 `protobuf:"varint,10,opt,name=variation,proto3" json:"variation,omitempty"`
 	// Spend more effort: reconsider earlier decisions, or for KIND_CONFIRM search exactly.
 	Polish bool `protobuf:"varint,11,opt,name=polish,proto3" json:"polish,omitempty"`
-	// For KIND_CONFIRM: the price of a MW off target, one a period.
+	// For KIND_CONFIRM: the price of a MW off target. A table.
 	Premiums      []float64 `protobuf:"fixed64,13,rep,packed,name=premiums,proto3" json:"premiums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
