@@ -8,7 +8,9 @@ import (
 )
 
 const (
-	// As shares of the value traded. A wide gap earns more passes through the commit stage while
+	// As shares of the value traded. A gap this narrow needs no polishing.
+	narrowGap = 3e-3
+	// A wide gap earns more passes through the commit stage while
 	// nobody would notice the wait, and a very wide one even then.
 	wideGap, veryWideGap = 0.02, 0.1
 	unnoticedWait        = 3 * time.Second
@@ -63,14 +65,13 @@ func (r *Run) keepIfBetter() {
 // score ranks agreements. One that leans on the tolerance must be clearly cheaper to win.
 func (g *agreement) score() float64 { return g.GapBound + g.MismatchValue }
 
+func (r *Run) narrow(gap float64) bool { return gap <= narrowGap*r.Pricing.Traded }
+
 // conclude ends the run, or commits again in another way if the gap is wide and time is ample.
 func (r *Run) conclude() {
-	switch {
-	case r.worthRevisiting():
-		r.startRevisiting()
-	case r.worthAnotherPass():
+	if r.worthAnotherPass() {
 		r.startCommitting()
-	default:
+	} else {
 		r.finish()
 	}
 }
@@ -82,8 +83,8 @@ func (r *Run) worthAnotherPass() bool {
 		return false
 	}
 	gap, passes := r.Agreement.GapBound/r.Pricing.Traded, r.Committing.Passes
-	unnoticed := r.Span-r.Left < min(time.Duration(knob("wait", 3))*time.Second, r.Span/4)
-	return gap > wideGap && unnoticed && passes < int(knob("passes", mostPasses)) ||
+	unnoticed := r.Span-r.Left < min(unnoticedWait, r.Span/4)
+	return gap > wideGap && unnoticed && passes < mostPasses ||
 		gap > veryWideGap*float64(passes*passes) && passes < mostPasses/2
 }
 

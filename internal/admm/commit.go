@@ -17,9 +17,9 @@ const (
 	// As units are fixed the rest of the system responds less to prices, and an area that rounds
 	// should count on it less. The penalties grow by this factor over the dive.
 	diveStiffening = 20
-	// Large areas lose nothing by rounding and are whole at once. This many such rounds end the dive.
+	// So many rounds in a row that leave nothing fractional end the dive.
 	wholeRounds = 3
-	// Then areas reconsider their decisions, and the flows follow for two rounds more.
+	// Then, unless their residuals are small, areas reconsider their decisions, and the flows follow.
 	polishingRounds = 4
 	followingRounds = 2
 	// While committing, no answer's multiplier counts for more than this many usual prices.
@@ -33,7 +33,6 @@ type committing struct {
 	Passes   int // through this stage, so far
 	Length   int // of this pass's dive, in rounds
 	Step     int
-	Window   []bool
 	WholeFor int // the latest rounds in a row that left nothing fractional
 }
 
@@ -54,7 +53,6 @@ func (r *Run) startCommitting() {
 			if earlier > 0 && misses[t] > 2 { // rely less on the others where that went wrong
 				factor *= math.Pow10(earlier % 3)
 			}
-			factor = max(factor, knob("floor", 0)*openingWeight(r.TypicalPrice, a.CapacityMW)/a.Penalty.Net[t])
 			return factor, factor
 		})
 	}
@@ -67,12 +65,9 @@ func (r *Run) commit() {
 	}
 	c := &r.Committing
 	whole := r.every(func(a *area) bool { return a.Whole })
-	if whole && r.StageRounds > 0 && r.nothingToPolish() {
+	polished := c.Step >= c.Length+polishingRounds+followingRounds
+	if whole && (polished || r.every(idle) && r.narrow(r.residualSum())) || r.every(anchored) {
 		r.stiffen(math.Pow(diveStiffening, 1-c.depth()))
-		r.startSettling()
-		return
-	}
-	if whole && c.Step >= c.Length+polishingRounds+followingRounds || r.every(anchored) {
 		r.startSettling()
 		return
 	}
@@ -88,37 +83,6 @@ func (r *Run) commit() {
 		task.CommitShare, task.Polish = c.share(), c.polishes(slices.Index(r.Areas, a))
 		return task
 	})
-}
-
-// nothingToPolish takes the residuals alone, since the mismatch is still worth more than they are.
-func (r *Run) nothingToPolish() bool {
-	if r.Committing.Window != nil && knob("wpol", 0) == 0 {
-		return true
-	}
-	return r.every(idle) && r.narrow(r.residualSum())
-}
-
-func (r *Run) narrow(gap float64) bool { return gap <= knob("narrow", 3e-3)*r.Pricing.Traded }
-
-func (r *Run) worthRevisiting() bool {
-	return r.Revisits < int(knob("revisits", 0)) && r.Agreement.GapBound > knob("wide", 0.015)*r.Pricing.Traded && !r.kept()
-}
-
-func (r *Run) startRevisiting() {
-	r.Revisits++
-	passes := r.Committing.Passes
-	r.Committing = committing{Passes: passes, Length: int(knob("wlen", 8)), Window: make([]bool, r.Periods)}
-	half := max(int(knob("half", 4)), 1)
-	mid := (half + (r.Revisits-1)*(half+half/2)) % r.Periods
-	for s := max(mid-half, 0); s < min(mid+half+1, r.Periods); s++ {
-		r.Committing.Window[s] = true
-	}
-	r.restore(r.Pricing.Converged)
-	for i, a := range r.Areas {
-		a.Afresh, a.Whole, a.State = true, false, r.Agreement.States[i]
-	}
-	r.stiffen(passStiffening[r.Revisits%4])
-	r.enter(stageCommit)
 }
 
 func (c *committing) step(whole bool) {
@@ -147,14 +111,8 @@ func (c *committing) polishes(area int) bool {
 func (r *Run) commitTask(a *area) *pb.Task {
 	task := a.task(pb.Task_KIND_COMMIT)
 	task.Variation = uint32(r.Committing.Passes - 1)
-	if r.Committing.Window != nil {
-		task.Variation = uint32(1 + r.Revisits%3)
-	}
 	if a.Afresh {
 		task.Release, a.Afresh = slices.Repeat([]bool{true}, r.Periods), false
-		if r.Committing.Window != nil {
-			task.Release = r.Committing.Window
-		}
 	}
 	return task
 }

@@ -6,11 +6,9 @@
 // the ties' limits, and the result is the next round's targets and multipliers. A run moves through
 //
 //	price ⇄ bound → commit → settle → confirm
-//	                           ⇅
-//	                         repair
 //
 // with a file for each stage. A run that follows a version first tries to keep it (keep.go), then
-// starts from its prices (warmstart.go) and tries a short way through commit (brisk.go).
+// starts from its prices (warmstart.go).
 // docs/method.md has the mathematics.
 //
 // Fields of unexported types are exported only so that Checkpoint can encode them.

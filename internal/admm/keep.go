@@ -15,7 +15,7 @@ const (
 	// Rounding a residual up to two digits raises it by at most this factor.
 	roundingFactor = 1.1
 	// A gap below this share of the value traded is not worth more rounds.
-	narrowGap = 5e-4
+	negligibleGap = 5e-4
 )
 
 // standingFlows returns the base's flows over the open periods, or nil if they break today's limits.
@@ -53,7 +53,7 @@ func (r *Run) keep() {
 		r.Base.FlowsMW = nil
 	}
 	switch {
-	case standing != nil && standing.GapBound <= max(narrowGap*r.valueTraded(), roundingFactor*r.Base.AttainedGap):
+	case standing != nil && standing.GapBound <= max(negligibleGap*r.valueTraded(), roundingFactor*r.Base.AttainedGap):
 		if r.Pricing.Converged == nil {
 			r.Pricing.Converged = r.snapshot() // the inherited prices are still good
 		}

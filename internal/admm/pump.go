@@ -131,7 +131,7 @@ func (r *Run) offer(a *area) (multipliers, premiums table) {
 	latest := r.tempered(a, a.Latest).Multipliers
 	multipliers, premiums = newTable(len(a.Ends), r.Periods), newTable(len(a.Ends), r.Periods)
 	for t, misses := range r.Pump.Misses {
-		beyond := r.TypicalPrice * min(max(premium(misses), math.Pow(anchoredGrowth, float64(a.AnchoredCalls))*knob("prem", 1)), mostPremium)
+		beyond := r.TypicalPrice * min(max(premium(misses), math.Pow(anchoredGrowth, float64(a.AnchoredCalls))), mostPremium)
 		for i, e := range a.Ends {
 			pushes := r.Pump.Pushes[e.Tie][t]
 			multipliers[i][t] = (converged[i][t]+latest[i][t])/2 + beyond*pushes/(math.Abs(pushes)+1)/2
@@ -143,5 +143,5 @@ func (r *Run) offer(a *area) (multipliers, premiums table) {
 
 func premium(misses int) float64 {
 	steepAt := math.Log(steepPremium) / math.Log(premiumGrowth)
-	return min(knob("prem", 1)*math.Pow(knob("pg", premiumGrowth), float64(misses)), steepPremium*math.Pow(lateGrowth, max(float64(misses)-steepAt, 0)))
+	return min(math.Pow(premiumGrowth, float64(misses)), steepPremium*math.Pow(lateGrowth, max(float64(misses)-steepAt, 0)))
 }

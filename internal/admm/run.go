@@ -37,7 +37,6 @@ type negotiation struct {
 	Committing committing
 	Settling   settling
 	Pump       pump
-	Revisits   int
 
 	Agreement *agreement
 	Failure   *Failure

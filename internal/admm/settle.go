@@ -74,16 +74,16 @@ func (r *Run) tighten(a *area, asked point) {
 		case offMW[t] <= toleratedMW/2:
 			return 1, 1
 		case a.WasOffMW != nil && offMW[t] > 0.8*a.WasOffMW[t]:
-			return knob("stall", stalledGrowth), knob("stall", stalledGrowth)
+			return stalledGrowth, stalledGrowth
 		default:
-			return knob("steady", steadyGrowth), knob("steady", steadyGrowth)
+			return steadyGrowth, steadyGrowth
 		}
 	})
 	a.WasOffMW = offMW
 }
 
 func (r *Run) settled() bool {
-	return r.StageRounds >= int(knob("ps", mostSettleRounds)) || r.StageRounds >= leastSettleRounds && r.anywhere(r.strained) ||
+	return r.StageRounds >= mostSettleRounds || r.StageRounds >= leastSettleRounds && r.anywhere(r.strained) ||
 		!r.anywhere(func(a *area, t int) bool { return furthestMW(a.Latest, a.Terms, t) > settledMW })
 }
 

@@ -11,7 +11,7 @@ const (
 	mismatchTolerance = 2e-2
 	estimateTolerance = 1e-4
 	residualTolerance = 1e-3
-	// Where rounds are cheap, a few more of them narrow the gap bound and spare some repairs.
+	// Where rounds are cheap, a few more of them narrow the gap bound.
 	leisurelyEstimateTolerance = 2e-5
 	// The estimate is not trusted to hold up the real test for longer than this.
 	mostEstimatedSweeps = 20
@@ -38,7 +38,7 @@ func (r *Run) flowsMeet() bool {
 func (r *Run) pricesConverged() bool {
 	leniency := r.leniency()
 	if slices.ContainsFunc(r.Areas, r.lagging) {
-		leniency = max(leniency, hurriedLeniency) // to fail would cost it the calls that repairs need
+		leniency = max(leniency, hurriedLeniency) // to fail would cost it the calls that confirming may need
 	}
 	return r.residualSum() <= residualTolerance*leniency*r.valueTraded()
 }
@@ -126,15 +126,6 @@ func furthestMW(one, other point, t int) float64 {
 		furthest = max(furthest, math.Abs(one.ExportsMW[i][t]-other.ExportsMW[i][t]))
 	}
 	return furthest
-}
-
-// distanceMW adds up those differences over the ties.
-func distanceMW(one, other table, t int) float64 {
-	sum := 0.0
-	for i := range one {
-		sum += math.Abs(one[i][t] - other[i][t])
-	}
-	return sum
 }
 
 // mismatchMW is the widest disagreement between the latest answers at the two ends of a tie.

@@ -27,7 +27,7 @@ def charges_for(ties: Sequence[TieEnd], terms: Terms) -> list[Charge]:
     charges: list[Charge] = []
     for row, tie in enumerate(ties):
         ranges = low_mw[row], targets_mw[row], high_mw[row]
-        prices = terms.multipliers[row], terms.tie_weights[row], np.broadcast_to(terms.pin_price, terms.targets_mw.shape)[row]
+        prices = terms.multipliers[row], terms.tie_weights[row], terms.pin_prices[row]
         charges += _on_sum([tie.name], *ranges, *prices)
     ranges = low_mw.sum(axis=0), targets_mw.sum(axis=0), high_mw.sum(axis=0)
     charges += _on_sum([tie.name for tie in ties], *ranges, 0, terms.net_weights, 0)

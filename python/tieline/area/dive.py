@@ -9,8 +9,6 @@ import numpy as np
 from tieline.area.problem import AreaProblem
 from tieline.area.stretch import Stretch, fractional, stretches
 from tieline.arrays import Bools
-from tieline.knob import knob
-TOL=knob('tol',3e-4);RATIO=knob('ratio',2);PRUNE=knob('prune',2e-4);UP=knob('up',0.02);PERSIST=knob('persist',1);FREEISH=knob('freeish',0)
 from tieline.solvers.relaxation import (
     OFF,
     ON,
@@ -21,8 +19,10 @@ from tieline.solvers.relaxation import (
     Terms,
 )
 
-# A rounding that costs less than this share of the area's cost is not worth trying the other way.
-NEGLIGIBLE_SHARE = 1e-5
+# As shares of the area's cost: a rounding that is not worth trying the other way, the most that
+# rounding a whole size class may cost, and the least gain for which a search goes on.
+NEGLIGIBLE_SHARE, CLASS_SHARE, SEARCH_GAP = 1e-5, 3e-4, 2e-4
+LEAST_ROUNDED_UP = 0.02  # where rounding to the nearest leaves too little capacity
 SHORT_MW = 1e-4  # less than this is a solver's noise
 
 
@@ -40,7 +40,10 @@ class Node:
 
     @property
     def negligible(self) -> float:
-        return NEGLIGIBLE_SHARE * abs(self.solution.cost)
+        return self.share(NEGLIGIBLE_SHARE)
+
+    def share(self, of_cost: float) -> float:
+        return of_cost * abs(self.solution.cost)
 
 
 class Diver:
@@ -76,19 +79,12 @@ class Diver:
         return np.asarray(off_mw + node.solution.shortfall_mw > SHORT_MW)
 
     def advance(self, node: Node, share: float) -> Node:
-        """Decide the given share of what is fractional, and more while that is nearly free."""
+        """Decide the given share of what is fractional."""
         goal_mw = (1 - share) * self._undecided_mw(node)
-        before = node
-        for node, sibling in self._descend(node):  # noqa: B020
-            free = not sibling and node.objective - before.objective <= FREEISH * abs(node.solution.cost)
-            before = node
-            if not free and share < 1 and self._undecided_mw(node) <= goal_mw:
+        for node, _ in self._descend(node):  # noqa: B020
+            if share < 1 and self._undecided_mw(node) <= goal_mw:
                 break
         return node
-
-    def step(self, node: Node) -> Node:
-        """Decide one stretch of the largest fractional unit."""
-        return next(self._descend(node))[0]
 
     def search(self, root: Node, cutoff: float, solves: int) -> Node | None:
         """Find a whole commitment below `cutoff`, by branch and bound.
@@ -105,7 +101,7 @@ class Diver:
                 if node.objective >= cutoff:
                     break
             else:
-                best, cutoff = node, node.objective - PRUNE * abs(node.solution.cost)
+                best, cutoff = node, node.objective - node.share(SEARCH_GAP)
             if self.solves >= limit:
                 break
         return best
@@ -113,47 +109,48 @@ class Diver:
     def _descend(self, node: Node) -> Iterator[tuple[Node, Node | None]]:
         """Step towards a whole commitment. Yield each step, with the branch not taken if any.
 
-        Large units come first, so that smaller ones can make up the difference. While rounding
-        costs next to nothing, as it mostly does in a large area, each step rounds more units.
+        Large units come first, so that smaller ones can make up the difference. A whole size class
+        is rounded at once if that is cheap, as it mostly is in a large area. Each time that it is
+        not, more single steps come before the next try.
         """
-        batch, wait, backoff = 1, 0, 1
+        batch, refusals, wait = 1, 0, 0
         while not node.whole:
-            wait -= 1
-            if TOL and wait < 0:
-                if rounded := self._round_class(node):
-                    node, backoff = rounded, 1
-                    yield node, None
-                    continue
-                wait, backoff = backoff, backoff + 1
-            chosen = self._most_pressing(node)[:batch]
-            rounded = self.fix(node.fixings, [(stretch, _nearest(stretch)) for stretch in chosen])
-            if rounded and rounded.objective - node.objective <= len(chosen) * node.negligible:
-                node, sibling, batch = rounded, None, batch + 1
-            elif len(chosen) > 1:
-                batch = 1
-                continue
+            sibling = None
+            if wait == 0 and (rounded := self._round_class(node)):
+                node, refusals = rounded, 0
             else:
-                node, sibling = self._branch(node, chosen[0], rounded)
+                refusals += wait == 0
+                wait = wait - 1 if wait else refusals
+                node, sibling, batch = self._step(node, batch)
             yield node, sibling
 
     def _round_class(self, node: Node) -> Node | None:
+        """Fix the largest fractional unit and all of at least half its size, in every period.
+
+        The whole ones must be fixed too, or they would take over the fractions: in a fleet of
+        hundreds of small units that went on for over a thousand solves.
+        """
         on = node.solution.on
-        doubtful = fractional(on).any(axis=1)
-        units = self.sizes_mw >= self.sizes_mw[doubtful].max() / RATIO
-        tried = []
-        for threshold in (0.5, UP):
+        units = self.sizes_mw >= self.sizes_mw[fractional(on).any(axis=1)].max() / 2
+        nearest, upward = on[units] > 0.5, on[units] > LEAST_ROUNDED_UP
+        for states in [nearest] if (nearest == upward).all() else [nearest, upward]:
             fixings = node.fixings.copy()
-            fixings[units] = on[units] > threshold
-            if tried and (fixings == tried[-1]).all():
-                break
-            tried.append(fixings)
-            try:
-                rounded = self.solve(fixings)
-            except ImpossibleFixingsError:
-                continue
-            if rounded.objective - node.objective <= TOL * abs(node.solution.cost):
+            fixings[units] = states
+            rounded = self.fix(fixings, [])
+            if rounded and rounded.objective - node.objective <= node.share(CLASS_SHARE):
                 return rounded
         return None
+
+    def _step(self, node: Node, batch: int) -> tuple[Node, Node | None, int]:
+        """Round one stretch each of so many units, or branch on the first if that is not nearly
+        free. Return the branch not taken too, and how many to try next."""
+        chosen = self._most_pressing(node)[:batch]
+        rounded = self.fix(node.fixings, [(stretch, _nearest(stretch)) for stretch in chosen])
+        if rounded and rounded.objective - node.objective <= len(chosen) * node.negligible:
+            return rounded, None, batch + 1
+        if len(chosen) > 1:
+            return self._step(node, 1)
+        return *self._branch(node, chosen[0], rounded), 1
 
     def _branch(
         self, node: Node, stretch: Stretch, rounded: Node | None

@@ -118,9 +118,9 @@ class Responder:
         node = diver.solve(state.on.astype(np.int8))
         if not (missed := diver.misses(node)).any():
             return node.solution
-        solution = recommit(diver, node, to_release(missed, task.variation)).solution
+        released = to_release(missed, task.variation)
+        solution = recommit(diver, node, released).solution
         if solution.shortfall_mw.max() > SHORT_MW or task.polish:
-            released = to_release(missed, task.variation)
             on = recommit_exactly(self._problem, terms, solution.on > 0.5, released)
             return self._solver.solve(terms, on.astype(np.int8))
         return solution

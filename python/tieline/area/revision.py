@@ -11,9 +11,9 @@ from tieline.solvers.relaxation import FREE, OFF, ON, Terms
 
 # An area polishes for as many solves as its distance from its own relaxation is worth, that
 # distance being a share of its cost. Nearer than the last share, it has nothing to regret.
-from tieline.knob import knob
-POLISH_SOLVES = ((0.015, 250), (knob('pol',1.5e-3), 60))
+POLISH_SOLVES = ((0.015, 250), (1.5e-3, 60))
 POLISH_MARGIN_PERIODS = 2
+GOOD_DIVE_SHARE = 1e-3  # of the area's cost, above its relaxation
 MARGINS_PERIODS = (2, 2, 4, 8, 16, 32)
 WINDOW_SOLVES = 40
 EXACT_SEARCH_S = 5
@@ -66,7 +66,7 @@ def recommit(diver: Diver, best: Node, released: Bools) -> Node:
     fixings[:, released] = FREE
     root = diver.solve(fixings)
     best = diver.search(root, best.objective - best.negligible, solves=0) or best
-    if best.objective - root.objective <= knob('good',1e-3) * abs(best.solution.cost):
+    if best.objective - root.objective <= best.share(GOOD_DIVE_SHARE):
         return best
     for window in windows(released):
         best = _search_window(diver, best, window)

@@ -1,7 +1,6 @@
 """From the coordinator's tasks to a solver's terms."""
 
 from collections.abc import Sequence
-from dataclasses import replace
 from typing import Self
 
 import numpy as np
@@ -58,7 +57,7 @@ class TermsReader:
         )
 
     def pinned(self, task: Task) -> Terms:
-        """Terms under which the area meets its targets exactly, wherever the premium pays for it."""
+        """Terms under which the area meets its targets exactly, if the premium pays for it."""
         return Terms(
             targets_mw=self.table(task.targets_mw),
             multipliers=self.table(task.multipliers),

@@ -46,9 +46,10 @@ class Penalty:
             program.set_money_unit(money_unit(terms.shortfall_price / _SHORTFALL_IN_TYPICAL_PRICES))
         program.set_costs(self._shortfalls, terms.shortfall_price)
         program.set_costs(self._exports, terms.multipliers)
-        pin_prices = np.broadcast_to(terms.pin_price, terms.targets_mw.shape)
         for index, tie in enumerate(self._ties):
-            tie.apply(program, terms.targets_mw[index], terms.tie_weights[index], pin_prices[index])
+            tie.apply(
+                program, terms.targets_mw[index], terms.tie_weights[index], terms.pin_prices[index]
+            )
         self._net.apply(program, terms.targets_mw.sum(axis=0), terms.net_weights, pin_price=0)
 
     def shortfall_mw(self, values: Floats) -> Floats:

@@ -37,6 +37,10 @@ class Terms:
     # gives every call an answer; no plan that uses them is ever confirmed.
     shortfall_price: float
 
+    @property
+    def pin_prices(self) -> Floats:
+        return np.broadcast_to(self.pin_price, self.targets_mw.shape)
+
 
 @dataclass(frozen=True)
 class Solution:

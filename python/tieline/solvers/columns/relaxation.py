@@ -200,7 +200,10 @@ class ColumnRelaxation:
         # However loose the tolerance, a shortfall or a missed pin must be proven unavoidable.
         for miss_mw, miss_price in (
             (coupling.shortfall_mw().sum(), terms.shortfall_price),
-            (np.abs(exports_mw - terms.targets_mw).sum(), float(np.max(terms.pin_price))),
+            (
+                np.abs(exports_mw - terms.targets_mw).sum(),
+                float(np.max(terms.pin_price, initial=0)),
+            ),
         ):
             if miss_mw > _ROUNDING_MW and miss_price > 0:
                 allowed = min(allowed, miss_mw * miss_price / 10)

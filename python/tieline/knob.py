@@ -1,2 +1,0 @@
-import os
-def knob(n, d): return float(os.environ.get("K_"+n, d))
