@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from tieline.area.responder import Responder
+from tieline.solvers.choice import load_solver
 from tieline.study import Result, Study
 from tieline.v1.border_pb2 import Task
 from tieline.v1.coordinator_pb2 import Progress
@@ -199,6 +200,7 @@ _responder: Responder  # in each worker process
 
 def _start(inputs: bytes, solver: str) -> None:
     global _responder
+    load_solver(solver)  # as a worker does before it is ready
     _responder = Responder(GetInputsResponse.FromString(inputs), solver)
 
 

@@ -48,6 +48,9 @@ def check_file_name(name: str) -> str:
     return name
 
 
+_is_not_too_large = float(LARGEST_NUMBER).__ge__
+
+
 def _check_number(value: object, *path: int) -> None:
     if not isinstance(value, int | float) or isinstance(value, bool):
         raise FieldError("must be a number", *path)
@@ -63,8 +66,10 @@ def _series(value: Any, info: ValidationInfo) -> Floats:
         return np.full(periods, float(value))
     if len(value) != periods:
         raise FieldError(f"must have one number for each of {periods} periods, not {len(value)}")
-    for period, item in enumerate(value):
-        _check_number(item, period)
+    # A plan has a hundred thousand numbers, so look at each in turn only to name a fault.
+    if not ({*map(type, value)} <= {int, float} and all(map(_is_not_too_large, map(abs, value)))):
+        for period, item in enumerate(value):
+            _check_number(item, period)
     return np.array(value, dtype=float)
 
 

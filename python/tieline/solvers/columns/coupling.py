@@ -30,8 +30,8 @@ class Coupling:
     Its arrays are replaced, never changed, so a shallow copy is a snapshot.
     """
 
-    def __init__(self, problem: AreaProblem, terms: Terms, energy_price: float) -> None:
-        """Start with every level basic, and `energy_price` as the dual of every balance."""
+    def __init__(self, problem: AreaProblem, terms: Terms, energy_prices: Floats) -> None:
+        """Start with every level basic, and `energy_prices` as the duals of the balances."""
         self.problem, self._periods = problem, problem.periods
         self._sources, self._lines = Sources(problem), WatchedLines.none_of(problem)
         self._first_line = 2 * self._periods + self._sources.own_row_count
@@ -40,7 +40,7 @@ class Coupling:
         self._ample_mw = 1 + 2 * most_mw + np.abs([problem.demand_mw, problem.reserve_mw]).max()
 
         is_level = np.arange(len(self._sources) + self._first_line) >= len(self._sources)
-        duals = np.where(np.arange(self._first_line) < self._periods, energy_price, 0.0)
+        duals = np.pad(energy_prices, (0, self._first_line - self._periods))
         self.vertex = Vertex(np.zeros(len(is_level)), is_level, duals)
         self._assemble_matrices()
         self.set_terms(terms)

@@ -18,7 +18,8 @@ from tieline.solvers.money import money_unit
 # The steps of the virtual supply curve, either side of the present price, in typical prices.
 _STEPS = 1e-3 * 2.5 ** np.arange(9)
 _FLATTER, _STEEPER = 1.6, 0.9
-_FIRST_ELASTICITY = 0.5
+_FIRST_ELASTICITY = 1.0
+_AMPLE = 10  # times the area's size
 
 
 class Predictor:
@@ -30,6 +31,7 @@ class Predictor:
         self._steps = typical_price * np.concatenate([-_STEPS[::-1], [0], _STEPS])
         problem = coupling.problem
         size_mw = max(1, np.abs(problem.demand_mw).mean(), *(u.maximum_mw for u in problem.units))
+        self._ample_mw = _AMPLE * size_mw
         self._first_mw_per_price = _FIRST_ELASTICITY * size_mw / typical_price
         self._mw_per_price = self._last_move = np.zeros(0)
 
@@ -42,11 +44,14 @@ class Predictor:
         mw_per_price = np.pad(self._mw_per_price, new, constant_values=self._first_mw_per_price)
         programme = coupling.programme(supply_mw)
         # Levels enter their rows negatively, so a level's slope is minus the row's dual.
+        width_mw = np.outer(mw_per_price, np.diff(steps))
+        # Were the curve to run out, the price would leap to that of shortfall, and crawl back.
+        width_mw[:, [0, -1]] += self._ample_mw
         curves = programme.curves.widened(
             programme.slacks[rows],
-            width=np.outer(mw_per_price, np.diff(steps)),
+            width=width_mw,
             slope=(steps[1:] + steps[:-1]) / 2 - start.duals[rows, None],
-            below=mw_per_price * steps[-1],
+            below=mw_per_price * steps[-1] + self._ample_mw,
         )
         prices = coupling.variable_prices(start.duals)
         programme = replace(programme, curves=curves)

@@ -121,7 +121,7 @@ class ColumnRelaxation:
 
     def _start_cold(self, terms: Terms, masks: Masks) -> None:
         """Feed a new master with the units' answers to predicted prices."""
-        coupling = self._coupling = Coupling(self._problem, terms, self._own_price or 0)
+        coupling = self._coupling = Coupling(self._problem, terms, self._first_prices(terms))
         answers = [self._any_schedules(np.ones(len(self._units), np.bool_), masks)]
         predictor = Predictor(coupling, self._price)
         # Units without costs jump from nothing to everything at a price of zero: no curve fits.
@@ -135,6 +135,12 @@ class ColumnRelaxation:
         self._master = Master(self._fleet, answers.pop())
         for answer in answers:
             self._master.add(answer)
+
+    def _first_prices(self, terms: Terms) -> Floats:
+        """Guess the price in each period. In an intraday run, the ties' are nearly right."""
+        if self._own_price and terms.multipliers.any():
+            return np.asarray(-np.median(terms.multipliers, axis=0))
+        return np.full(self._problem.periods, self._own_price or 0.0)
 
     def _start_warm(self, terms: Terms, fixings: Fixings, masks: Masks, is_same: bool) -> None:
         """Take up a snapshot, and give every unit a schedule that obeys the masks."""
