@@ -23,6 +23,7 @@ GENERATE_OPTIONS = (
 )
 UP_OPTIONS = ("replicas", "workers", "solver")
 REFUSED, INVALID = 3, 1
+LEAST_WAIT_S = 0.25  # a shorter pause between rounds is the service's, whoever is still solving
 
 
 class Job(NamedTuple):
@@ -31,6 +32,10 @@ class Job(NamedTuple):
     taken_s: float
     handed_in_s: float
     solving_s: float
+
+    @property
+    def solved_s(self) -> float:
+        return self.taken_s + self.solving_s
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -85,13 +90,21 @@ def logged_jobs(cluster: Path, run: str) -> list[Job]:
     return jobs
 
 
-def critical_solving_s(jobs: list[Job]) -> float:
-    """Walks back from the last job, each time to the last that was solved before it was taken."""
-    total_s, before_s = 0.0, math.inf
+def critical_path_s(jobs: list[Job]) -> tuple[float, float]:
+    """Returns the time spent in solves, and in waiting for solves that the run went on without.
+
+    It walks back from the last job, each time to the last that was solved before it was taken.
+    """
+    solving_s, waiting_s, before_s = 0.0, 0.0, math.inf
     for job in sorted(jobs, key=lambda job: job.handed_in_s, reverse=True):
-        if job.taken_s + job.solving_s <= before_s:
-            total_s, before_s = total_s + job.solving_s, job.taken_s
-    return total_s
+        if job.solved_s <= before_s:
+            pause_s = before_s - job.handed_in_s
+            if pause_s > LEAST_WAIT_S and any(
+                other.taken_s < job.handed_in_s and other.solved_s > before_s for other in jobs
+            ):
+                waiting_s += pause_s
+            solving_s, before_s = solving_s + job.solving_s, job.taken_s
+    return solving_s, waiting_s
 
 
 def peak_memory_mb(cluster: Path) -> dict[str, float]:
@@ -156,7 +169,8 @@ def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
     verdict = {"valid": None, "cost": None}
     if run["outcome"] == "committed":
         verdict = json.loads(tieline("check", study, result, "--json", may_end_with=INVALID))
-    solving_s = critical_solving_s(logged_jobs(cluster, run["run"])) or None  # older logs lack it
+    solving_s, waiting_s = critical_path_s(logged_jobs(cluster, run["run"]))
+    service_percent = 100 * (1 - (solving_s + waiting_s) / run["seconds"])
     return {
         "outcome": run["outcome"],
         "reason": run["reason"],
@@ -166,8 +180,9 @@ def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
         "solves": sum(run["solves"].values()),
         "cost": verdict["cost"],
         "gap_bound": run["gap_bound"],
-        "solving_seconds": solving_s,
-        "service_percent": solving_s and 100 * (1 - solving_s / run["seconds"]),
+        "solving_seconds": solving_s or None,  # older logs lack it
+        "waiting_seconds": waiting_s,
+        "service_percent": service_percent if solving_s else None,
         "command_seconds": command_seconds,
         "coordinator_ms_a_round": 1000 * used_s / max(run["rounds"], 1),
         **memory,
