@@ -1,12 +1,13 @@
 from pathlib import Path
 
 import pytest
-from tieline.area.alone import Finding, go_alone
+from tieline.area.alone import Alone, Finding, go_alone
 from tieline.area.inputs import AreaInputs
 from tieline.central import solve_central
 from tieline.generate import Networks, Settings, generate
 from tieline.study import load_study
 
+from tests.adapter.example import EXAMPLE, example_study
 from tests.area.handmade import RUNNING, inputs, plan
 from tests.cluster.rig import write_json
 
@@ -43,3 +44,17 @@ def test_the_past_may_have_needed_imports() -> None:
     demand = [130, 130, 50, 50, 50, 50]
     alone = go_alone(inputs(RUNNING, from_period=2, base=past, demand=demand))
     assert alone.cost == pytest.approx(4 * 50 * 10)
+
+
+def test_an_own_solver_is_asked_with_its_ties_closed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.syspath_prepend(EXAMPLE)
+
+    def valley(demand_mw: float) -> Alone:
+        study = load_study(example_study(tmp_path, demand_mw=demand_mw, lake_mwh=600))
+        return go_alone(AreaInputs.from_study(study, "valley"))
+
+    # The lake covers six of eight hours, and gas the other two.
+    assert valley(100).cost == pytest.approx(2 * (100 * 55 + 900))
+    assert valley(300).finding == Finding.IMPOSSIBLE
