@@ -13,6 +13,7 @@ from tempfile import TemporaryDirectory
 from urllib.parse import urlsplit
 
 from tieline.client import Access, ControlRoom
+from tieline.cluster import Cluster
 from tieline.v1.control_room_pb2 import GetHealthResponse
 
 from bench.main_job import coordinator_processor_s, tieline
@@ -68,9 +69,11 @@ def links_to_leader(cluster: Path) -> list[str]:
     with ControlRoom(access.endpoint()) as room:
         leading = GetHealthResponse.Replica.STATE_LEADING
         url = next(r.page_url for r in room.health().replicas if r.state == leading)
-    viewers = [[], *(["--area", area] for area in access.areas)]
-    logins = (json.loads(tieline("login", "--dir", cluster, "--json", *who)) for who in viewers)
-    return [link for login in logins for link in login["links"] if link.startswith(url)]
+    links: list[str] = []
+    for party in map(Cluster.open(cluster).organisation, [None, *access.areas]):
+        with ControlRoom(Access.open(party).endpoint()) as room:
+            links += (link for link in room.login().links if link.startswith(url))
+    return links
 
 
 def trial(study: Path, pages: int) -> dict[str, float]:

@@ -25,12 +25,15 @@ type agreement struct {
 	States        []uint64
 	GapBound      float64
 	MismatchValue float64
+	MismatchMW    float64
 }
 
 // agreementNow reads the agreement off the confirmed answers. It takes the mean of each tie's two
 // ends: both keep the tie's limits and ramps, so their mean does.
 func (r *Run) agreementNow() *agreement {
-	found := &agreement{GapBound: r.gapNow(), MismatchValue: mismatchPrice * r.TypicalPrice * r.totalMismatchMW()}
+	found := &agreement{
+		GapBound: r.gapNow(), MismatchValue: mismatchPrice * r.TypicalPrice * r.totalMismatchMW(), MismatchMW: r.mismatchMW(),
+	}
 	found.FlowsMW = r.sumByTie(func(a *area, i, t int) float64 {
 		return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] / 2
 	})

@@ -17,3 +17,11 @@ func TestAScrutinyIsNotReportedAsPricing(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeptScheduleDoesNotReportThePricingsMismatch(t *testing.T) {
+	m := newMarket(t, 1).follow(newMarket(t, 1).version()).withStandingPlans()
+	m.version()
+	if got := m.run.Progress().GetMismatchMw(); got != 0 {
+		t.Errorf("the mismatch is reported as %g MW", got)
+	}
+}

@@ -237,6 +237,9 @@ func (r *Run) finish() {
 		a.Open = nil
 	}
 	r.ShownMismatchMW = r.mismatchMW()
+	if r.Agreement != nil && r.Failure == nil { // It may be the base's, or an earlier pass's.
+		r.ShownMismatchMW = r.Agreement.MismatchMW
+	}
 	r.enter(stageDone)
 }
 

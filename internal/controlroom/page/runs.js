@@ -49,7 +49,7 @@ function runView(run) {
       Round ${round}${history.length ? ` · mismatch ${rough(mismatchMw < FLOOR_MW ? 0 : mismatchMw)} MW` : ""}
       ${Number.isFinite(run.gapBound) ? gap(run) : nothing}
     </p>
-    ${history.length ? html`<line-chart .chart=${convergence(history)}></line-chart>` : nothing}
+    ${history.length > 1 ? html`<line-chart .chart=${convergence(history)}></line-chart>` : nothing}
     ${run.outcome ? nothing : waitingFor(run)}
   </article>`;
 }

@@ -45,6 +45,7 @@ export const moment = (time, nowMs) =>
 
 export function duration(ms) {
   const s = Math.max(0, Math.round(ms / 1000));
+  if (ms > 0 && ms < 1000) return "under 1 s";
   if (s < 60) return `${s} s`;
   if (s < 3600) return `${Math.floor(s / 60)} min ${String(s % 60).padStart(2, "0")} s`;
   return `${Math.floor(s / 3600)} h ${Math.floor((s % 3600) / 60)} min`;
