@@ -39,6 +39,8 @@ type Term struct {
 	Log  *slog.Logger
 	// Decided, if set, is told of each run that this leader concludes.
 	Decided func(*pb.Run)
+	// Missed, if set, is told of each slot that this leader records as missed.
+	Missed func()
 	// Random returns 64 random bits.
 	Random func() uint64
 

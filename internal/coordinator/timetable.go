@@ -46,14 +46,13 @@ func (d Desk) SetTimetable(ctx context.Context, message *pb.Timetable) error {
 		if err != nil || proto.Equal(read.GetTimetable(), message) {
 			return err
 		}
-		if next := nextSlot(read); next != nil && !next.Opens.AsTime().After(now) {
+		var set bool
+		if len(opened(read, now, "")) > 0 {
 			_, err = d.FollowTimetable(ctx) // The old timetable's slots must not go unrecorded.
-		} else if set, failed := d.Ledger.SetTimetable(ctx, read, message, now); set {
-			return nil
 		} else {
-			err = failed
+			set, err = d.Ledger.SetTimetable(ctx, read, message, now)
 		}
-		if err != nil {
+		if set || err != nil {
 			return err
 		}
 	}
@@ -168,15 +167,22 @@ func (l *Leader) followTimetable() {
 		return func() {
 			l.nextSlot = followed.Next
 			for _, slot := range followed.Slots {
-				if slot.State == pb.Slot_STATE_MISSED {
-					l.Log.Error("missed a slot", "opens", slot.Opens.AsTime(), "reason", slot.Reason)
-				} else {
-					l.Log.Info("started a slot", "opens", slot.Opens.AsTime(), "kind", slot.Kind, "run", slot.Run)
-					l.Refresh()
-				}
+				l.noteSlot(slot)
 			}
 		}
 	})
+}
+
+func (l *Leader) noteSlot(slot *pb.Slot) {
+	if slot.State == pb.Slot_STATE_RUNNING {
+		l.Log.Info("started a slot", "opens", slot.Opens.AsTime(), "kind", slot.Kind.String(), "run", slot.Run)
+		l.Refresh()
+		return
+	}
+	l.Log.Error("missed a slot", "opens", slot.Opens.AsTime(), "reason", slot.Reason)
+	if l.Missed != nil {
+		l.Missed()
+	}
 }
 
 // passSlots records as missed the slots that a backup knows nothing of. The lost coordinator may have

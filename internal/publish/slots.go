@@ -32,7 +32,9 @@ func (l Ledger) Timetable(ctx context.Context) (record *records.Timetable, err e
 // SetTimetable replaces the timetable, unless the record has changed since it was read.
 func (l Ledger) SetTimetable(ctx context.Context, read *records.Timetable, timetable *pb.Timetable, now time.Time) (bool, error) {
 	followed := timestamppb.New(now)
-	if read.GetFollowed().AsTime().After(now) { // Another replica's clock is ahead.
+	// Another replica's clock may be a little ahead. One that was far ahead must not stop the
+	// timetable until then, so setting it afresh is the way back.
+	if ahead := read.GetFollowed().AsTime().Sub(now); 0 < ahead && ahead < time.Hour {
 		followed = read.Followed
 	}
 	return l.Store.Write(ctx, replacing(read, &records.Timetable{Timetable: timetable, Followed: followed}))

@@ -37,7 +37,7 @@ AT_COORDINATOR = {
     "CoordinatorService/SubmitRun": DISPATCHERS,
     "CoordinatorService/CancelRun": DISPATCHERS,
     "CoordinatorService/SetTimetable": DISPATCHERS,
-    "CoordinatorService/GetTimetable": READERS,
+    "CoordinatorService/GetTimetable": VIEWERS,
     "CoordinatorService/GetRun": VIEWERS,
     "CoordinatorService/ListRuns": VIEWERS,
     "CoordinatorService/GetSchedule": READERS,

@@ -24,6 +24,9 @@ var (
 	runRounds = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "tieline_rounds_total", Help: "Rounds of the runs that this replica decided.",
 	}, []string{"kind"})
+	missedSlots = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tieline_missed_slots_total", Help: "Slots of the timetable that this replica found to have closed without a run.",
+	})
 )
 
 // observe counts a run that has its outcome.

@@ -46,7 +46,7 @@ var (
 		api.CoordinatorServiceSubmitRunProcedure:    dispatchers,
 		api.CoordinatorServiceCancelRunProcedure:    dispatchers,
 		api.CoordinatorServiceSetTimetableProcedure: dispatchers,
-		api.CoordinatorServiceGetTimetableProcedure: readers,
+		api.CoordinatorServiceGetTimetableProcedure: viewers,
 		api.CoordinatorServiceGetRunProcedure:       viewers,
 		api.CoordinatorServiceListRunsProcedure:     viewers,
 		api.CoordinatorServiceGetScheduleProcedure:  readers,
@@ -160,7 +160,13 @@ func (s *Service) SetTimetable(ctx context.Context, request *pb.SetTimetableRequ
 }
 
 func (s *Service) GetTimetable(ctx context.Context, request *pb.GetTimetableRequest) (*pb.GetTimetableResponse, error) {
-	return s.desk.Timetable(ctx, request)
+	response, err := s.desk.Timetable(ctx, request)
+	for _, slot := range response.GetSlots() {
+		if slot.State == pb.Slot_STATE_REFUSED && identity.FromContext(ctx).Area != "" {
+			slot.Reason = "" // It may say where another area is short. The run has what an area may know.
+		}
+	}
+	return response, err
 }
 
 func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
