@@ -39,12 +39,9 @@ func (p *Pool) Dispatch() {
 }
 
 func (p *Pool) start(w *worker, r *Run) {
-	if w != r.spare && w != r.warm {
-		r.warm, r.served = w, w.clock
-	}
-	if w != r.spare && r != w.owner {
-		r.served = max(r.served, w.clock)
-		w.clock = r.served
+	if w != r.spare {
+		r.warm, r.served = w, w.served(r)
+		w.clock = max(w.clock, r.served)
 	}
 	deliver := w.deliver
 	p.hear(w.name, r.job.Id)
@@ -70,18 +67,20 @@ func (w *worker) nextGuest(live []*worker, now time.Time) *Run {
 	if len(ready) == 0 {
 		return nil
 	}
-	served := func(r *Run) time.Duration {
-		if r.warm != w {
-			return w.clock
-		}
-		return max(r.served, w.clock)
-	}
-	next := slices.MinFunc(ready, func(a, b *Run) int { return cmp.Or(last(a.whatIf, b.whatIf), cmp.Compare(served(a), served(b))) })
-	awaited := func(r *Run) bool { return r.job == nil && r.active(now) && served(r)+lead < served(next) }
+	next := slices.MinFunc(ready, func(a, b *Run) int { return cmp.Or(last(a.whatIf, b.whatIf), cmp.Compare(w.served(a), w.served(b))) })
+	awaited := func(r *Run) bool { return r.job == nil && r.active(now) && w.served(r)+lead < w.served(next) }
 	if next.whatIf && slices.ContainsFunc(w.guests, awaited) {
 		return nil
 	}
 	return next
+}
+
+// served is where a run stands on the worker's clock. Time for which it had no use is not saved up.
+func (w *worker) served(r *Run) time.Duration {
+	if r.warm != w {
+		return w.clock
+	}
+	return max(r.served, w.clock-lead)
 }
 
 // relieve chooses a waiting guest of a worker that has at least two more than this one. With a

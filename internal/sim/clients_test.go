@@ -51,7 +51,7 @@ func (w *world) do(calls func()) {
 
 // desk is one replica's, with that replica's clock.
 func (w *world) desk(replica *process) coordinator.Desk {
-	return coordinator.Desk{Ledger: w.ledger(), Now: func() time.Time { return w.clock(replica) }, Random: w.Uint64}
+	return coordinator.Desk{Ledger: w.ledger(), Limits: w.limits, Now: func() time.Time { return w.clock(replica) }, Random: w.Uint64}
 }
 
 // load gives the coordinator its grid and each area its file.

@@ -157,6 +157,9 @@ func (s *schedule) finish() {
 	}
 	s.audit(append(s.submissions, last)...)
 	for _, run := range s.promises.outcomes {
+		if run.Refusal == pb.Run_REFUSAL_DEADLINE && run.Request.Deadline.AsDuration() == time.Hour {
+			s.promises.broken("liveness", "a run with an hour to spare was starved: %v", run)
+		}
 		if run.Refusal == pb.Run_REFUSAL_COORDINATOR_FAILED && !amnesia(s.coordinator) || run.Refusal == pb.Run_REFUSAL_AREA_FAILED {
 			s.promises.broken("liveness", "faults should only cost time, but %v", run)
 		}
@@ -178,6 +181,24 @@ func TestSchedules(t *testing.T) { simulateAll(t, *schedules, simulate, seldomRe
 
 func TestSchedulesWithTwoRestores(t *testing.T) {
 	simulateAll(t, *schedules/10, simulate, restoreTwice)
+}
+
+func TestSchedulesWithACrowdOfWhatIfs(t *testing.T) { simulateAll(t, *schedules/20, simulate, crowd) }
+
+// crowd has more what-ifs than the limits and the seats allow, and workers that come and go.
+func crowd(s *schedule) {
+	s.limits = coordinator.Limits{RunningWhatIfs: 1 + s.IntN(2*seats), QueuedWhatIfs: 1 + s.IntN(3)}
+	s.kill(s.coordinator.leader())
+	for range 3 * seats {
+		s.sometime(storm, func() {
+			submitted := s.submit(whatIf(pick(&s.scheduler, time.Second, time.Hour)))
+			s.submissions = append(s.submissions, submitted)
+		})
+	}
+	for range 3 {
+		s.after(s.upTo(storm), nil, func() { s.hire(pick(&s.scheduler, s.areas...), s.upTo(50*ms)) })
+		s.after(s.upTo(storm), nil, func() { s.replace(pick(&s.scheduler, s.workers...), s.upTo(storm)) })
+	}
 }
 
 func simulateAll(t *testing.T, seeds uint64, simulate func(uint64, func(*schedule), func(string, ...any)) *schedule, planRestores func(*schedule)) {

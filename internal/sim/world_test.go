@@ -28,6 +28,7 @@ var (
 type world struct {
 	scheduler
 	method      coordinator.Method
+	limits      coordinator.Limits
 	coordinator *group
 	areas       []*group
 	workers     []*worker
@@ -189,7 +190,7 @@ func (w *world) start(l *leader) {
 
 func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 	return coordinator.Term{
-		Epoch: l.epoch, Host: l, Ledger: publish.Ledger{Store: l.group.archived(fenced)}, Method: w.method, Random: w.Uint64, Log: discarded,
+		Epoch: l.epoch, Host: l, Ledger: publish.Ledger{Store: l.group.archived(fenced)}, Method: w.method, Limits: w.limits, Random: w.Uint64, Log: discarded,
 		Send: func(area string, instruction *pb.Instruction) {
 			w.send(step{leader: l, area: area, instruction: instruction})
 		},
