@@ -13,10 +13,11 @@ import shutil
 import signal
 import sys
 import time
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
-from datetime import timedelta
+from datetime import datetime, timedelta
 from pathlib import Path
 from statistics import median, quantiles
 from tempfile import TemporaryDirectory
@@ -101,6 +102,13 @@ class Bench:
                 tieline("down", "--dir", cluster)
                 shutil.rmtree(cluster)
 
+    def jobs(self, since: float) -> list[dict[str, Any]]:
+        """Those that the workers have logged as done. Only a cluster of our own has logs to read."""
+        logs = self.folder.glob("cluster/nodes/*/node.log")
+        lines = (line for log in logs for line in log.read_text().splitlines())
+        jobs = (json.loads(line) for line in lines if '"fate":"done"' in line)
+        return [job for job in jobs if datetime.fromisoformat(job["time"]).timestamp() > since]
+
     def cores(self, areas: int) -> int:
         """Those that the workers can use."""
         if self.arguments.dir:
@@ -123,9 +131,10 @@ def deadline(bench: Bench) -> Figures:
         alone = publish(bench, traffic)
     with bench.traffic() as traffic, loaded(bench, traffic):
         time.sleep(bench.arguments.warm_up)
-        before = what_if_rounds(traffic)
+        began = time.time()
         beside = publish(bench, traffic)
-        rounds = what_if_rounds(traffic) - before
+        meanwhile = bench.jobs(began)
+    publishing = {run.id for run in beside.values()}
     alone_s, beside_s = ([seconds_taken(run) for run in runs.values()] for runs in (alone, beside))
     return {
         "runs": list(alone),
@@ -133,15 +142,9 @@ def deadline(bench: Bench) -> Figures:
         "beside_s": [round(seconds, 2) for seconds in beside_s],
         "alone_rounds": [run.progress.round for run in alone.values()],
         "beside_rounds": [run.progress.round for run in beside.values()],
-        "what_if_rounds_meanwhile": rounds,
+        "what_if_solves_meanwhile": sum(job["run"] not in publishing for job in meanwhile),
         "ratio": round(sum(beside_s) / sum(alone_s), 3),
     }
-
-
-def what_if_rounds(traffic: Traffic) -> int:
-    """As of their last checkpoints."""
-    with Coordinator(traffic.access.endpoint()) as coordinator:
-        return sum(run.progress.round for run in coordinator.runs(1000) if run.request.what_if)
 
 
 @contextmanager
@@ -156,15 +159,24 @@ def throughput(bench: Bench) -> Figures:
             if not coordinator.schedule().version:
                 traffic.run(coordinator)
         with traffic.readers(bench.arguments.reads):
-            started = time.monotonic()
+            began = time.time()
             runs = traffic.what_ifs(bench.arguments.what_ifs)
-            seconds = time.monotonic() - started
-        figures = describe(runs, traffic.read_s)
+            seconds = time.time() - began
+        figures = describe(runs, traffic.read_s) | {"worker_s": worker_seconds(bench.jobs(began))}
     per_hour, cores = 3600 * len(runs) / seconds, bench.cores(len(traffic.access.areas))
     per_core = (
         {"cores": cores, "runs_an_hour_per_core": round(per_hour / cores, 1)} if cores else {}
     )
     return figures | {"seconds": round(seconds, 1), "runs_an_hour": round(per_hour)} | per_core
+
+
+def worker_seconds(jobs: list[dict[str, Any]]) -> dict[str, int]:
+    """By kind of call. `paperwork` is what the calls took besides solving."""
+    seconds: Counter[str] = Counter()
+    for job in jobs:
+        seconds[job["kind"]] += job["solving_s"]
+        seconds["paperwork"] += job["took_s"] - job["solving_s"]
+    return {kind: round(total) for kind, total in seconds.most_common()}
 
 
 def load(bench: Bench) -> Figures:

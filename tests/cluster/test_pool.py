@@ -103,7 +103,7 @@ def test_a_flood_is_queued_or_turned_away_while_workers_leave(
 
     def submit(_: int) -> Run | None:
         try:
-            return coordinator.submit(DEADLINE, what_if=True, scenario="unit-loss")
+            return coordinator.submit(DEADLINE, what_if=True, scenario="cold-snap")
         except TurnedAwayError:
             return None
 

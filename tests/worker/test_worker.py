@@ -93,6 +93,7 @@ def rig(tmp_path: Path) -> Iterator[Rig]:
         config = {
             "gateways": ["127.0.0.1:1", address],
             "tls": {"cert": "node.pem", "key": "node.key", "ca": "ca.pem"},
+            "beacon": "beacon",
             "solve_floor_s": FLOOR_S,
         }
         (tmp_path / "worker.json").write_text(json.dumps(config))
@@ -173,3 +174,13 @@ def test_a_pre_empted_call_loses_nothing(rig: Rig) -> None:
     assert gateway.finished.get(timeout=PATIENCE_S).job == "second"
     assert rig.solver("background") == solver
     assert gateway.inputs_read == ["w", "run"]
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) == 1, reason="one processor has no corner")
+def test_a_background_solver_makes_room_while_the_beacon_is_lit(rig: Rig, tmp_path: Path) -> None:
+    rig.gateway.give("what-if", background=True)
+    rig.gateway.finished.get(timeout=PATIENCE_S)
+    solver, everywhere = rig.solver("background").pid, os.sched_getaffinity(0)
+    eventually(lambda: rig.gateway.do("publishing") and os.sched_getaffinity(solver) < everywhere)
+    eventually(lambda: os.sched_getaffinity(solver) == everywhere)
+    assert (tmp_path / "beacon").read_bytes() == b""

@@ -57,7 +57,7 @@ class Lane:
 
     def make_ready(self) -> None:
         """Waits until the lane can start a call without delay."""
-        if self._process is None or self._busy():
+        if self._process is None or self.busy():
             self._thread.submit(self._ready_process).result()
 
     def start(self, job: pb.Job, keep_warm: Collection[str]) -> Call:
@@ -82,7 +82,7 @@ class Lane:
     @contextmanager
     def paused(self) -> Iterator[None]:
         """No solver can ignore this, and none loses its work."""
-        process = self._process if self._busy() else None
+        process = self._process if self.busy() else None
         if process:
             process.signal(signal.SIGSTOP)
         try:
@@ -91,7 +91,11 @@ class Lane:
             if process:
                 process.signal(signal.SIGCONT)
 
-    def _busy(self) -> bool:
+    def confine(self, processors: list[int]) -> None:
+        if process := self._process:
+            process.confine(processors)
+
+    def busy(self) -> bool:
         return self._last is not None and not self._last.done()
 
     def _stop(self, call: Call) -> None:

@@ -1,6 +1,7 @@
 """Take a job, solve it, hand it in; for ever."""
 
 import logging
+import threading
 import time
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from typing import Any, NoReturn
@@ -9,6 +10,7 @@ from tieline.client import BadRequestError, UnavailableError
 from tieline.v1 import worker_pb2 as pb
 from tieline.v1.border_pb2 import Task
 from tieline.worker import monitor, renewal
+from tieline.worker.beacon import WATCH_S, Beacon
 from tieline.worker.config import WorkerConfig
 from tieline.worker.lane import Lane
 from tieline.worker.lease import Lease
@@ -36,6 +38,7 @@ class Worker:
     def __init__(self, config: WorkerConfig) -> None:
         self._config = config
         self._gateway = renewal.connect(config)
+        self._beacon = Beacon(config.beacon)
         self._foreground = Lane(config.solver, Priority.FOREGROUND, self._read_inputs)
         self._background = Lane(config.solver, Priority.BACKGROUND, self._read_inputs)
 
@@ -43,6 +46,7 @@ class Worker:
         """Never returns: whatever goes wrong, the gateway gives the job out again."""
         if self._config.monitor:
             monitor.serve(self._config.monitor, self._obstacle)
+        threading.Thread(target=self._share_machine, daemon=True).start()
         while True:
             try:
                 self.step()
@@ -67,6 +71,7 @@ class Worker:
         if taken.background:
             self._do(taken, self._background)
         elif taken.HasField("job"):
+            self._beacon.light()
             with self._background.paused():
                 try:
                     self._do(taken, self._foreground)
@@ -89,6 +94,13 @@ class Worker:
                 self._gateway.call(lambda stub: stub.FinishJob, result, PATIENCE_S)
                 fate = "done"
         _report(job, fate, time.monotonic() - started, solving_s)
+
+    def _share_machine(self) -> NoReturn:
+        while True:
+            if self._foreground.busy():
+                self._beacon.light()
+            self._background.confine(self._beacon.room())
+            time.sleep(WATCH_S)
 
     def _read_inputs(self, job: pb.Job) -> pb.GetInputsResponse:
         request = pb.GetInputsRequest(run=job.run, inputs=job.inputs)

@@ -7,6 +7,7 @@ import sys
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from multiprocessing import Pipe
+from pathlib import Path
 from signal import SIGKILL
 from typing import Any, NamedTuple
 
@@ -52,6 +53,7 @@ class SolverProcess:
             )
         # For each run that the process is warm for, the name of its inputs.
         self.warm: dict[str, str] = {}
+        self._processors: list[int] = []
         monitor.SOLVER_STARTS.inc()
 
     def wait_until_ready(self) -> None:
@@ -77,6 +79,14 @@ class SolverProcess:
         with suppress(ProcessLookupError):
             os.killpg(self._process.pid, number)
 
+    def confine(self, processors: list[int]) -> None:
+        """Keeps every thread of the solver, and of the programs that it has started, to these."""
+        if processors == self._processors:
+            return
+        with suppress(OSError):  # One has just ended. The next call will do.
+            _confine(self._process.pid, processors)
+            self._processors = processors
+
     def resident_bytes(self) -> float:
         try:
             return psutil.Process(self._process.pid).memory_info().rss
@@ -95,3 +105,12 @@ class SolverProcess:
             self._process.wait(_EXIT_S)
         self.signal(SIGKILL)
         return CrashedError(f"the solver process ended with status {self._process.wait()}")
+
+
+def _confine(pid: int, processors: list[int]) -> None:
+    """psutil would find the children by reading every process on the machine."""
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        os.sched_setaffinity(int(thread.name), processors)
+        with suppress(FileNotFoundError):
+            for child_pid in (thread / "children").read_text().split():
+                _confine(int(child_pid), processors)
