@@ -18,8 +18,8 @@ import (
 const (
 	// gridPrefix has grid.json under the empty name, and each scenario's grid under its own.
 	gridPrefix = "grid/"
-	// shapeKey fixes the areas and periods once a run has been accepted. An area may answer reads
-	// alone only because no version can commit without it, so none may come or go.
+	// shapeKey has the periods of the first run that was accepted, which stay, and its areas, which
+	// others may join: see areasAfter.
 	shapeKey = "shape"
 
 	maxDeadline = 7 * 24 * time.Hour
@@ -48,14 +48,16 @@ func (d Desk) LoadGrid(ctx context.Context, scenario string, grid *pb.Grid) erro
 	if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape), store.One(gridPrefix, &base)); err != nil {
 		return err
 	}
-	if scenario != "" {
-		if base == nil {
-			return input.Errorf("grid.json: must be loaded before its scenarios")
+	switch {
+	case scenario == "":
+		if err := d.checkNoneLeaves(ctx, grid, shape); err != nil {
+			return err
 		}
-		shape = base
-	}
-	if err := checkShape(scenario, grid, shape); err != nil {
-		return err
+	case base == nil:
+		return input.Errorf("grid.json: must be loaded before its scenarios")
+	case !proto.Equal(shapeOf(grid), shapeOf(base)):
+		return input.Errorf("%s: areas, periods and period_minutes: must stay %q, %d and %v",
+			gridFile(scenario), base.Areas, base.Periods, base.PeriodMinutes)
 	}
 	_, err := d.Ledger.Store.Write(ctx, store.Change{Put: []store.Entry{store.Record(gridPrefix+scenario, grid)}})
 	return err
@@ -74,13 +76,29 @@ func gridFile(scenario string) string {
 	return "scenarios/" + scenario + "/grid.json"
 }
 
-// checkShape accepts any grid if the other is nil.
-func checkShape(scenario string, grid, other *pb.Grid) error {
-	if other != nil && !proto.Equal(shapeOf(grid), shapeOf(other)) {
-		return input.Errorf("%s: areas, periods and period_minutes: must stay %q, %d and %v",
-			gridFile(scenario), other.Areas, other.Periods, other.PeriodMinutes)
+// checkShape checks a grid that is to follow a version. It accepts any if the shape is nil.
+func checkShape(scenario string, grid, shape *pb.Grid, latest publish.Base) error {
+	gone, added := without(shape.GetAreas(), grid.Areas), without(grid.Areas, shape.GetAreas())
+	switch file := gridFile(scenario); {
+	case shape == nil:
+	case grid.Periods != shape.Periods || grid.PeriodMinutes != shape.PeriodMinutes:
+		return input.Errorf("%s: periods and period_minutes: must stay %d and %v", file, shape.Periods, shape.PeriodMinutes)
+	case len(gone) > 0:
+		return input.Errorf("%s: areas: %q must stay: an area can be added, but not removed", file, gone)
+	case len(added) > 0 && latest.Version.Number == 0: // See publish.JoinAs.
+		return input.Errorf("%s: areas: %q can join once the others have committed a version", file, added)
 	}
 	return nil
+}
+
+// checkNoneLeaves also says at once what areasAfter would otherwise put right in silence.
+func (d Desk) checkNoneLeaves(ctx context.Context, grid, shape *pb.Grid) error {
+	latest, err := d.Ledger.LatestBase(ctx)
+	if err != nil || shape == nil {
+		return err
+	}
+	shape.Areas = append(shape.Areas, without(latest.Areas(), shape.Areas)...)
+	return checkShape("", grid, shape, latest)
 }
 
 // Submit accepts a run, or returns the one that the request's key has already started.
@@ -110,11 +128,15 @@ func (d Desk) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run
 // draft checks a request, and returns its run and the grid over its horizon.
 func (d Desk) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.Time) (*pb.Run, *pb.Grid, error) {
 	grid, err := d.gridFor(ctx, request)
+	var latest publish.Base
 	if err == nil {
-		grid, err = d.followLatest(ctx, request, grid)
+		latest, err = d.Ledger.LatestBase(ctx)
 	}
 	if err == nil {
-		err = d.fixShape(ctx, request.Scenario, grid)
+		grid, err = followLatest(request, grid, latest)
+	}
+	if err == nil {
+		grid, err = d.fixShape(ctx, request.Scenario, grid, latest)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -142,19 +164,12 @@ func (d Desk) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (grid *
 }
 
 // followLatest places the grid in time, and checks that the run can follow the latest version.
-func (d Desk) followLatest(ctx context.Context, request *pb.SubmitRunRequest, grid *pb.Grid) (*pb.Grid, error) {
-	latest, err := d.Ledger.Latest(ctx)
-	if err != nil {
-		return nil, err
-	}
-	base, err := d.Ledger.Base(ctx, latest)
-	if err != nil {
-		return nil, err
-	}
+func followLatest(request *pb.SubmitRunRequest, grid *pb.Grid, base publish.Base) (*pb.Grid, error) {
 	if request.FromPeriod > 0 && base.Version.Key == nil {
 		return nil, input.Errorf("from_period: no version has been committed, so there are no earlier periods to keep")
 	}
-	if grid, err = place(grid, request, base); err == nil {
+	grid, err := place(grid, request, base)
+	if err == nil {
 		_, err = gridAfter(grid, int(request.FromPeriod), base)
 	}
 	if err != nil {
@@ -163,18 +178,23 @@ func (d Desk) followLatest(ctx context.Context, request *pb.SubmitRunRequest, gr
 	return grid, nil
 }
 
-func (d Desk) fixShape(ctx context.Context, scenario string, grid *pb.Grid) error {
+// fixShape returns a run's grid. Until a version exists that has the areas of the first run, even if
+// a larger grid was being loaded as that was accepted.
+func (d Desk) fixShape(ctx context.Context, scenario string, grid *pb.Grid, latest publish.Base) (*pb.Grid, error) {
 	for {
 		var shape *pb.Grid
 		if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape)); err != nil {
-			return err
+			return nil, err
 		}
 		if shape != nil {
-			return checkShape(scenario, grid, shape)
+			if latest.Version.Number == 0 {
+				grid = leaveOut(grid, without(grid.Areas, shape.Areas))
+			}
+			return grid, checkShape(scenario, grid, shape, latest)
 		}
 		first := store.Change{If: []store.Condition{store.Absent(shapeKey)}, Put: []store.Entry{store.Record(shapeKey, shapeOf(grid))}}
 		if fixed, err := d.Ledger.Store.Write(ctx, first); err != nil || fixed {
-			return err
+			return grid, err
 		}
 	}
 }

@@ -115,6 +115,7 @@ func shapeOf(grid *pb.Grid) *pb.Grid {
 // gridAfter returns the grid for a run that keeps a version's periods before `from`. A tie that
 // carried power then, and that the scenario has removed, stays with no capacity: its past is kept.
 func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
+	grid = areasAfter(grid, from, base)
 	horizon := publish.HorizonOf(grid, grid.Start)
 	if err := checkHorizon(horizon, from, base); err != nil || from == 0 {
 		return grid, err

@@ -42,17 +42,23 @@ func place(grid *pb.Grid, request *pb.SubmitRunRequest, latest publish.Base) (*p
 	shift := publish.HorizonOf(grid, cmp.Or(grid.Start, start)).PeriodAt(start.AsTime())
 	placed := proto.CloneOf(grid)
 	placed.Start = start
-	for k, tie := range placed.Ties {
-		was := grid.Ties[k]
-		for period := range tie.LimitMw {
-			source := min(max(period+shift, 0), len(tie.LimitMw)-1)
-			tie.LimitMw[period], tie.ReverseLimitMw[period] = was.LimitMw[source], was.ReverseLimitMw[source]
-			if len(tie.RampMw) > 0 {
-				tie.RampMw[period] = was.RampMw[source]
-			}
-		}
+	for k, tie := range grid.Ties {
+		placed.Ties[k] = shifted(tie, shift)
 	}
 	return placed, nil
+}
+
+// shifted returns a tie over a horizon that begins so many periods later. Its last limits stay.
+func shifted(was *pb.Tie, shift int) *pb.Tie {
+	tie := proto.CloneOf(was)
+	for period := range tie.LimitMw {
+		source := min(max(period+shift, 0), len(tie.LimitMw)-1)
+		tie.LimitMw[period], tie.ReverseLimitMw[period] = was.LimitMw[source], was.ReverseLimitMw[source]
+		if len(tie.RampMw) > 0 {
+			tie.RampMw[period] = was.RampMw[source]
+		}
+	}
+	return tie
 }
 
 // checkHorizon checks that a run over a horizon can follow a version, and keep its periods before `from`.

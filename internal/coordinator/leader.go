@@ -44,8 +44,8 @@ type Term struct {
 	// Random returns 64 random bits.
 	Random func() uint64
 
-	// The rest is for a Recovery. TrustedAreas stands in for a grid that the backup lacks.
-	TrustedAreas []string
+	// The rest is for a Recovery. TrustedAreas returns those that have been admitted.
+	TrustedAreas func() []string
 	// RaiseEpoch makes every later epoch higher than the given one.
 	RaiseEpoch func(ctx context.Context, above uint64) error
 	// Resign ends the term.

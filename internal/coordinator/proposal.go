@@ -14,7 +14,8 @@ import (
 )
 
 // followBase moves a publishing run on to a version that overtook it. An agreement with no past holds
-// on any base and need only be prepared again. Any other was reached on the wrong past.
+// on any base and need only be prepared again. Any other was reached on the wrong past. So was
+// one that lacks an area which has joined since.
 func (l *Leader) followBase(r *run) {
 	latest := l.latest.Version.Number
 	if r.Request.WhatIf {
@@ -23,7 +24,7 @@ func (l *Leader) followBase(r *run) {
 	if r.proposal != nil && r.proposal.Key.BaseVersion != latest {
 		r.withdraw()
 	}
-	if _, leadsIn := l.latest.Shift(r.horizon()); r.base != latest && (r.followsOn() || !leadsIn) {
+	if _, leadsIn := l.latest.Shift(r.horizon()); r.base != latest && (r.followsOn() || !leadsIn || l.outgrown(r.grid)) {
 		warmStart := l.inherited(r)
 		if agreement, _ := r.negotiation.Outcome(); agreement != nil {
 			warmStart = agreement.WarmStart

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -28,15 +29,17 @@ type Machine interface {
 // Start returns the machine that the state of the ledger calls for.
 func Start(ctx context.Context, term Term) (Machine, error) {
 	var restored bool
-	shape := &pb.Grid{Areas: term.TrustedAreas}
+	var shape *pb.Grid
 	if err := store.Read(ctx, term.Ledger.Store, store.Has(store.RestoredKey, &restored), store.One(shapeKey, &shape)); err != nil {
 		return nil, err
 	}
 	if !restored {
 		return &Leader{Term: term, steps: machine.Turnstile[*run]{Limit: 1}}, nil
 	}
-	latest, err := term.Ledger.Latest(ctx)
-	return &Recovery{Term: term, areas: shape.Areas, latest: latest, replies: map[string]*pb.Recollection{}}, err
+	base, err := term.Ledger.LatestBase(ctx)
+	return &Recovery{
+		Term: term, founders: shape.GetAreas(), members: base.Areas(), latest: base.Version.GetNumber(), replies: map[string]*pb.Recollection{},
+	}, err
 }
 
 // Recovery reconciles a coordinator that was restored from a backup. It asks every area what the
@@ -44,9 +47,10 @@ func Start(ctx context.Context, term Term) (Machine, error) {
 // step, or finds the ledger reconciled.
 type Recovery struct {
 	Term
-	areas   []string
-	latest  uint64
-	replies map[string]*pb.Recollection
+	// founders and members are the areas of the backup's first run and of its latest version.
+	founders, members []string
+	latest            uint64
+	replies           map[string]*pb.Recollection
 
 	nextRecall time.Time
 	recovering machine.Chore
@@ -56,7 +60,9 @@ type Recovery struct {
 func (r *Recovery) Tick() {
 	replies := publish.Testimony{}
 	var silent []string
-	for _, area := range r.areas {
+	// Any area that is trusted may have joined since the backup, and alone have heard of a version.
+	areas := slices.Concat(r.founders, r.members, r.TrustedAreas())
+	for _, area := range slices.Compact(slices.Sorted(slices.Values(areas))) {
 		if reply := r.replies[area]; reply != nil {
 			replies[area] = reply
 		} else {
@@ -86,7 +92,7 @@ func (r *Recovery) step(ctx context.Context, replies publish.Testimony) func() {
 	if highest >= r.Epoch {
 		err = r.RaiseEpoch(ctx, min(highest, r.Epoch+longestEpochJump))
 	} else if err = passSlots(ctx, r.Ledger, r.Host.Now()); err == nil {
-		err = r.Ledger.Recover(ctx, r.latest, replies, r.Host.Now)
+		err = r.Ledger.Recover(ctx, r.latest, replies, r.founders, r.Host.Now)
 	}
 	if err != nil {
 		r.Log.Warn("cannot reconcile the ledger", "error", err)

@@ -126,7 +126,7 @@ func (l *Leader) resume(r *run, work *publish.Work) {
 
 // restore continues from a checkpoint, if there is one that can be used.
 func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
-	if checkpoint == nil || r.followsOn() && checkpoint.BaseVersion != l.latest.Version.Number {
+	if checkpoint == nil || (r.followsOn() || l.outgrown(r.submittedGrid)) && checkpoint.BaseVersion != l.latest.Version.Number {
 		return false
 	}
 	negotiation, err := l.Method.Restore(checkpoint.Negotiation)

@@ -51,7 +51,7 @@ func joinRun(ctx context.Context, s store.Store, brief *pb.Brief) ([]*records.Re
 	if err != nil || joined {
 		return results, err
 	}
-	change := publish.Join(brief.Run)
+	change := publish.JoinAs(brief)
 	change.If = append(change.If, store.Absent(publish.InputsKey(brief.Run)))
 	change.Put = append(change.Put, store.Record(publish.InputsKey(brief.Run), &inputs))
 	if joined, err = s.Write(ctx, change); err == nil && !joined {

@@ -101,7 +101,7 @@ func (b *bench) lead() {
 	b.epoch++
 	var err error
 	b.machine, err = coordinator.Start(b.t.Context(), coordinator.Term{
-		Epoch: b.epoch, Host: b, Ledger: b.Ledger, Method: toy.Method(2),
+		Epoch: b.epoch, Host: b, Ledger: b.Ledger, Method: toy.Method(2), TrustedAreas: func() []string { return nil },
 		Send: func(area string, instruction *pb.Instruction) { b.sent = append(b.sent, letter{area, instruction}) },
 		Log:  slog.New(slog.NewTextHandler(b, &slog.HandlerOptions{Level: slog.LevelError})),
 

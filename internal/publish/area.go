@@ -17,6 +17,12 @@ const (
 	// preparedPrefix has the undecided plans. All of them follow the installed version: Prepare
 	// checks that, and installing the next version deletes them.
 	preparedPrefix = "prepared/"
+	// memberKey exists if the area took part in the last version that it installed. Every later one
+	// then needs its plan.
+	memberKey = "member"
+	// founderKey says the same before the first version: see JoinAs. It counts only while there is
+	// no shakenKey, which says that a restore may have made the coordinator forget its first run.
+	founderKey, shakenKey = "founder", "shaken"
 	// joinedPrefix has the runs whose outcome the area has yet to hear.
 	joinedPrefix = "joined/"
 	// leftPrefix has the last runs whose outcome it has heard.
@@ -34,6 +40,16 @@ func Scratch(run string) string { return "scratch/" + run + "/" }
 // already left the run: an order can arrive after the outcome.
 func Join(run string) store.Change {
 	return store.Change{If: []store.Condition{store.Absent(leftPrefix + run)}, Put: []store.Entry{{Key: joinedPrefix + run}}}
+}
+
+// JoinAs is Join for an area that has been given a brief. If no version exists yet, that makes it a
+// member: until there is one, every run has the areas of the first.
+func JoinAs(brief *pb.Brief) store.Change {
+	change := Join(brief.Run)
+	if brief.BaseVersion == 0 {
+		change.Put = append(change.Put, store.Entry{Key: founderKey})
+	}
+	return change
 }
 
 // Joined must be a condition of each later write for a run, or a late one would never be deleted.
@@ -90,20 +106,24 @@ type standing struct {
 	prepared  []string
 	joined    []string
 	restored  bool
+	member    bool
 }
 
 func (a Area) standing(ctx context.Context) (s standing, err error) {
+	var founder, shaken bool
 	err = store.Read(ctx, a.Store,
 		store.Count(installedKey, &s.installed), store.Has(store.RestoredKey, &s.restored),
+		store.Has(memberKey, &s.member), store.Has(founderKey, &founder), store.Has(shakenKey, &shaken),
 		store.Names(preparedPrefix, &s.prepared), store.Names(joinedPrefix, &s.joined))
+	s.member = s.member || s.installed == 0 && founder && !shaken
 	return s, err
 }
 
-// Latest returns the latest version's number. No version commits without this area's prepared
-// plan, so an area that holds none can answer alone. One that holds any has to ask.
+// Latest returns the latest version's number. No version commits without a member's prepared
+// plan, so a member that holds none can answer alone. Any other area has to ask.
 func (a Area) Latest(ctx context.Context) (uint64, error) {
 	s, err := a.standing(ctx)
-	if err != nil || len(s.prepared) == 0 {
+	if err != nil || s.member && len(s.prepared) == 0 {
 		return s.installed, err
 	}
 	decisions, err := a.catchUp(ctx, s)

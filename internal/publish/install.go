@@ -92,6 +92,11 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 	} else if plan != nil { // Only a restore of this area can have lost it.
 		change.Put = append(change.Put, store.Entry{Key: planKey(version.Number), Value: plan})
 	}
+	if version.Absent {
+		change.Delete = append(change.Delete, store.Key(memberKey))
+	} else if !version.Void {
+		change.Put = append(change.Put, store.Entry{Key: memberKey})
+	}
 	made.keepForVersion(&change, version.Number)
 	_, err = a.Store.Write(ctx, change)
 	return err

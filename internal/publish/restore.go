@@ -30,6 +30,7 @@ func (a Area) reconcile(ctx context.Context, s standing) error {
 	}
 	_, err = a.Store.Write(ctx, store.Change{
 		If:     []store.Condition{store.CounterAt(installedKey, decisions.LatestVersion)},
+		Put:    []store.Entry{{Key: shakenKey}},
 		Delete: []store.Span{store.Key(store.RestoredKey)},
 	})
 	return err
@@ -44,6 +45,9 @@ func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error
 	var prepared []*records.Prepared
 	err := store.Read(ctx, a.Store, store.Count(installedKey, &recollection.InstalledVersion),
 		store.Has(store.RestoredKey, &recollection.Restored), store.All(store.Under(preparedPrefix), &prepared))
+	if err == nil && recollection.InstalledVersion == 0 {
+		_, err = a.Store.Write(ctx, store.Change{Put: []store.Entry{{Key: shakenKey}}})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -68,20 +72,21 @@ func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error
 
 // Recover rebuilds the versions after `latest` in a ledger that was restored from a backup, from
 // every area's reply to a Recall. It removes the RestoredKey, unless the areas have more to tell.
-func (l Ledger) Recover(ctx context.Context, latest uint64, areas Testimony, now Clock) error {
+// The founders are the areas of the first run, if the backup knows them.
+func (l Ledger) Recover(ctx context.Context, latest uint64, areas Testimony, founders []string, now Clock) error {
 	newest, err := areas.newest(latest)
 	if err != nil {
 		return err
 	}
 	for n := latest; n < min(newest, latest+versionsPerMessage); n++ {
-		if err := l.recoverVersion(ctx, n+1, areas, now); err != nil {
+		if err := l.recoverVersion(ctx, n+1, areas, founders, now); err != nil {
 			return err
 		}
 	}
 	if newest > latest+versionsPerMessage {
 		return nil
 	}
-	if err := l.passDoubt(ctx, newest, areas.inDoubt(newest)); err != nil {
+	if err := l.passDoubt(ctx, newest, areas, founders); err != nil {
 		return err
 	}
 	if err := l.refuseOpenRuns(ctx, now); err != nil {
@@ -92,12 +97,12 @@ func (l Ledger) Recover(ctx context.Context, latest uint64, areas Testimony, now
 }
 
 // recoverVersion appends a version, and gives its run the outcome if the backup has it open.
-func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Testimony, now Clock) error {
+func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Testimony, founders []string, now Clock) error {
 	known, err := l.lastKnown(ctx, number-1)
 	if err != nil {
 		return err
 	}
-	base, err := areas.version(number, known)
+	base, err := areas.version(number, known, membersAfter(known, founders))
 	if err != nil {
 		return err
 	}
@@ -135,12 +140,21 @@ func (l Ledger) append(ctx context.Context, bases ...Base) error {
 // passDoubt moves the latest version past a number that a reader may have seen, but whose content
 // is unknown. The prepared plans cannot fill it, because their run may have been refused. So that
 // number is void, and the next repeats the last version that is known.
-func (l Ledger) passDoubt(ctx context.Context, latest uint64, doubt bool) error {
+func (l Ledger) passDoubt(ctx context.Context, latest uint64, areas Testimony, founders []string) error {
 	known, err := l.lastKnown(ctx, latest)
-	if err != nil || !doubt && known.Version.Number == latest {
+	if err != nil || !areas.inDoubt(latest, membersAfter(known, founders)) && known.Version.Number == latest {
 		return err
 	}
 	return l.append(ctx, void(latest+1), repeat(known, latest+2))
+}
+
+// membersAfter returns the areas without which no version could follow one. It is empty if the backup
+// is too old to say.
+func membersAfter(known Base, founders []string) []string {
+	if areas := known.Areas(); len(areas) > 0 {
+		return areas
+	}
+	return founders
 }
 
 func repeat(known Base, number uint64) Base {

@@ -16,8 +16,8 @@ import (
 // tell which, so a restored coordinator waits for the operators to settle it.
 var ErrContradiction = errors.New("the areas' recollections contradict each other")
 
-// Testimony has every area's reply to one Recall. No version commits without every area's plan, so
-// each version that one area reports can be checked against all the others.
+// Testimony has every area's reply to one Recall. No version commits without every member's plan, so
+// each version that one area reports can be checked against all of those.
 type Testimony map[string]*pb.Recollection
 
 func (t Testimony) areas() []string { return slices.Sorted(maps.Keys(t)) }
@@ -43,20 +43,38 @@ func (t Testimony) newest(after uint64) (uint64, error) {
 }
 
 // version returns the version with a number that `newest` has covered. The versions before it are
-// in the ledger, and `known` is the last of those that is not void.
-func (t Testimony) version(number uint64, known Base) (Base, error) {
+// in the ledger, and `known` is the last of those that is not void. `members` are from membersAfter.
+func (t Testimony) version(number uint64, known Base, members []string) (Base, error) {
 	areas := t.areas()
 	witness := areas[slices.IndexFunc(areas, func(area string) bool { return installed(t[area], number) != nil })]
 	claim := heading(installed(t[witness], number).Version)
 	var parts []*pb.Holding
+	var present []string
+	unaware := 0
+	unsure := 0 // areas that may have had a part, and cannot describe it
 	for _, area := range areas {
 		part, agrees := corroborate(t[area], claim, known.Version)
-		if !agrees {
+		member, absent := slices.Contains(members, area), part.GetVersion().GetAbsent()
+		switch {
+		case !agrees && !member && installed(t[area], number) == nil: // Only a member must know of it.
+			unaware++
+			continue
+		case agrees && absent && !(member && byVote(claim)):
+			continue
+		case !agrees || absent:
 			return Base{}, fmt.Errorf("%w: %s and %s differ on version %d", ErrContradiction, witness, area, number)
-		}
-		if part != nil {
+		case part != nil:
 			parts = append(parts, part)
 		}
+		if member || part != nil {
+			present = append(present, area)
+		}
+		if part == nil || len(part.Ties) != len(part.Version.Flows) { // Ties are stored with the plan.
+			unsure++
+		}
+	}
+	if len(members) == 0 && byVote(claim) && unaware > 0 && unaware == len(areas)-1 {
+		return Base{}, fmt.Errorf("%w: only %s knows of version %d", ErrContradiction, witness, number)
 	}
 	if claim.Void {
 		return void(number), nil
@@ -64,13 +82,13 @@ func (t Testimony) version(number uint64, known Base) (Base, error) {
 	if repeats(claim, known.Version) { // It took no vote, so some areas may have no part of it.
 		return repeat(known, number), nil
 	}
-	base, whole, err := assemble(claim, parts)
+	base, whole, err := assemble(claim, parts, present)
 	switch {
 	case err != nil:
 		return Base{}, fmt.Errorf("%w: version %d: %w", ErrContradiction, number, err)
 	case whole:
 		return base, nil
-	case len(areas)-describing(parts) < 2:
+	case unsure < 2:
 		return Base{}, fmt.Errorf("%w: the parts of version %d do not match its digest", ErrContradiction, number)
 	}
 	return void(number), nil // Both ends of a tie have lost their disks too.
@@ -94,7 +112,7 @@ func corroborate(memory *pb.Recollection, claim, known *pb.Version) (part *pb.Ho
 	if own := installed(memory, claim.Number); own != nil {
 		return own, proto.Equal(heading(own.Version), claim)
 	}
-	voted, committed := memory.InstalledVersion+1 == claim.Number, !claim.Void && claim.Key != nil && claim.Repeats == 0
+	voted, committed := memory.InstalledVersion+1 == claim.Number, byVote(claim)
 	for _, plan := range memory.Prepared {
 		if voted && committed && proto.Equal(plan.GetVersion().GetKey(), claim.Key) {
 			return plan, true
@@ -116,18 +134,11 @@ func repeats(claim, known *pb.Version) bool {
 	return claim.Repeats == known.Number && proto.Equal(claim.Key, known.Key)
 }
 
-// describing counts the parts that still describe their ties, which are stored with the plan.
-func describing(parts []*pb.Holding) (n int) {
-	for _, part := range parts {
-		if len(part.Ties) == len(part.Version.Flows) {
-			n++
-		}
-	}
-	return n
-}
+// byVote tells a version that a run committed from one that a recovery made.
+func byVote(claim *pb.Version) bool { return !claim.Void && claim.Key != nil && claim.Repeats == 0 }
 
 // assemble joins the areas' parts of a version. The digest in its key proves the flows whole.
-func assemble(claim *pb.Version, parts []*pb.Holding) (base Base, whole bool, err error) {
+func assemble(claim *pb.Version, parts []*pb.Holding, areas []string) (base Base, whole bool, err error) {
 	flows, ties := map[string]*pb.Flow{}, map[string]*pb.Tie{}
 	for _, part := range parts {
 		if err := errors.Join(merge(flows, part.Version.Flows, (*pb.Flow).GetTie), merge(ties, part.Ties, (*pb.Tie).GetName)); err != nil {
@@ -138,8 +149,10 @@ func assemble(claim *pb.Version, parts []*pb.Holding) (base Base, whole bool, er
 	for _, name := range slices.Sorted(maps.Keys(flows)) {
 		if version.Flows = append(version.Flows, flows[name]); ties[name] != nil {
 			grid.Ties = append(grid.Ties, ties[name])
+			areas = append(areas, ties[name].FromArea, ties[name].ToArea)
 		}
 	}
+	grid.Areas = slices.Compact(slices.Sorted(slices.Values(areas)))
 	proven := len(flows) == 0 // Only a repeat of version 0 has no key.
 	if claim.Key != nil {
 		proven = Digest(version.Flows) == claim.Key.Digest
@@ -160,10 +173,11 @@ func merge[M proto.Message](byTie map[string]M, more []M, tieOf func(M) string) 
 }
 
 // inDoubt reports whether the lost coordinator may have committed one version more than any area
-// has installed: that is, whether every area may have prepared a plan for it.
-func (t Testimony) inDoubt(newest uint64) bool {
-	areas := slices.Collect(maps.Values(t))
-	prepared := func(area *pb.Recollection) bool { return area.InstalledVersion == newest && len(area.Prepared) > 0 }
-	return slices.ContainsFunc(areas, prepared) &&
-		!slices.ContainsFunc(areas, func(area *pb.Recollection) bool { return !prepared(area) && !area.Restored })
+// has installed: that is, whether every member may have prepared a plan for it.
+func (t Testimony) inDoubt(newest uint64, members []string) bool {
+	prepared := func(area string) bool {
+		return t[area].GetInstalledVersion() == newest && len(t[area].GetPrepared()) > 0
+	}
+	return slices.ContainsFunc(t.areas(), prepared) &&
+		!slices.ContainsFunc(members, func(area string) bool { return t[area] != nil && !prepared(area) && !t[area].Restored })
 }

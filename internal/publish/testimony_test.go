@@ -20,6 +20,7 @@ func TestHonestAreasDoNotContradictEachOther(t *testing.T) {
 	}
 	voted := &pb.Recollection{InstalledVersion: 1, Prepared: []*pb.Holding{{Version: &pb.Version{Key: second.Key, Flows: flows}, Ties: ties}}}
 	mayHaveVoted := &pb.Recollection{InstalledVersion: 1, Prepared: []*pb.Holding{{}}}
+	members := []string{"a", "b"}
 	givenUp := void(2).Version
 
 	for name, c := range map[string]struct {
@@ -27,22 +28,28 @@ func TestHonestAreasDoNotContradictEachOther(t *testing.T) {
 		want  *pb.Version
 	}{
 		"one has not heard the decision":     {Testimony{"a": has(second, ties), "b": voted}, second},
+		"a newcomer has heard nothing":       {Testimony{"a": has(second, ties), "b": voted, "c": {}}, second},
 		"one has been restored":              {Testimony{"a": has(second, ties), "b": {Restored: true}}, second},
 		"one has forgotten its vote":         {Testimony{"a": has(second, ties), "b": mayHaveVoted}, second},
 		"one has lost its plan":              {Testimony{"a": has(second, ties), "b": has(second, nil)}, second},
 		"both ends have lost their plans":    {Testimony{"a": has(second, nil), "b": has(second, nil)}, givenUp},
 		"one has not heard of a void number": {Testimony{"a": has(givenUp, nil), "b": voted}, givenUp},
 	} {
-		if got, err := c.areas.version(2, Base{Version: first}); err != nil || !proto.Equal(got.Version, c.want) {
+		if got, err := c.areas.version(2, Base{Version: first}, members); err != nil || !proto.Equal(got.Version, c.want) {
 			t.Errorf("%s: got %v, %v", name, got.Version, err)
 		}
 	}
 
+	invented := Testimony{"a": has(first, ties), "b": {}, "c": {}}
+	if _, err := invented.version(1, Base{Version: &pb.Version{}}, nil); !errors.Is(err, ErrContradiction) {
+		t.Errorf("a first version on one area's word, when the backup knows no members: got %v", err)
+	}
+
 	afterVoid := Testimony{"a": has(again, ties), "b": voted}
-	if got, err := afterVoid.version(3, Base{Version: first}); err != nil || !proto.Equal(got.Version, again) {
+	if got, err := afterVoid.version(3, Base{Version: first}, members); err != nil || !proto.Equal(got.Version, again) {
 		t.Errorf("one has not heard of a repeat: got %v, %v", got.Version, err)
 	}
-	if _, err := afterVoid.version(3, Base{Version: second}); !errors.Is(err, ErrContradiction) {
+	if _, err := afterVoid.version(3, Base{Version: second}, members); !errors.Is(err, ErrContradiction) {
 		t.Errorf("a repeat that would undo version 2: got %v", err)
 	}
 }

@@ -29,6 +29,18 @@ type Base struct {
 	Basis   *records.Basis
 }
 
+// Areas returns those that took part in the version.
+func (b Base) Areas() []string { return b.Basis.GetGrid().GetAreas() }
+
+// LatestBase reads the latest version.
+func (l Ledger) LatestBase(ctx context.Context) (Base, error) {
+	number, err := l.Latest(ctx)
+	if err != nil {
+		return Base{}, err
+	}
+	return l.Base(ctx, number)
+}
+
 // Latest reads the latest version's number.
 func (l Ledger) Latest(ctx context.Context) (number uint64, err error) {
 	err = store.Read(ctx, l.Store, store.Count(latestKey, &number))
@@ -69,7 +81,7 @@ func readSchedule(ctx context.Context, s store.Store, number uint64) (*pb.Schedu
 		return nil, fmt.Errorf("version %d: %w: its number was given up when the coordinator was restored", number, ErrNotFound)
 	}
 	period := time.Duration(version.Key.GetPeriodMs()) * time.Millisecond
-	return &pb.Schedule{Version: number, Flows: version.Flows, Start: StartOf(version.Key), PeriodMinutes: period.Minutes()}, nil
+	return &pb.Schedule{Version: number, Flows: version.Flows, Start: StartOf(version.Key), PeriodMinutes: period.Minutes(), Absent: version.Absent}, nil
 }
 
 // Decisions answers an area's inquiry.
@@ -91,6 +103,7 @@ func (l Ledger) Decisions(ctx context.Context, area string, inquiry *pb.Inquiry)
 	decisions := &pb.Decisions{LatestVersion: agenda.LatestVersion, OpenRuns: agenda.OpenRuns}
 	for _, base := range bases {
 		base.Version.Flows = FlowsOn(TiesOf(area, base.Basis.GetGrid()), base.Version.Flows)
+		base.Version.Absent = !base.Version.Void && !slices.Contains(base.Areas(), area)
 		decisions.Versions = append(decisions.Versions, base.Version)
 	}
 	isOpen := func(id string) bool { return slices.Contains(agenda.OpenRuns, id) }

@@ -50,7 +50,7 @@ func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*et
 	evidence.Previous, evidence.Latest = evidence.Latest, survey
 	plan, err := rejoin.Decide(*evidence)
 	if err != nil {
-		return nil, r.wait(err, "failed_calls", failedCalls)
+		return nil, r.wait(err, "failed_calls", fmt.Sprint(failedCalls))
 	}
 	image, err := r.obtain(ctx, plan, own)
 	if err != nil {

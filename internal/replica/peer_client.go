@@ -21,12 +21,12 @@ const peerPatience = 5 * time.Second
 
 // peers calls the peer ports of a node's group.
 type peers struct {
-	group  disk.Group
-	client *http.Client
+	group disk.Group
+	route route
 }
 
 func newPeers(node *config.Node) peers {
-	return peers{group: groupOf(node), client: &http.Client{Transport: newRoute(node, peerPatience)}}
+	return peers{group: groupOf(node), route: newRoute(node, peerPatience)}
 }
 
 func (p peers) all() []string {
@@ -83,9 +83,9 @@ func (p peers) post(ctx context.Context, member, path string) (io.ReadCloser, er
 	if err != nil {
 		return nil, err
 	}
-	response, err := p.client.Do(request)
+	response, err := p.route.RoundTrip(request)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("calling %s: %w", member, err)
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()

@@ -24,7 +24,7 @@ var plantedBugs = []struct {
 	},
 	{
 		"an area in doubt gives a stale read", "publish/area.go",
-		"if err != nil || len(s.prepared) == 0 {", "if err != nil || len(s.prepared) >= 0 {", wholeVersions,
+		"s.member && len(s.prepared) == 0 {", "s.member && len(s.prepared) >= 0 {", wholeVersions,
 	},
 	{
 		"an area votes before its plan is durable", "publish/area.go",

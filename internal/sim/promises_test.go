@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -57,6 +58,8 @@ type promises struct {
 	// runOfSlot and slotRuns are what has reached the coordinator's disk: starts, and outcomes.
 	runOfSlot map[time.Time]string
 	slotRuns  []*pb.Run
+	// founders are the areas that the world began with.
+	founders map[string]bool
 }
 
 type (
@@ -76,8 +79,8 @@ func newPromises(w *world) promises {
 	return promises{
 		world: w, flows: map[versionTie][]float64{}, runOfKey: map[string]string{}, outcomes: map[string]*pb.Run{},
 		deadlines: map[string]time.Time{}, sealed: map[string]time.Time{}, tasks: map[roundName]*pb.Task{},
-		obeyed: map[string]uint64{}, revisions: map[areaRun]string{}, confirmed: map[string]bool{},
 		runOfSlot: map[time.Time]string{},
+		obeyed: map[string]uint64{}, revisions: map[areaRun]string{}, confirmed: map[string]bool{}, founders: map[string]bool{},
 	}
 }
 
@@ -207,8 +210,9 @@ func (p *promises) audit(submissions []*submission) {
 			p.broken("liveness", "%q does not know the latest version: %v", g.area, err)
 		}
 	}
+	members := maps.Clone(p.founders)
 	for version := uint64(1); version <= p.newestSeen; version++ {
-		p.auditVersion(version)
+		p.auditVersion(version, members)
 	}
 	for _, s := range submissions {
 		switch run := s.run; {
@@ -217,6 +221,9 @@ func (p *promises) audit(submissions []*submission) {
 			p.auditPast(run)
 		case run.GetOutcome() == pb.Run_OUTCOME_EVALUATED:
 			for _, g := range w.areas {
+				if !p.founders[g.area] && !tiedIn(g.area, run.Flows) { // It had yet to join.
+					continue
+				}
 				of := &pb.GetPlanRequest_WhatIfRun{WhatIfRun: run.Id}
 				p.auditPlan(g, &pb.GetPlanRequest{Of: of}, run.Flows, amnesia(g) || amnesia(w.coordinator))
 			}
@@ -224,7 +231,7 @@ func (p *promises) audit(submissions []*submission) {
 	}
 }
 
-func (p *promises) auditVersion(version uint64) {
+func (p *promises) auditVersion(version uint64, members map[string]bool) {
 	w := p.world
 	whole, err := w.schedule(w.coordinator, version)
 	void := errors.Is(err, publish.ErrNotFound) && amnesia(w.coordinator)
@@ -240,6 +247,13 @@ func (p *promises) auditVersion(version uint64) {
 		if g == w.coordinator || len(whole.Flows) == 0 { // It repeats version 0.
 			continue
 		}
+		if !tiedIn(g.area, whole.Flows) { // It had yet to join.
+			if !schedule.Absent || members[g.area] {
+				p.broken(allOrNone, "version %d leaves %s out, which has %v", version, g.area, schedule)
+			}
+			continue
+		}
+		members[g.area] = true
 		plan := p.auditPlan(g, &pb.GetPlanRequest{Of: &pb.GetPlanRequest_Version{Version: version}}, whole.Flows, amnesia(g))
 		if plan == nil {
 			continue
@@ -252,6 +266,10 @@ func (p *promises) auditVersion(version uint64) {
 			p.broken(inTime, "version %d has the plan of %v", version, run)
 		}
 	}
+}
+
+func tiedIn(area string, flows []*pb.Flow) bool {
+	return slices.ContainsFunc(flows, func(flow *pb.Flow) bool { return strings.Contains(flow.Tie, area) })
 }
 
 func (p *promises) auditPlan(g *group, request *pb.GetPlanRequest, agreed []*pb.Flow, mayBeLost bool) *toy.Plan {

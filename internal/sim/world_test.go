@@ -90,6 +90,7 @@ func newWorld(seed uint64, method coordinator.Method, areas ...string) *world {
 	w.promises = newPromises(w)
 	for _, area := range areas {
 		w.areas = append(w.areas, &group{area: area})
+		w.promises.founders[area] = true
 	}
 	for _, g := range w.groups() {
 		w.elect(g, 0)
@@ -194,7 +195,7 @@ func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 		Send: func(area string, instruction *pb.Instruction) {
 			w.send(step{leader: l, area: area, instruction: instruction})
 		},
-		TrustedAreas: w.areaNames(),
+		TrustedAreas: w.areaNames,
 		Resign:       func() { w.kill(l) },
 		RaiseEpoch: func(_ context.Context, above uint64) error {
 			err := fenced.reach()

@@ -68,7 +68,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	s := &session{ctx: ctx, loop: machine.NewLoop(ctx), streams: map[string][]*stream{}, epoch: term.Epoch, contacts: map[string]contact{}}
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
 		Epoch: term.Epoch, Host: s.loop, Ledger: publish.Ledger{Store: archive.Behind(term, b.node)}, Method: b.method, Limits: b.limits, Send: s.send, Random: rand.Uint64,
-		Log: b.log.With("epoch", term.Epoch), TrustedAreas: b.trusted(), RaiseEpoch: term.RaiseEpoch, Resign: resign,
+		Log: b.log.With("epoch", term.Epoch), TrustedAreas: b.trusted, RaiseEpoch: term.RaiseEpoch, Resign: resign,
 		Decided: observe, Missed: missedSlots.Inc,
 	})
 	if err != nil {

@@ -45,15 +45,25 @@ def save_run(access: Access, run: Run, out: Path) -> None:
     if run.version:
         save_version(access, schedule, access.areas, out)
     else:
-        plans = ask_gateways(access, access.areas, lambda g, _: g.what_if_plan(run.id))
+        took_part = [area for area in access.areas if area in run.progress.solves]
+        plans = ask_gateways(access, took_part, lambda g, _: g.what_if_plan(run.id))
         _write(out, None, schedule, plans)
 
 
 def save_version(access: Access, schedule: Schedule, areas: list[str], out: Path) -> None:
     """Writes a result folder with these areas' plans. Version 0 has none."""
+
+    def plan_if_any(gateway: Gateway, _: str) -> bytes | None:
+        try:
+            return gateway.plan(schedule.version)
+        except BadRequestError:
+            if gateway.schedule(schedule.version).absent:
+                return None
+            raise
+
     asked = areas if schedule.version else []
-    plans = ask_gateways(access, asked, lambda gateway, _: gateway.plan(schedule.version))
-    _write(out, schedule.version, schedule, plans)
+    plans = ask_gateways(access, asked, plan_if_any)
+    _write(out, schedule.version, schedule, {area: p for area, p in plans.items() if p})
 
 
 def failures(access: Access, run: Run) -> dict[str, str]:

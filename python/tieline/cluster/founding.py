@@ -5,7 +5,7 @@ import secrets
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from pathlib import Path
 
 from tieline import files
@@ -29,12 +29,34 @@ def found(folder: Path, settings: Settings, areas: list[str], solvers: dict[str,
             shutil.rmtree(made, ignore_errors=True)
         if made.exists():
             raise BadRequestError(f"--dir: {made} is in the way, and belongs to no cluster")
-    files.write_json(unfinished, {"up": asdict(settings), "areas": areas, "host": cluster.host})
+    _save(cluster, unfinished)
     coordination = _found_party(cluster, None)
-    found_areas(cluster, areas, solvers)
+    _found_areas(cluster, areas, solvers)
     _enrol(cluster, coordination, None, "")
     unfinished.rename(folder / "settings.json")
     return cluster
+
+
+def extend(old: Cluster, areas: list[str], solvers: dict[str, str]) -> Cluster:
+    """Founds more areas, whether or not the others are running, and starts none of their nodes."""
+    cluster = replace(old, areas=[*old.areas, *areas])
+    coordination = Party(cluster.organisation(None))
+    for area in areas:  # An earlier attempt may have been interrupted.
+        nodes = [node.folder for node in cluster.nodes if node.area == area]
+        for made in (cluster.organisation(area), *nodes):
+            shutil.rmtree(made, ignore_errors=True)
+        if coordination.trust.partner(area):
+            coordination.expel(area)
+    _found_areas(cluster, areas, solvers)
+    for replica in cluster.replicas(None):
+        coordination.trust.write(replica.folder)
+    _save(cluster, cluster.folder / "settings.json")
+    return cluster
+
+
+def _save(cluster: Cluster, path: Path) -> None:
+    settings = {"up": asdict(cluster.settings), "areas": cluster.areas, "host": cluster.host}
+    files.write_json(path, settings)
 
 
 def _own_address() -> str:
@@ -46,9 +68,8 @@ def _own_address() -> str:
     return "127." + ".".join(str(1 + secrets.randbelow(254)) for _ in range(3))
 
 
-def found_areas(cluster: Cluster, areas: list[str], solvers: dict[str, str]) -> None:
-    """Founds each area's party, has it and the coordination service admit each other, and enrols
-    its nodes. A coordinator that is running has still to be told."""
+def _found_areas(cluster: Cluster, areas: list[str], solvers: dict[str, str]) -> None:
+    """Founds their parties, exchanges cards with the coordination service, and enrols nodes."""
     coordination = Party(cluster.organisation(None))
     parties = {area: _found_party(cluster, area) for area in areas}
     for party in parties.values():
@@ -86,7 +107,7 @@ def _settings(cluster: Cluster, node: Node, solver: str) -> dict[str, object]:
         settings["page"] = {"listen": node.page, "url": f"http://{node.page}"}
     if node.role != "worker":
         archive = {"dir": os.path.relpath(cluster.archive(node.area), node.folder)}
-        return settings | {"listen": {"api": node.api, "peer": node.peer}, "archive": archive}
+        return settings | {"archive": archive}
     floors_s = cluster.settings.solve_floor_s
     floor_s = floors_s.get(node.area or "", floors_s.get("", 0.0))
     settings["beacon"] = os.path.relpath(cluster.folder / "beacon", node.folder)

@@ -39,6 +39,10 @@ def up(folder: Path, settings: Settings) -> Cluster:
         else:
             cluster = _reopen(folder, settings)
             revision = loading.changed_study(cluster)
+            if revision and (added := revision.areas_new_to(cluster)):
+                from tieline.cluster.founding import extend
+
+                cluster = extend(cluster, added, revision.study.own_solvers)
         launch = _Launch(cluster)
         if revision:
             launch.wait_out(Survey.leaderless)

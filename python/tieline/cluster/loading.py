@@ -29,6 +29,7 @@ log = logging.getLogger(__name__)
 class _Loaded:
     study: str = ""
     scenarios: dict[str, str] = field(default_factory=dict)
+    ties: list[str] = field(default_factory=list)
 
     @classmethod
     def read(cls, cluster: Cluster) -> _Loaded:
@@ -54,6 +55,9 @@ class Revision:
 
         return cls(_digest(folder, scenario), load_study(folder, scenario))
 
+    def areas_new_to(self, cluster: Cluster) -> list[str]:
+        return [area for area in self.study.grid.areas if area not in cluster.areas]
+
 
 def changed_study(cluster: Cluster) -> Revision | None:
     """The study, unless it is loaded and its files are unchanged or gone."""
@@ -61,19 +65,27 @@ def changed_study(cluster: Cluster) -> Revision | None:
     if loaded.study and (not (folder / "grid.json").exists() or _digest(folder) == loaded.study):
         return None
     revision = Revision.read(folder)
-    if sorted(revision.study.grid.areas) != sorted(cluster.areas):
-        raise BadRequestError(f"{folder / 'grid.json'}: areas: differ from this cluster's")
+    for area in set(cluster.areas) - set(revision.study.grid.areas):
+        raise BadRequestError(f"{folder / 'grid.json'}: areas: lacks this cluster's {area}")
     return revision
 
 
 def load_revision(cluster: Cluster, revision: Revision) -> None:
     """Loads the study's own files. Each scenario is then due to be loaded again."""
+    for area in revision.areas_new_to(cluster):
+        raise BadRequestError(f"grid.json: areas: {area} is new: run `tieline up` to start it")
+    ties = list(revision.study.grid.ties)
     with files.locked(cluster.folder / ".load.lock"):
+        # The grid goes first, because the coordinator may refuse it. But no run may meet a new tie
+        # before the areas at its ends know of it.
+        loaded = _Loaded.read(cluster)
+        if areas_first := loaded.study and not set(ties) <= set(loaded.ties):
+            _load_areas(cluster, revision.study.area_json)
         with Coordinator(cluster.endpoint()) as coordinator:
-            # The grid goes first, because the coordinator may refuse it.
             coordinator.load_grid(revision.study.grid.message())
-        _load_areas(cluster, revision.study.area_json)
-        _Loaded(revision.digest).write(cluster)
+        if not areas_first:
+            _load_areas(cluster, revision.study.area_json)
+        _Loaded(revision.digest, ties=ties).write(cluster)
 
 
 def load_scenarios(cluster: Cluster) -> None:

@@ -88,12 +88,16 @@ def _node_config(grant: Grant, trust: Trust) -> dict[str, object]:
     if grant.role == "worker":
         return {"tls": tls | {"ca": "ca.pem"}}
     (own,) = (replica for replica in trust.own.replicas if replica.name == grant.name)
-    api_port, peer_port = (address.rpartition(":")[2] for address in (own.api, own.peer))
     return {
         "name": grant.name,
         "role": grant.role,
         **({"area": trust.own.area} if trust.own.area else {}),
         "data_dir": "data",
-        "listen": {"api": f":{api_port}", "peer": f":{peer_port}"},
+        "listen": {"api": _bound(own.api), "peer": _bound(own.peer)},
         "tls": tls,
     }
+
+
+def _bound(address: str) -> str:
+    """Every interface, as the host's name may be a router's. Loopback stays loopback."""
+    return address if address.startswith("127.") else ":" + address.rpartition(":")[2]

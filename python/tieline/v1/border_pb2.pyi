@@ -748,11 +748,14 @@ class Version(_message.Message):
     FLOWS_FIELD_NUMBER: _builtins.int
     VOID_FIELD_NUMBER: _builtins.int
     REPEATS_FIELD_NUMBER: _builtins.int
+    ABSENT_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     void: _builtins.bool
     """The number may have been used before the coordinator was restored. It has no content."""
     repeats: _builtins.int
     """The earlier version whose flows and plans this one has, after a void one."""
+    absent: _builtins.bool
+    """The area had no part in this version, because it had yet to join."""
     @_builtins.property
     def key(self) -> Global___PlanKey: ...
     @_builtins.property
@@ -765,10 +768,11 @@ class Version(_message.Message):
         flows: _abc.Iterable[Global___Flow] | None = ...,
         void: _builtins.bool = ...,
         repeats: _builtins.int = ...,
+        absent: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "key", b"key", "number", b"number", "repeats", b"repeats", "void", b"void"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "key", b"key", "number", b"number", "repeats", b"repeats", "void", b"void"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -777,7 +781,7 @@ Global___Version: _TypeAlias = Version  # noqa: Y015
 @_typing.final
 class Recall(_message.Message):
     """Recall asks, for a coordinator restored from a backup, what the area has after a version.
-    It changes nothing, so it is answered in any epoch.
+    It can do no harm, so it is answered in any epoch.
     """
 
     DESCRIPTOR: _descriptor.Descriptor

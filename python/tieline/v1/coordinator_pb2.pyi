@@ -72,8 +72,11 @@ class Schedule(_message.Message):
     FLOWS_FIELD_NUMBER: _builtins.int
     START_FIELD_NUMBER: _builtins.int
     PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
+    ABSENT_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     period_minutes: _builtins.float
+    absent: _builtins.bool
+    """At a gateway: the area had yet to join, and has no plan for this version."""
     @_builtins.property
     def flows(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Flow]: ...
     @_builtins.property
@@ -87,10 +90,11 @@ class Schedule(_message.Message):
         flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
         start: _timestamp_pb2.Timestamp | None = ...,
         period_minutes: _builtins.float = ...,
+        absent: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "period_minutes", b"period_minutes", "start", b"start", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "period_minutes", b"period_minutes", "start", b"start", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1549,7 +1549,9 @@ type Version struct {
 	// The number may have been used before the coordinator was restored. It has no content.
 	Void bool `protobuf:"varint,4,opt,name=void,proto3" json:"void,omitempty"`
 	// The earlier version whose flows and plans this one has, after a void one.
-	Repeats       uint64 `protobuf:"varint,5,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	Repeats uint64 `protobuf:"varint,5,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	// The area had no part in this version, because it had yet to join.
+	Absent        bool `protobuf:"varint,6,opt,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1619,8 +1621,15 @@ func (x *Version) GetRepeats() uint64 {
 	return 0
 }
 
+func (x *Version) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
+}
+
 // Recall asks, for a coordinator restored from a backup, what the area has after a version.
-// It changes nothing, so it is answered in any epoch.
+// It can do no harm, so it is answered in any epoch.
 type Recall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AfterVersion  uint64                 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
@@ -1985,13 +1994,14 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\topen_runs\x18\x04 \x03(\tR\bopenRuns\x1aM\n" +
 	"\x06Ending\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x121\n" +
-	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\x9e\x01\n" +
+	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xb6\x01\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x12\n" +
 	"\x04void\x18\x04 \x01(\bR\x04void\x12\x18\n" +
-	"\arepeats\x18\x05 \x01(\x04R\arepeats\"-\n" +
+	"\arepeats\x18\x05 \x01(\x04R\arepeats\x12\x16\n" +
+	"\x06absent\x18\x06 \x01(\bR\x06absent\"-\n" +
 	"\x06Recall\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xe0\x01\n" +
 	"\fRecollection\x12#\n" +

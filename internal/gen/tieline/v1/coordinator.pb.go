@@ -399,6 +399,8 @@ type Schedule struct {
 	// When period 0 begins. Unset in a study without times.
 	Start         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	PeriodMinutes float64                `protobuf:"fixed64,4,opt,name=period_minutes,json=periodMinutes,proto3" json:"period_minutes,omitempty"`
+	// At a gateway: the area had yet to join, and has no plan for this version.
+	Absent        bool `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *Schedule) GetPeriodMinutes() float64 {
 		return x.PeriodMinutes
 	}
 	return 0
+}
+
+func (x *Schedule) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
 }
 
 // Progress is where an unfinished run stands.
@@ -1882,12 +1891,13 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
 	"\x05areas\x18\x03 \x03(\tR\x05areas\x12#\n" +
 	"\x04ties\x18\x04 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x120\n" +
-	"\x05start\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\"\xa5\x01\n" +
+	"\x05start\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\"\xbd\x01\n" +
 	"\bSchedule\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
-	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\"\xf3\x04\n" +
+	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\x12\x16\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absent\"\xf3\x04\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +
