@@ -75,6 +75,7 @@ func Serve(ctx context.Context, node *config.Node, method coordinator.Method, lo
 		defer stop()
 		served <- server.Serve(node.Credentials.Listener(listener))
 	}()
+	go notify(ctx, r.Ready)
 	log.Info("serving", "api", node.Listen.API)
 	s.Run(ctx)
 
