@@ -147,7 +147,7 @@ func TestAnAreaOutsideTheGridDoesNotHideAVersionInDoubt(t *testing.T) {
 }
 
 func TestSchedulesWithANewArea(t *testing.T) {
-	simulateAll(t, *schedules/5, func(s *schedule) {
+	simulateAll(t, *schedules/5, simulate, func(s *schedule) {
 		yonder := s.admit("yonder")
 		s.aftermath = s.now + 2*storm // No run need wait for its faults to end, but the audit must.
 		s.sometime(storm/3, func() {

@@ -80,7 +80,7 @@ func newPromises(w *world) promises {
 		world: w, flows: map[versionTie][]float64{}, runOfKey: map[string]string{}, outcomes: map[string]*pb.Run{},
 		deadlines: map[string]time.Time{}, sealed: map[string]time.Time{}, tasks: map[roundName]*pb.Task{},
 		runOfSlot: map[time.Time]string{},
-		obeyed: map[string]uint64{}, revisions: map[areaRun]string{}, confirmed: map[string]bool{}, founders: map[string]bool{},
+		obeyed:    map[string]uint64{}, revisions: map[areaRun]string{}, confirmed: map[string]bool{}, founders: map[string]bool{},
 	}
 }
 

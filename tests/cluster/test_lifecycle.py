@@ -7,8 +7,10 @@ from pathlib import Path
 
 import psutil
 from tieline.cluster import processes
+from tieline.generate import Settings, generate
 
 from tests.cluster.rig import BASIN, NORTH, Rig, write_json
+from tests.deploy.parties import cut_down
 from tests.waiting import eventually
 
 
@@ -72,3 +74,19 @@ def test_floors_workers_and_a_reloaded_study(tmp_path: Path) -> None:
         report = rig.run("--scenario", "new", "--out", out).json()
         rig.assert_valid(out)
         assert report["seconds"] >= floor_s * report["solves"][BASIN] / 2
+
+
+def test_up_starts_an_area_that_the_study_has_gained(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    generate(whole := tmp_path / "whole", Settings(3, (5, 8), ties=3, periods=6))
+    shutil.rmtree(rig.study)
+    cut_down(whole, [NORTH, BASIN], most_ties=1).rename(rig.study)
+    with rig.running():
+        rig.commit()
+        before = rig.pids()
+        shutil.copytree(whole, rig.study, dirs_exist_ok=True)
+        rig("load").assert_bad_input("corran-coast is new", "tieline up")
+        rig.up()
+        assert before.items() < rig.pids().items()
+        assert rig.commit() == 2
+        assert rig("schedule", "--version", 1, "--out", rig.new_result()).status == 0

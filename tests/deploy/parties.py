@@ -23,7 +23,7 @@ from tieline.party.party import Party, replica_name
 from tieline.v1.coordinator_pb2 import Run
 from typer.testing import CliRunner
 
-from tests.cluster.rig import DEADLINE_S
+from tests.cluster.rig import DEADLINE_S, write_json
 from tests.waiting import eventually
 
 
@@ -36,6 +36,20 @@ def tieline(*arguments: object, status: int | None = 0) -> Any:
 
 def new_host() -> str:
     return "127." + ".".join(str(1 + secrets.randbelow(254)) for _ in range(3))
+
+
+def cut_down(study: Path, areas: list[str], most_ties: int) -> Path:
+    """The study as it was before the other areas and ties were added."""
+    smaller = study.with_name(f"study-{most_ties}")
+    shutil.copytree(study, smaller, dirs_exist_ok=True, ignore=shutil.ignore_patterns("scenarios"))
+    grid = json.loads((study / "grid.json").read_bytes())
+    ties = [(name, t) for name, t in grid["ties"].items() if {t["from"], t["to"]} <= set(areas)]
+    assert len(ties) >= most_ties
+    write_json(smaller / "grid.json", grid | {"areas": areas, "ties": dict(ties[:most_ties])})
+    for file in (smaller / "areas").iterdir():
+        if file.stem not in areas:
+            file.unlink()
+    return smaller
 
 
 @dataclass

@@ -1,6 +1,5 @@
 """The procedures of docs/runbook.md, on real processes, while runs are in flight."""
 
-import json
 import os
 import shutil
 import subprocess
@@ -17,8 +16,8 @@ from tieline.client.trust import Trust
 from tieline.generate import Settings, generate
 from tieline.study import Result, load_study
 
-from tests.cluster.rig import DEADLINE_S, write_json
-from tests.deploy.parties import Organisation, new_host, stream_of_runs
+from tests.cluster.rig import DEADLINE_S
+from tests.deploy.parties import Organisation, cut_down, new_host, stream_of_runs
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.xdist_group("runbook")  # They share one service.
@@ -71,16 +70,6 @@ def service(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Service]:
             party.open_for_business()
             party.load(cut_down(study, areas[:2], most_ties=1))
         yield service
-
-
-def cut_down(study: Path, areas: list[str], most_ties: int) -> Path:
-    smaller = study.with_name(f"study-{most_ties}")
-    shutil.copytree(study, smaller, dirs_exist_ok=True)
-    grid = json.loads((study / "grid.json").read_bytes())
-    ties = [(name, t) for name, t in grid["ties"].items() if {t["from"], t["to"]} <= set(areas)]
-    assert len(ties) >= most_ties
-    write_json(smaller / "grid.json", grid | {"areas": areas, "ties": dict(ties[:most_ties])})
-    return smaller
 
 
 def test_a_revoked_worker_is_cut_off_and_its_replacement_carries_on(service: Service) -> None:

@@ -1,6 +1,6 @@
 """Lay out a fault run's cluster for separate machines, dealing its nodes to them in turn.
 
-`tieline up` makes the files. This changes their addresses, and reissues the replicas' certificates.
+`tieline up` makes the files. This moves the replicas, and enrols every node again.
 """
 
 import argparse
@@ -11,8 +11,7 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-from cryptography import x509
-from cryptography.hazmat.primitives import serialization
+from tieline.party.party import Party
 
 FIRST_PORT = 7400
 
@@ -35,50 +34,29 @@ def found_locally(folder: Path, seed: int) -> None:
         subprocess.run(["tieline", "down", "--dir", cluster], check=True)
 
 
-def reissue(path: Path, authority_key: Path, host: str) -> None:
-    old = x509.load_pem_x509_certificate(path.read_bytes())
-    builder = x509.CertificateBuilder(
-        old.issuer,
-        old.subject,
-        old.public_key(),
-        x509.random_serial_number(),
-        old.not_valid_before_utc,
-        old.not_valid_after_utc,
-    )
-    for extension in old.extensions:
-        value = extension.value
-        if isinstance(value, x509.SubjectAlternativeName):
-            value = x509.SubjectAlternativeName([*value, x509.DNSName(host)])
-        builder = builder.add_extension(value, extension.critical)
-    key: Any = serialization.load_pem_private_key(authority_key.read_bytes(), password=None)
-    algorithm: Any = old.signature_hash_algorithm
-    path.write_bytes(builder.sign(key, algorithm).public_bytes(serialization.Encoding.PEM))
-
-
 def spread(cluster: Path, hosts: list[str], data_root: Path) -> None:
     nodes = read(cluster / "cluster.json")["nodes"]
     nodes.sort(key=lambda node: node["role"] == "worker")
-    ports = itertools.count(FIRST_PORT)
-    moved: dict[str, str] = {}
+    parties = {
+        area: Party(cluster / "credentials" / (f"areas/{area}" if area else "coordination"))
+        for area in {node["area"] for node in nodes}
+    }
+    ports = itertools.count(FIRST_PORT, 2)
     for node, host in zip(nodes, itertools.cycle(hosts)):
-        path = Path(node["config"])
-        shutil.rmtree(node["data_dir"])
         with (cluster / f"{host}.nodes").open("a") as listing:
             print(node["name"], file=listing)
-        if node["role"] == "worker":
-            continue
-        config = read(path)
-        for purpose, address in config["listen"].items():
-            port = next(ports)
-            moved[address], config["listen"][purpose] = f"{host}:{port}", f"0.0.0.0:{port}"
-        write(path, config | {"data_dir": str(data_root / node["name"])})
-        organisation = f"areas/{node['area']}" if node["area"] else "coordination"
-        reissue(path.with_name("node.pem"), cluster / "credentials" / organisation / "ca.key", host)
-    for path in [cluster / "cluster.json", *(Path(node["config"]) for node in nodes)]:
-        text = path.read_text()
-        for old, new in moved.items():
-            text = text.replace(f'"{old}"', f'"{new}"')
-        path.write_text(text)
+        if node["role"] != "worker":
+            node["address"] = f"{host}:{next(ports)}"
+            parties[node["area"]].move(node["name"], node["address"])
+    for area in parties.keys() - {None}:
+        parties[None].admit(parties[area].card)
+    for area in parties.keys() - {None}:
+        parties[area].admit(parties[None].card)
+    for node in nodes:
+        shutil.rmtree(folder := Path(node["config"]).parent)
+        settings = {"data_dir": str(data_root / node["name"])} if node["address"] else {}
+        parties[node["area"]].enrol(folder, node["role"], node["name"], **settings)
+    write(cluster / "cluster.json", {"nodes": nodes})
 
 
 def main() -> None:

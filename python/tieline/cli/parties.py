@@ -31,7 +31,10 @@ Holder = Annotated[Path, Argument(metavar="FOLDER", help="The node's or person's
 Role = Annotated[str, Option(help="gateway, worker, operator; coordinator, dispatcher, reader.")]
 Name = Annotated[str, Option(help="The holder's name. The same one again is a renewal.")]
 Days = Annotated[int, Option(min=1, max=3650, help="How long the certificate lasts.")]
-Monitor = Annotated[str, Option(metavar="[HOST]:PORT", help="Serve a node's probes and metrics.")]
+Settings = Annotated[
+    list[str] | None,
+    Option("--set", metavar="FIELD=JSON", help="Set a field of a node's node.json."),
+]
 
 # A change may cut a leader off, and then waits for an election.
 _PUBLISH_S = 10.0
@@ -108,12 +111,12 @@ def enrol(
     role: Role,
     name: Name,
     days: Days = 365,
-    monitor: Monitor = "",
+    settings: Settings = None,
     as_json: options.Json = False,
 ) -> None:
     """Request, sign and accept at once, for a folder on this machine."""
     with _changing(folder) as party:
-        party.enrol(holder, role, name, days, **_settings(monitor))
+        party.enrol(holder, role, name, days, **_settings(settings or []))
     _say(as_json, [f"{holder} now holds the keys of {name}."], name=name, role=role)
 
 
@@ -220,14 +223,14 @@ def request(holder: Holder, as_json: options.Json = False) -> None:
 def accept(
     holder: Holder,
     grant: Annotated[Path, Argument(metavar="GRANT", help="From `tieline party sign`.")],
-    monitor: Monitor = "",
+    settings: Settings = None,
     as_json: options.Json = False,
 ) -> None:
     """Install the certificate. A running node takes it up by itself."""
     from tieline.party import enrolment
 
     answer = enrolment.Grant.read(grant)
-    enrolment.accept(holder, answer, **_settings(monitor))
+    enrolment.accept(holder, answer, **_settings(settings or []))
     line = f"{holder} now holds the keys of {answer.name}."
     _say(as_json, [line], name=answer.name, role=answer.role)
 
@@ -241,12 +244,11 @@ def _changing(folder: Path) -> Iterator[Party]:
         yield Party(folder)
 
 
-def _settings(monitor: str) -> dict[str, object]:
-    from tieline.party.enrolment import monitor_at
-
-    if (monitor and not monitor.rpartition(":")[2].isdigit()) or monitor.isdigit():
-        raise BadRequestError(f"--monitor: {monitor!r} is not [HOST]:PORT")
-    return {"monitor": monitor_at(monitor)} if monitor else {}
+def _settings(pairs: list[str]) -> dict[str, object]:
+    try:
+        return {field: json.loads(text) for field, _, text in (p.partition("=") for p in pairs)}
+    except ValueError as error:
+        raise BadRequestError(f"--set: must be FIELD=JSON: {error}") from None
 
 
 def _check_renewed(party: Party, names: list[str]) -> None:

@@ -7,7 +7,7 @@ from typing import Self
 
 from tieline.client.endpoint import Credentials, Endpoint
 from tieline.client.errors import BadRequestError
-from tieline.client.trust import Trust
+from tieline.client.trust import FILE, Trust
 
 
 @dataclass(frozen=True)
@@ -21,8 +21,12 @@ class Access:
     @classmethod
     def open(cls, folder: Path) -> Self:
         local = folder / "credentials"
-        if not (local / "coordination").is_dir():
+        if (folder / FILE).exists():
             return cls._of_one_party(folder)
+        if not (local / "coordination").is_dir():
+            raise BadRequestError(
+                f"--dir: {folder} has no keys: see `tieline up` or `tieline enrol`"
+            )
         areas = (cls._of_one_party(party) for party in sorted(local.glob("areas/*")))
         gateways = {area: at for access in areas for area, at in access.gateways.items()}
         return cls(folder, cls._of_one_party(local / "coordination").coordinator, gateways)

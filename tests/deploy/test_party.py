@@ -1,0 +1,108 @@
+"""What a party's commands refuse, and what gRPC makes of a revocation. No daemon runs."""
+
+import stat
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+from tieline.client import Access, BadRequestError
+from tieline.client.trust import Trust
+from tieline.party import enrolment, exchange
+from tieline.party.party import Party
+from tieline.v1.trust_pb2 import ExchangeTrustRequest, ExchangeTrustResponse
+from tieline.v1.trust_pb2_grpc import TrustServiceServicer, add_TrustServiceServicer_to_server
+
+from tests.client.servers import Servers
+from tests.deploy.parties import tieline
+
+
+@pytest.fixture
+def north(tmp_path: Path) -> Party:
+    return Party.found(tmp_path / "north", "north", ["a.example", "b.example", "c.example"])
+
+
+@pytest.fixture
+def coordination(tmp_path: Path) -> Party:
+    return Party.found(tmp_path / "coordination", None, ["co.example:8400"])
+
+
+def contents(folder: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+REFUSED: dict[str, Callable[[Party, Path], object]] = {
+    "already belongs": lambda party, _: Party.found(party.folder, "north", ["a"]),
+    "1, 3 or 5": lambda _, new: Party.found(new, None, ["a", "b"]),
+    "share a port": lambda party, _: party.move("north-gateway-0", "b.example:7401"),
+    "not HOST or HOST:PORT": lambda party, _: party.move("north-gateway-0", "https://a"),
+    "not one of the replicas": lambda party, new: party.enrol(new, "gateway", "north-gateway-3"),
+    "is a replica's": lambda party, new: party.enrol(new, "worker", "north-gateway-0"),
+    "--role: must be": lambda party, new: party.enrol(new, "dispatcher", "mine"),
+    "already has the role operator": lambda party, new: party.enrol(new, "worker", "operator"),
+    "no certificate for": lambda party, _: party.revoke("nobody"),
+    "must be the coordination service's": lambda party, _: party.admit(party.card),
+    "no rotation": lambda party, _: party.retire(),
+    "not from `tieline enrol": lambda party, _: party.sign(party.folder / "ca.pem", "worker", "w"),
+}
+
+
+@pytest.mark.parametrize("words", REFUSED)
+def test_bad_input_changes_nothing(north: Party, tmp_path: Path, words: str) -> None:
+    before = contents(tmp_path)
+    with pytest.raises(BadRequestError, match=words):
+        REFUSED[words](north, tmp_path / "new")
+    assert contents(tmp_path) == before
+
+
+def test_a_card_needs_its_fingerprint_and_cannot_go_back(north: Party, coordination: Party) -> None:
+    admit = ["party", "admit", coordination.folder, north.folder / "card.json", "--fingerprint"]
+    old = north.card
+    north.revoke("operator")
+    with pytest.raises(BadRequestError, match="--fingerprint"):
+        tieline(*admit, old.fingerprint)
+    tieline(*admit, north.card.fingerprint)
+    with pytest.raises(BadRequestError, match="admitted already"):
+        coordination.admit(old)
+    assert b"a.example" not in (north.folder / "card.json").read_bytes()
+
+
+def test_a_grant_is_good_only_where_its_key_was_made(north: Party, tmp_path: Path) -> None:
+    grant = north.sign(enrolment.request(mine := tmp_path / "mine"), "worker", "w")
+    enrolment.request(other := tmp_path / "other")
+    with pytest.raises(BadRequestError, match="answers another request"):
+        enrolment.accept(other, grant)
+    for _ in range(2):
+        enrolment.accept(mine, grant)
+    assert {stat.S_IMODE(key.stat().st_mode) for key in tmp_path.rglob("*.key")} == {0o600}
+
+
+def test_a_holder_takes_only_its_own_partys_trust_files(north: Party, tmp_path: Path) -> None:
+    north.enrol(worker := tmp_path / "worker", "worker", "w")
+    stranger = Party.found(tmp_path / "stranger", "north", ["x.example"])
+    for party, taken in ((stranger, False), (north, True)):
+        party.rotate()
+        reply = ExchangeTrustResponse(trust_json=party.trust.document)
+        exchange.take_latest(worker, {"replica": reply})
+        assert (Trust.read(worker) == party.trust) == taken
+
+
+class Answering(TrustServiceServicer):
+    def ExchangeTrust(self, request: object, context: object) -> ExchangeTrustResponse:  # noqa: N802
+        return ExchangeTrustResponse(serial=1)
+
+
+def test_python_clients_shun_a_revoked_replica(tmp_path: Path) -> None:
+    servers, party = Servers(tmp_path), Party(tmp_path / "party")
+    address = servers.start(lambda server: add_TrustServiceServicer_to_server(Answering(), server))
+
+    def is_believed() -> bool:
+        endpoint = Access.open(party.folder).endpoint("north")
+        channels = replace(endpoint, addresses={"north-gateway-0": address}).channels()
+        return exchange.any_answer(exchange.ask(channels, ExchangeTrustRequest()))
+
+    party.enrol(tmp_path / "renewed", "gateway", "north-gateway-0")
+    assert is_believed()
+    party.revoke_superseded(["north-gateway-0"])
+    assert not is_believed()
+    servers.close()
