@@ -103,7 +103,7 @@ class Bench:
                 shutil.rmtree(cluster)
 
     def jobs(self, since: float) -> list[dict[str, Any]]:
-        """Those that the workers have logged as done. Only a cluster of our own has logs to read."""
+        """Those that the workers have logged as done. Only our own cluster has logs to read."""
         logs = self.folder.glob("cluster/nodes/*/node.log")
         lines = (line for log in logs for line in log.read_text().splitlines())
         jobs = (json.loads(line) for line in lines if '"fate":"done"' in line)
