@@ -137,7 +137,8 @@ def contend(arguments: argparse.Namespace, traffic: Traffic) -> Run:
         Coordinator(traffic.access.endpoint()) as coordinator,
         ThreadPoolExecutor(count + 1) as pool,
     ):
-        ends = [pool.submit(keep_open, s) for s in draw(random.Random(1), traffic.scenarios, count)]
+        scenarios = draw(random.Random(1), traffic.scenarios, count) if count else []
+        ends = [pool.submit(keep_open, scenario) for scenario in scenarios]
         try:
             time.sleep(arguments.head_start if count else 0)
             run = traffic.run(coordinator)
@@ -177,8 +178,10 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> int:
     arguments = parse_arguments()
     root, study, nodes = arguments.folder, arguments.out / "study", read_nodes(arguments.folder)
-    shutil.copytree(arguments.study, study)
-    scenarios, access = add_scenarios(study, random.Random(1)), Access.open(root)
+    unused = [] if arguments.what_ifs else ["scenarios"]
+    shutil.copytree(arguments.study, study, ignore=shutil.ignore_patterns(*unused))
+    scenarios = add_scenarios(study, random.Random(1)) if arguments.what_ifs else []
+    access = Access.open(root)
     late = await_ready(root, nodes, arguments.patience)
     say(nodes=len(nodes), not_ready=[node.name for node in late])
     load_own_part(Access.open(party_folder(root, None)), study)

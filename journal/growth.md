@@ -1,0 +1,35 @@
+# Growing to 60 areas
+
+**Problem.** The coordinator's time a round should grow about as ties × periods. The first run of 60
+areas, 150 ties and 96 periods used 615 ms of its processor a round, and 2 GB. Three causes:
+
+1. **The clearing** factorised a dense ties × ties matrix, once for every tie that reached or left its limit.
+2. **`Progress`** worked out the mismatch on all ties after each area's answer: areas × ties × periods.
+3. **Checkpoints** of several megabytes went to etcd four times a second, and etcd keeps its last few
+   hundred entries in memory. They are now written less often in proportion to their size. The peak
+   fell to 490-550 MB, on another machine.
+
+## The clearing
+
+`go test ./internal/admm -run '^$' -bench Round -cpu 1`, in ms a round, on a busy machine. The grid is a
+torus, which fills in more than a real map does.
+
+| Ties × periods | 30 × 48 | 30 × 96 | 75 × 96 | 150 × 96 | 300 × 96 |
+|---|---|---|---|---|---|
+| Dense active set (9ce4ae7) | 4.6 | 7.4 | 30 | 137 | 954 |
+| Projected over-relaxation (687ce5b) | 19 | 42 | 120 | 347 | 925 |
+| **Sparse active set, mismatch once a round (bf785af)** | 0.9 | 1.2 | 4.0 | 10 | 30 |
+
+**The wrong guess.** The floor under the split weight bounds the condition number at about 600, so an
+iterative method is linear in theory, and relaxation is twenty lines. I expected 200 sweeps. It took
+2,600 to 4,700, more with every increase in over-relaxation from 1.5 to 1.8, and at its limit of 5,000
+it still failed the optimality test when weights lay far apart. Flows round a loop are held only by
+the small split weights, and one tie at a time can hardly move them.
+
+**What stayed.** The Hessian is a diagonal plus one rank-one term for each area. By Woodbury's identity
+a Newton step is then a resistor network with a node for each area, which Kron reduction solves in
+about linear time and without a subtraction in any pivot. The active set holds and releases many ties
+in a step. It is exact, as before, and it removed our only use of gonum.
+
+It is not strictly linear: the time for each tie and period doubles between 30 and 300 ties. At 150
+ties the clearing is now a small part of the coordinator's time, and checkpoints and messages are the rest.
