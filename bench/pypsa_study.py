@@ -83,6 +83,7 @@ class MixedStudy:
             network.snapshots[from_period:],
             solver_options=options,
             log_to_console=False,
+            progress=False,
             include_objective_constant=False,
         )
         info = network.model.solver_model.getInfo()

@@ -76,8 +76,8 @@ class OwnResponder:
         return solved(state, Answer(excess_mw=excess_mw))
 
     def _commit(self, task: Task, state: State) -> FinishJobRequest:
-        terms, fixings = self._terms.read(task), state.fixings.copy()
-        fixings[:, np.flatnonzero(task.release)] = FREE
+        terms = self._terms.read(task)
+        fixings = state.released(task.release) if task.release else state.fixings.copy()
         if task.polish:
             fixings, answer = self._polish(terms, fixings)
         else:
@@ -115,12 +115,14 @@ class OwnResponder:
         return self._model.solve(terms, fixings, whole=True).on.astype(np.int8)
 
     def _nearest_plan(self, task: Task, terms: Terms, state: State) -> model.Answer:
+        """Keep the commitment, unless another near the periods that it misses does better."""
         answer = self._model.solve(terms, state.on.astype(np.int8))
         missed = np.abs(answer.exports_mw - terms.targets_mw).sum(axis=0) > SHORT_MW
         if not missed.any():
             return answer
         fixings = state.released(to_release(missed, task.variation).tolist())
-        return self._model.solve(terms, self._decide(terms, fixings))
+        other = self._model.solve(terms, self._decide(terms, fixings))
+        return min(answer, other, key=lambda candidate: candidate.objective)
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.read(task)
