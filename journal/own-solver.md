@@ -39,7 +39,7 @@ auction was replaced.
   grown. Where such a run ended, its schedule was as good as any, which we had not expected.
 - **Duals are not.** We had guessed that reading the price off a piecewise-linear penalty, with a tie's congestion rent
   mixed in, would slow pricing. The median was 9.5 rounds without duals and 11 with. The 2.14% is one lumpy study that
-  lands on either side by chance. So the field went, and its sign convention with it.
+  any small change moves between 0.04% and 2.4%. So the field went, and its sign convention with it.
 - **The dive wins narrowly.** It beat deciding at once by over 0.02% on three studies and lost on two. We kept it since it
   follows the coordinator's `commit_share`, as the neighbours do. An area that is slow decides at once anyway.
 - **A whole call for the bound pays.** PyPSA's relaxation is weak. With the relaxed bound alone, `gap_bound` was 1.01%
@@ -50,7 +50,7 @@ auction was replaced.
 
 - **Building a model takes 2 s, and solving it again 10 ms**, with a dozen units. So PyPSA builds once and HiGHS keeps the matrix.
 - **HiGHS's defaults took 2 to 10 s** to commit a dozen units against a penalty, and the area was taken for a straggler. We
-  blamed the tiny blocks, but a first breakpoint of 4 MW gave only 7.2, 1.9 and 5.1 s for 10.0, 2.8 and 5.9 s. Without
+  blamed the tiny blocks, but a first breakpoint of 4 MW gave only 7.2, 1.9 and 5.1 s for 10.0, 2.8 and 5.9 s. Also without
   restarts, sub-MIP heuristics and the feasibility jump, the same three took 0.36, 0.08 and 0.19 s, to the same optimum. Those now come second.
 - **The independent check failed on its first run**, and the check was what differed: PyPSA applies no standing loss to an
   initial level. Carried naively, each intraday run would have gained a period's loss, and no plan could have stood.
@@ -63,5 +63,5 @@ auction was replaced.
 
 The gallery found two holes in the first checks. A solver that never made its decisions whole passed, because at flat prices
 the example's relaxation is whole anyway; the check now pins exports halfway between two extremes. A solver that hid an integer
-passed the test of one midpoint, because free water bends the cost curve more than a start does; it now takes nine points on
+passed the test of one midpoint, presumably because free water bends the cost curve more than a start does; it now takes nine points on
 the line. We do not check `typical_price`: every test that we thought of also accuses an area with a surplus of free energy.

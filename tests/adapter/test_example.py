@@ -10,8 +10,6 @@ import pytest
 from tests.adapter.example import EXAMPLE, example_study, patch_file
 from tests.cluster.rig import Rig, write_json
 
-pytestmark = pytest.mark.xdist_group("example")
-
 
 @pytest.fixture
 def rig(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Rig]:

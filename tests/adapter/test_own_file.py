@@ -21,6 +21,7 @@ from tests.adapter.example import EXAMPLE, example_study
         ({"lake_mwh": None}, "lake_mwh: is missing"),
         ({"demand_mw": [1] * 9}, "a series must have 8 periods for this run, not 9"),
         ({"gas": {"per_mwh": 0}}, "solver: .* typical_price"),
+        ({"gas": 7}, "cannot be read by valley:Valley"),
         ({"start": "today"}, "start: must be a time"),
         ({"outages": {}}, "outages: is for pglib-uc files"),
     ],

@@ -22,7 +22,7 @@ from tests.adapter.example import EXAMPLE, example_study, patch_file
 from tests.cluster.rig import write_json
 
 pypsa = pytest.importorskip("pypsa", reason="`make test` installs it")
-pytestmark = [pytest.mark.xdist_group("pypsa"), pytest.mark.filterwarnings("ignore::FutureWarning")]
+pytestmark = pytest.mark.xdist_group("pypsa")
 
 HOURS, LIMIT_MW = 0.5, 60
 PRICES = np.array([20.0, 5, 90, 140, 30, 70])  # the neighbour's, a MWh
@@ -86,7 +86,7 @@ def plan(folder: Path) -> Plan:
 def test_the_plan_is_pypsas_own_optimum(folder: Path, plan: Plan) -> None:
     n = network()
     n.add("Generator", "tie", bus="d", p_nom=LIMIT_MW, p_min_pu=-1, marginal_cost=PRICES)
-    n.optimize(log_to_console=False, solver_options={"threads": 1})
+    n.optimize(log_to_console=False, include_objective_constant=False, threads=1)
     verdict = validate(inputs_of(folder), plan)
     assert verdict.violations == ()
     income = HOURS * PRICES @ plan.flows_mw["tie"]

@@ -14,7 +14,6 @@ from bench.pypsa_run import WHAT_IF, compare
 from bench.pypsa_study import MixedStudy
 
 
-@pytest.mark.filterwarnings("ignore::FutureWarning")
 def test_a_day_of_runs_matches_pypsas_central_solve(tmp_path: Path) -> None:
     settings = Settings(
         3, (6, 9), periods=8, period_minutes=180, seed=3, networks=Networks.ALL, buses=4

@@ -14,9 +14,8 @@ from tieline.adapter.model import NoSolutionError, OwnModel
 from tieline.area.dive import SHORT_MW
 from tieline.area.inputs import AreaInputs
 from tieline.area.problem import InfeasibleAreaError
-from tieline.area.replies import round_up, solved
+from tieline.area.replies import kept, round_up, solved
 from tieline.area.revision import to_release
-from tieline.area.standing import standing_plan
 from tieline.area.state import State
 from tieline.area.stretch import fractional
 from tieline.area.validator import validate
@@ -149,16 +148,7 @@ class OwnResponder:
             bound = self._lowest(multipliers, whole=True)
             state = replace(state, bound=bound, bound_multipliers=multipliers)
         targets_mw = self._terms.table(task.targets_mw)
-        reply = solved(state, Answer(exports_mw=task.targets_mw, multipliers=task.multipliers))
-        if standing := standing_plan(self._inputs, targets_mw):
-            cost, exports_mw = standing
-            kept = replace(state, cost=cost, exports_mw=targets_mw)
-            reply.answer.exports_mw[:] = exports_mw.ravel().tolist()
-            reply.answer.residual = round_up(kept.residual())
-            reply.plan_json = self._inputs.past.to_json()
-        else:
-            reply.answer.status = Answer.STATUS_NOT_CONFIRMED
-        return reply
+        return kept(self._inputs, task, state, targets_mw, self._inputs.past.to_json())
 
     def _unfixed(self, terms: Terms, *, whole: bool = False) -> model.Answer:
         try:

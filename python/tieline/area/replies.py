@@ -1,15 +1,36 @@
 """What a worker hands in."""
 
+from dataclasses import replace
 from decimal import ROUND_CEILING, Context
 
+from tieline.area.inputs import AreaInputs
+from tieline.area.standing import standing_plan
 from tieline.area.state import State
-from tieline.v1.border_pb2 import Answer
+from tieline.arrays import Floats
+from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest
 
 
 def solved(state: State, answer: Answer) -> FinishJobRequest:
     answer.status = Answer.STATUS_SOLVED
     return FinishJobRequest(answer=answer, state=state.to_bytes())
+
+
+def kept(
+    inputs: AreaInputs, task: Task, state: State, targets_mw: Floats, base_plan_json: bytes
+) -> FinishJobRequest:
+    """Confirm the base version's plan if it still stands. The state must have a bound."""
+    reply = solved(state, Answer(exports_mw=task.targets_mw, multipliers=task.multipliers))
+    if standing := standing_plan(inputs, targets_mw):
+        cost, exports_mw = standing
+        reply.answer.exports_mw[:] = exports_mw.ravel().tolist()
+        reply.answer.residual = round_up(
+            replace(state, cost=cost, exports_mw=targets_mw).residual()
+        )
+        reply.plan_json = base_plan_json
+    else:
+        reply.answer.status = Answer.STATUS_NOT_CONFIRMED
+    return reply
 
 
 def round_up(residual: float) -> float:

@@ -12,9 +12,8 @@ from tieline.area.build import build_problem
 from tieline.area.dive import SHORT_MW, Diver
 from tieline.area.inputs import AreaInputs
 from tieline.area.problem import AreaProblem, InfeasibleAreaError, without_costs
-from tieline.area.replies import round_up, solved
+from tieline.area.replies import kept, round_up, solved
 from tieline.area.revision import polish, recommit, recommit_exactly, to_release
-from tieline.area.standing import standing_plan
 from tieline.area.state import State
 from tieline.area.stretch import fractional
 from tieline.area.terms import TermsReader
@@ -148,16 +147,7 @@ class Responder:
         if state.bound == -np.inf:
             state = self._bounded(task, state)
         targets_mw = self._terms.table(task.targets_mw)
-        reply = solved(state, Answer(exports_mw=task.targets_mw, multipliers=task.multipliers))
-        if standing := standing_plan(self._inputs, targets_mw):
-            cost, exports_mw = standing
-            kept = replace(state, cost=cost, exports_mw=targets_mw)
-            reply.answer.exports_mw[:] = exports_mw.ravel().tolist()
-            reply.answer.residual = round_up(kept.residual())
-            reply.plan_json = self._message.base_plan_json
-        else:
-            reply.answer.status = Answer.STATUS_NOT_CONFIRMED
-        return reply
+        return kept(self._inputs, task, state, targets_mw, self._message.base_plan_json)
 
     def _offer(self, task: Task, state: State, solution: Solution) -> FinishJobRequest:
         """Report a solution's exports and prices, and remember it."""

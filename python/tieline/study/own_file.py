@@ -61,6 +61,8 @@ class OwnFile:
             raise FieldError("is missing", *map(str, error.args[:1])) from None
         except ValueError as error:
             raise FieldError(str(error)) from None
+        except (TypeError, IndexError, AttributeError) as error:
+            raise FieldError(f"cannot be read by {self.solver}: {error}") from None
         if not getattr(solver, "typical_price", 0) > 0:
             raise FieldError(f"{self.solver} must set typical_price above 0", "solver")
         return solver
