@@ -1,6 +1,5 @@
 """An area's plan for the whole horizon, and its dispatch document."""
 
-import json
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -8,6 +7,7 @@ from typing import Any, Self
 
 import numpy as np
 from pydantic import Field
+from pydantic_core import to_json
 
 from tieline.area.paperwork import paperwork
 from tieline.arrays import Bools, Floats
@@ -81,7 +81,7 @@ class Plan:
             document["series"] = {name: row.tolist() for name, row in self.series.items()}
         if self.start and self.initial:
             document |= {"start": time_text(self.start), "initial": self.initial.model_dump()}
-        return json.dumps(document, allow_nan=False, separators=(",", ":")).encode()
+        return to_json(document)
 
     @staticmethod
     def from_json(area: str, periods: int, plan_json: bytes) -> "Plan":

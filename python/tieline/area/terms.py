@@ -94,6 +94,7 @@ def _dearest_price(unit: Unit) -> float:
     """The most that a MW from this unit can cost: on its curve, or starting it for one period."""
     if unit.maximum_mw <= 0:
         return 0.0
-    slopes = np.diff(unit.curve_cost) / np.diff(unit.curve_mw)
+    mw, cost = unit.curve_mw.tolist(), unit.curve_cost.tolist()
+    steepest = (cost[-1] - cost[-2]) / (mw[-1] - mw[-2]) if len(mw) > 1 else -np.inf
     start_cost = max((startup.cost for startup in unit.startups), default=0.0)
-    return float(slopes.max(initial=(unit.curve_cost[-1] + start_cost) / unit.maximum_mw))
+    return float(max(steepest, (cost[-1] + start_cost) / unit.maximum_mw))

@@ -1,5 +1,7 @@
 """Whether a plan covers the right items and periods, and keeps the past."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from tieline.area.inputs import AreaInputs
@@ -20,9 +22,15 @@ def check_shape(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
         findings.add("missing", item, "is missing")
     for item in sorted(rows.keys() - current - earlier.keys()):
         findings.add("unknown", item, "does not belong to the area")
+    if _are_series([row for series in rows.values() for row in series], periods):
+        return
     for item, series in rows.items():
-        if any(row.shape != (periods,) or not np.isfinite(row).all() for row in series):
+        if not _are_series(series, periods):
             findings.add("format", item, f"must have a finite number for each of {periods} periods")
+
+
+def _are_series(rows: Sequence[Floats | Bools], periods: int) -> bool:
+    return all(row.shape == (periods,) for row in rows) and bool(np.isfinite(rows).all())
 
 
 def check_past(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
@@ -33,12 +41,19 @@ def check_past(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
     now, before, current = _rows(plan), _rows(inputs.past), _current_items(inputs, plan)
     idle = (np.zeros(inputs.brief.periods),)
     for item in now | before:
-        new, old = np.array(now.get(item, idle)), np.array(before.get(item, idle))
+        new_rows, old_rows = now.get(item, idle), before.get(item, idle)
+        if item in current and _past(new_rows, start) == _past(old_rows, start):
+            continue
+        new, old = np.array(new_rows), np.array(old_rows)
         changed = np.flatnonzero((new != old)[:, :start].any(axis=0))
         if changed.size:
             findings.add("past", item, "differs from the base version", int(changed[0]))
         if item not in current:
             findings.forbid("unknown", [item], (new != 0).any(axis=0), "is used but is gone")
+
+
+def _past(rows: Rows, start: int) -> list[object]:
+    return [row[:start].tolist() for row in rows]
 
 
 def _current_items(inputs: AreaInputs, plan: Plan) -> set[str]:

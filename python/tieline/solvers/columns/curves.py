@@ -96,7 +96,9 @@ class Curves:
         lowest[variables] -= below
         passed = np.cumsum(width) - width
         start = lowest[variable] + passed - passed[np.searchsorted(variable, variable)]
-        return Curves(variable, start, start + width, slope[order], start)
+        # Rounding must leave no gap between two segments, or a simplex can cycle in it.
+        end = np.where(np.roll(begins_group(variable), -1), start + width, np.roll(start, -1))
+        return Curves(variable, start, end, slope[order], start)
 
 
 @compiled

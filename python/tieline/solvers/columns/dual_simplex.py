@@ -25,7 +25,7 @@ _MOST_UPDATES = 100
 _ROUNDING = 1e-13
 _FEASIBLE = 1e-9  # a variable may leave its segment by this much of its range, counted as 1 to 100
 _PERTURBATION = 1e-5  # in units of money, over a variable's whole range
-_LEAST_NOISE, _MOST_NOISE = 1e-13, 1e-7  # in a price, relative to the terms that add up to it
+_LEAST_NOISE, _MOST_NOISE = 1e-14, 1e-8  # in a price, relative to its terms and the mean dual
 _LEAST_PIVOT, _PIVOT_THRESHOLD = 1e-9, 1e-5
 _LEAST_WEIGHT = 1e-10
 _WEIGHT_ERROR = 4  # a weight that is too low by less than this factor may decide a pivot
@@ -220,8 +220,11 @@ def _find_prices(
         segments.at[j] = min(segments.at[j], segments.first[j + 1] - 1)
         duals[i] = slope[segments.at[j]]
     _apply(factors.transposed, duals)
+    typical = 0.0
+    for dual in duals:
+        typical += abs(dual) / len(duals)
     for j in range(len(variables.basic)):
-        price = size = 0.0
+        price, size = 0.0, typical
         for e in range(columns.start[j], columns.start[j + 1]):
             term = columns.value[e] * duals[columns.row[e]]
             price, size = price + term, size + abs(term)
