@@ -31,7 +31,9 @@ func (r *Replica) keepTrust(ctx context.Context) {
 	for serial, complaint := uint64(0), ""; ctx.Err() == nil; {
 		err := r.node.Reload()
 		if r.Ready() == nil {
-			err = errors.Join(err, r.shareTrust(ctx, r.storedTrust(ctx)))
+			if shared := r.shareTrust(ctx, r.storedTrust(ctx)); shared != errTrustRaced {
+				err = errors.Join(err, shared)
+			}
 		}
 		if said := fmt.Sprint(err); said != complaint {
 			if complaint = said; err != nil && ctx.Err() == nil {

@@ -9,7 +9,7 @@ import pytest
 from tieline.client import Access, BadRequestError
 from tieline.client.trust import Trust
 from tieline.party import enrolment, exchange
-from tieline.party.party import Party
+from tieline.party.party import Party, read_card
 from tieline.v1.trust_pb2 import ExchangeTrustRequest, ExchangeTrustResponse
 from tieline.v1.trust_pb2_grpc import TrustServiceServicer, add_TrustServiceServicer_to_server
 
@@ -65,6 +65,16 @@ def test_a_card_needs_its_fingerprint_and_cannot_go_back(north: Party, coordinat
     with pytest.raises(BadRequestError, match="admitted already"):
         coordination.admit(old)
     assert b"a.example" not in (north.folder / "card.json").read_bytes()
+
+
+def test_a_card_changes_only_with_what_concerns_others(
+    north: Party, coordination: Party, tmp_path: Path
+) -> None:
+    sent = north.card
+    north.admit(coordination.card)
+    north.enrol(tmp_path / "worker", "worker", "w")
+    north.revoke("w")
+    assert north.card == read_card(north.folder / "card.json") == sent
 
 
 def test_a_grant_is_good_only_where_its_key_was_made(north: Party, tmp_path: Path) -> None:

@@ -21,7 +21,6 @@ from tieline.party import exchange
 # These are slow to import, so the functions that need them import them themselves.
 if TYPE_CHECKING:
     from tieline.party.party import Party
-    from tieline.party.register import Issued
 
 party_app = typer.Typer(help="Be an organisation's own authority.", no_args_is_help=True)
 enrol_app = typer.Typer(help="Get a certificate for a node or a person.", no_args_is_help=True)
@@ -133,6 +132,7 @@ def revoke(
     if not name and not superseded:
         raise BadRequestError("give a NAME, --superseded or both")
     with _changing(folder) as party:
+        card = party.card
         if superseded:
             names = [name] if name else party.register.names()
             _check_renewed(party, names)
@@ -140,7 +140,10 @@ def revoke(
         else:
             _check_not_own(party, name)
             revoked = party.revoke(name)
-    _publish(party, as_json, *_revocation_lines(party, revoked))
+    lines = [f"Revoked certificate {issued.generation} of {issued.name}." for issued in revoked]
+    if party.card != card:
+        lines.append(_card_line(party))
+    _publish(party, as_json, *lines or ["There was nothing to revoke."])
 
 
 @party_app.command()
@@ -194,9 +197,9 @@ def status(folder: Own, as_json: options.Json = False) -> None:
             "role": issued.role,
             "generation": issued.generation,
             "expires": f"{issued.certificate.not_valid_after_utc:%Y-%m-%d}",
-            "serving": issued.serial in shown or None,
+            "serving": "yes" if issued.serial in shown else None,
         }
-        for issued in (party.in_force() if party.register.folder.exists() else [])
+        for issued in party.in_force()
     ]
     partners = {card.title: card.fingerprint for card in party.trust.partners}
     if not as_json:
@@ -266,14 +269,6 @@ def _check_not_own(party: Party, name: str) -> None:
     held = x509.load_pem_x509_certificate(own.read_bytes())
     if any(issued.certificate == held for issued in party.register.of(name)):
         raise BadRequestError(f"{name} is who publishes from here: renew it, then use --superseded")
-
-
-def _revocation_lines(party: Party, revoked: list[Issued]) -> list[str]:
-    lines = [f"Revoked certificate {i.generation} of {i.name}." for i in revoked]
-    # Another party's nodes meet only replicas, and at the control room an area's operators.
-    if any(issued.role in ("coordinator", "gateway", "operator") for issued in revoked):
-        lines.append(_card_line(party))
-    return lines or ["There was nothing to revoke."]
 
 
 def _card_line(party: Party) -> str:

@@ -83,9 +83,17 @@ class Party:
 
     @property
     def card(self) -> Card:
-        """What other parties are given. Nobody dials an area, so its card names no machine."""
+        """What other parties are given. It changes only with what concerns them.
+
+        Nobody dials an area, so its card names no machine. And some roles never meet another party.
+        """
         own = self.trust.own
-        return replace(own, replicas=()) if own.area else own
+        issued = (i for name in self.register.names() for i in self.register.of(name))
+        domestic = {i.serial for i in issued if i.role in ("worker", "dispatcher", "reader")}
+        revoked = tuple(serial for serial in own.revoked if serial not in domestic)
+        card = replace(own, revoked=revoked, replicas=() if own.area else own.replicas)
+        sent = read_card(self.folder / CARD) if (self.folder / CARD).exists() else card
+        return sent if replace(sent, serial=card.serial) == card else card
 
     @property
     def register(self) -> Register:

@@ -33,7 +33,7 @@ class Register:
     folder: Path
 
     def names(self) -> list[str]:
-        return sorted(unquote(holder.name) for holder in self.folder.iterdir())
+        return sorted(unquote(holder.name) for holder in self.folder.glob("*"))
 
     def of(self, name: str) -> list[Issued]:
         """Oldest first."""
