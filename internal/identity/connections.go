@@ -44,11 +44,27 @@ func (c *conn) config(usage x509.ExtKeyUsage, admit func(Identity) bool, protoco
 			c.owner.open.Store(c, &shown{state.PeerCertificates, usage})
 			id, err := c.owner.Trust().Verify(state.PeerCertificates, usage)
 			if err == nil && !admit(id) {
-				return fmt.Errorf("%s is not admitted on this connection", id)
+				err = fmt.Errorf("%s is not admitted on this connection", id)
+			}
+			if err != nil {
+				c.owner.refusal.Store(new(fmt.Errorf("turned away %s: %w", hostOf(c.RemoteAddr().String()), err)))
 			}
 			return err
 		},
 	}
+}
+
+func hostOf(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
+
+// LastRefusal says why a handshake was last broken off, if any has been. The other end is not told.
+func (c *Credentials) LastRefusal() error {
+	if refusal := c.refusal.Load(); refusal != nil {
+		return *refusal
+	}
+	return nil
 }
 
 func (c *Credentials) closeWhere(unfit func(*shown) bool) {
@@ -112,7 +128,7 @@ func (c *Credentials) Secure(dial Dialer, area string, protocols ...string) Dial
 		dialled := &conn{plain, c}
 		config := dialled.config(x509.ExtKeyUsageServerAuth, replicaOfArea, protocols)
 		config.RootCAs = card.roots
-		config.ServerName, _, _ = net.SplitHostPort(address)
+		config.ServerName = hostOf(address)
 		secure := tls.Client(dialled, config)
 		if err := secure.HandshakeContext(ctx); err != nil {
 			_ = dialled.Close()

@@ -14,7 +14,8 @@ type Credentials struct {
 	certificate atomic.Pointer[tls.Certificate]
 	trust       atomic.Pointer[Trust]
 	// open has every *conn whose other end has shown a certificate.
-	open sync.Map
+	open    sync.Map
+	refusal atomic.Pointer[error]
 }
 
 // NewCredentials checks the certificate as its peers will.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"sync"
 	"time"
@@ -28,29 +29,39 @@ const (
 func (r *Replica) keepTrust(ctx context.Context) {
 	written, ticker := r.Watch(ctx, trustKey), time.NewTicker(trustInterval)
 	defer ticker.Stop()
-	for serial, complaint := uint64(0), ""; ctx.Err() == nil; {
+	credentials, log := r.node.Credentials, news{log: r.log, last: map[string]string{}}
+	for {
 		err := r.node.Reload()
 		if r.Ready() == nil {
-			if shared := r.shareTrust(ctx, r.storedTrust(ctx)); shared != errTrustRaced {
+			if shared := r.shareTrust(ctx, r.storedTrust(ctx)); shared != errTrustRaced && ctx.Err() == nil {
 				err = errors.Join(err, shared)
 			}
 		}
-		if said := fmt.Sprint(err); said != complaint {
-			if complaint = said; err != nil && ctx.Err() == nil {
-				r.log.Warn("cannot keep the credentials up to date", "cause", err)
-			}
-		}
-		if now := r.node.Credentials.Trust().Own.Serial; now != serial {
-			serial = now
-			r.log.Info("trust file in force", "serial", serial)
-		}
-		r.node.Credentials.CloseExpired(time.Now())
+		credentials.CloseExpired(time.Now())
+		log.tell(slog.LevelInfo, "trust file in force", "serial", credentials.Trust().Own.Serial)
+		log.tell(slog.LevelWarn, "cannot keep the credentials up to date", "cause", err)
+		log.tell(slog.LevelWarn, "refused a certificate", "cause", credentials.LastRefusal())
 		select {
 		case <-written:
 		case <-ticker.C:
 		case <-ctx.Done():
+			return
 		}
 	}
+}
+
+// news logs a message only when its value has changed, and is not nil.
+type news struct {
+	log  *slog.Logger
+	last map[string]string
+}
+
+func (n news) tell(level slog.Level, message, key string, value any) {
+	text := fmt.Sprint(value)
+	if value != nil && text != n.last[message] {
+		n.log.Log(context.Background(), level, message, key, value)
+	}
+	n.last[message] = text
 }
 
 // storedTrust reads this member's own copy of the store, which needs no majority.

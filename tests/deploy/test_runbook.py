@@ -132,7 +132,10 @@ def test_an_authority_is_rotated_with_no_restart(service: Service, name: str) ->
     who: Organisation = getattr(service, name)
     partners = [service.coordination] if who.area else [service.north, service.basin]
     shutil.copytree(who.folder, before := who.root / "before")
-    with stream_of_runs(service.coordination):
+    client = Gateway if who.area else Coordinator
+    endpoint = Access.open(who.folder).endpoint(who.area)
+    with client(endpoint) as long_lived, stream_of_runs(service.coordination):
+        long_lived.schedule()
         who.party("rotate")
         with pytest.raises(BadRequestError, match="renew or revoke these first"):
             who.party("retire")
@@ -148,6 +151,7 @@ def test_an_authority_is_rotated_with_no_restart(service: Service, name: str) ->
         who.party("retire")
         for partner in partners:
             partner.admit(who)
+        long_lived.schedule()
     assert service.version_at(who, before) is None
     assert len(Trust.read(who.machines[who.replicas[0]]).own.authorities) == 1
     assert all(process.poll() is None for process in who.processes.values())

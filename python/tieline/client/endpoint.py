@@ -28,6 +28,13 @@ class Credentials:
     certificate: Path
     key: Path
 
+    def read(self) -> tuple[bytes, bytes, bytes]:
+        """In the order in which gRPC takes them."""
+        try:
+            return self.ca.read_bytes(), self.key.read_bytes(), self.certificate.read_bytes()
+        except OSError as error:
+            raise BadRequestError(f"{error.filename}: {error.strerror}") from error
+
 
 @dataclass(frozen=True)
 class Endpoint:
@@ -47,14 +54,7 @@ class Endpoint:
 
     def channels(self) -> dict[str, grpc.Channel]:
         """A mutual-TLS channel to each replica. None connects until it is used."""
-        try:
-            tls = grpc.ssl_channel_credentials(
-                root_certificates=self.credentials.ca.read_bytes(),
-                private_key=self.credentials.key.read_bytes(),
-                certificate_chain=self.credentials.certificate.read_bytes(),
-            )
-        except OSError as error:
-            raise BadRequestError(f"{error.filename}: {error.strerror}") from error
+        tls = grpc.ssl_channel_credentials(*self.credentials.read())
         return {
             replica: grpc.secure_channel(address, tls, self._options(replica))
             for replica, address in self.addresses.items()

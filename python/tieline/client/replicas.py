@@ -47,10 +47,9 @@ class Replicas(Generic[Stub]):
 
     def __init__(self, endpoint: Endpoint, stub: Callable[[grpc.Channel], Stub]) -> None:
         self._stub = stub
-        self.channels = endpoint.channels()
-        self._stubs = {name: stub(channel) for name, channel in self.channels.items()}
-        self._preferred = next(iter(self._stubs))
         self._reconnecting = threading.Lock()
+        self._connect(endpoint, endpoint.credentials.read())
+        self._preferred = next(iter(self._stubs))
         self.answered_at = -math.inf  # by time.monotonic()
 
     def __enter__(self) -> Self:
@@ -60,13 +59,21 @@ class Replicas(Generic[Stub]):
         for channel in self.channels.values():
             channel.close()
 
-    def reconnect(self, endpoint: Endpoint) -> None:
-        """Ends every connection. The calls under way try again on the new ones."""
-        old, new = self.channels, endpoint.channels()
+    def refresh(self, endpoint: Endpoint | None = None) -> bool:
+        """Connects anew if the endpoint or its files have changed. Calls under way try again."""
         with self._reconnecting:
-            self.channels, self._stubs = new, {name: self._stub(c) for name, c in new.items()}
+            endpoint, old = endpoint or self._endpoint, self.channels
+            keys = endpoint.credentials.read()
+            if (endpoint, keys) == (self._endpoint, self._keys):
+                return False
+            self._connect(endpoint, keys)
         for channel in old.values():
             channel.close()
+        return True
+
+    def _connect(self, endpoint: Endpoint, keys: tuple[bytes, ...]) -> None:
+        self._endpoint, self._keys, self.channels = endpoint, keys, endpoint.channels()
+        self._stubs = {name: self._stub(channel) for name, channel in self.channels.items()}
 
     def call(
         self,
@@ -81,6 +88,8 @@ class Replicas(Generic[Stub]):
         try:
             while time.monotonic() < give_up:
                 if replica := race.due():
+                    if race.has_failed(replica):  # Our certificate may have been replaced.
+                        self.refresh()
                     with self._reconnecting:
                         attempt = method(self._stubs[replica]).future(request, timeout=ATTEMPT_S)
                     race.enter(replica, attempt)
@@ -108,6 +117,9 @@ class _Race:
         """The replica to ask now, if there is one."""
         at, replica = self._next()
         return replica if at <= time.monotonic() else None
+
+    def has_failed(self, replica: str) -> bool:
+        return replica in self._excuses
 
     def enter(self, replica: str, attempt: grpc.Future[Any]) -> None:
         del self._resting_until[replica]

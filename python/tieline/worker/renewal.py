@@ -5,7 +5,6 @@ import threading
 import time
 from typing import NoReturn
 
-from tieline.client import Endpoint
 from tieline.client.replicas import Replicas
 from tieline.client.trust import Trust
 from tieline.party import exchange
@@ -16,19 +15,16 @@ from tieline.worker.config import WorkerConfig
 log = logging.getLogger(__name__)
 
 INTERVAL_S = 3.0
-# A certificate and its key are two files, and are replaced one just after the other.
-_SETTLE_S = 0.2
 
 
 def connect(config: WorkerConfig) -> Replicas[WorkerServiceStub]:
-    """The gateways, by connections that are replaced when the files behind them change."""
-    used = _state(config)
-    gateways = Replicas(used[0], WorkerServiceStub)
-    threading.Thread(target=_follow, args=(config, gateways, used), daemon=True).start()
+    """The gateways, by connections that are replaced when what they were made from changes."""
+    gateways = Replicas(config.endpoint(), WorkerServiceStub)
+    threading.Thread(target=_follow, args=(config, gateways), daemon=True).start()
     return gateways
 
 
-def _follow(config: WorkerConfig, gateways: Replicas[WorkerServiceStub], used: object) -> NoReturn:
+def _follow(config: WorkerConfig, gateways: Replicas[WorkerServiceStub]) -> NoReturn:
     while True:
         time.sleep(INTERVAL_S)
         try:
@@ -36,16 +32,7 @@ def _follow(config: WorkerConfig, gateways: Replicas[WorkerServiceStub], used: o
                 folder = config.tls.trust.parent
                 request = ExchangeTrustRequest(serial=Trust.read(folder).own.serial)
                 exchange.take_latest(folder, exchange.ask(gateways.channels, request))
-            while (found := _state(config)) != used:
-                time.sleep(_SETTLE_S)
-                if found == _state(config):
-                    gateways.reconnect(found[0])
-                    used = found
-                    log.info("took up new credentials")
+            if gateways.refresh(config.endpoint()):
+                log.info("took up new credentials")
         except Exception as error:
             log.warning("cannot keep the credentials up to date", extra={"error": error})
-
-
-def _state(config: WorkerConfig) -> tuple[Endpoint, list[bytes]]:
-    tls = config.tls
-    return config.endpoint(), [path.read_bytes() for path in (tls.ca, tls.cert, tls.key)]
