@@ -83,7 +83,7 @@ def _search(inputs: AreaInputs) -> Alone:
 
     best = polish(diver, diver.advance(root, share=1)).solution
     if _short_periods(inputs, best):
-        on = recommit_exactly(problem, terms, best.on > 0.5, np.ones(problem.periods, bool))
+        on = recommit_exactly(problem, terms, best, np.ones(problem.periods, bool), seed=0)
         best = solver.solve(terms, on.astype(np.int8))
     verdict = validate(inputs, assemble_plan(inputs, problem, best))
     if not verdict.valid or verdict.cost is None:

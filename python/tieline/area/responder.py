@@ -120,7 +120,7 @@ class Responder:
         released = to_release(missed, task.variation)
         solution = recommit(diver, node, released).solution
         if solution.shortfall_mw.max() > SHORT_MW or task.polish:
-            on = recommit_exactly(self._problem, terms, solution.on > 0.5, released)
+            on = recommit_exactly(self._problem, terms, solution, released, task.variation)
             return self._solver.solve(terms, on.astype(np.int8))
         return solution
 

@@ -1,13 +1,16 @@
 """Second thoughts about a whole commitment. None of them returns a worse one."""
 
+from dataclasses import replace
+from itertools import compress
+
 import numpy as np
 
 from tieline.area.dive import Diver, Node
-from tieline.area.problem import AreaProblem
+from tieline.area.problem import AreaProblem, Renewable
 from tieline.area.stretch import NOISE, Stretch, stretches, windows
 from tieline.arrays import Bools
 from tieline.solvers.plain import PlainRelaxation
-from tieline.solvers.relaxation import FREE, OFF, ON, Terms
+from tieline.solvers.relaxation import FREE, OFF, ON, Solution, Terms
 
 # An area polishes for as many solves as its distance from its own relaxation is worth, that
 # distance being a share of its cost. Nearer than the last share, it has nothing to regret.
@@ -17,6 +20,7 @@ GOOD_DIVE_SHARE = 1e-3  # of the area's cost, above its relaxation
 MARGINS_PERIODS = (2, 2, 4, 8, 16, 32)
 WINDOW_SOLVES = 40
 EXACT_SEARCH_S = 5
+EXACT_UNITS = 150  # with 800, HiGHS takes a gigabyte and has not begun to search when time is up
 
 
 def polish(diver: Diver, best: Node) -> Node:
@@ -82,9 +86,29 @@ def _search_window(diver: Diver, best: Node, window: slice) -> Node:
     return diver.search(diver.solve(fixings), cutoff, WINDOW_SOLVES) or best
 
 
-def recommit_exactly(problem: AreaProblem, terms: Terms, on: Bools, released: Bools) -> Bools:
+def recommit_exactly(
+    problem: AreaProblem, terms: Terms, plan: Solution, released: Bools, seed: int
+) -> Bools:
     """Leave the released periods to HiGHS, whose cuts solve puzzles that no dive will."""
-    fixings = on.astype(np.int8)
+    on = plan.on > 0.5
+    chosen = np.random.default_rng(seed).permutation(len(on)) < EXACT_UNITS
+    fixings = on[chosen].astype(np.int8)
     fixings[:, released] = FREE
-    found = PlainRelaxation(problem).commit(terms, fixings, EXACT_SEARCH_S, gap=1e-4, start=on)
-    return on if found.on is None else found.on
+    model = PlainRelaxation(_holding(problem, plan, ~chosen))
+    found = model.commit(terms, fixings, EXACT_SEARCH_S, gap=1e-4, start=on[chosen])
+    if found.on is not None:
+        on[chosen] = found.on
+    return on
+
+
+def _holding(problem: AreaProblem, plan: Solution, held: Bools) -> AreaProblem:
+    """The problem of the other units, while these give the output and reserve that they do now."""
+    bus = np.array([unit.bus for unit in problem.units])
+    supplies_mw = {int(b): plan.output_mw[held & (bus == b)].sum(axis=0) for b in set(bus[held])}
+    supplies = (Renewable("held", b, mw, mw) for b, mw in supplies_mw.items())
+    return replace(
+        problem,
+        units=tuple(compress(problem.units, ~held)),
+        renewables=(*problem.renewables, *supplies),
+        reserve_mw=np.maximum(problem.reserve_mw - plan.reserve_mw[held].sum(axis=0), 0),
+    )

@@ -1,0 +1,31 @@
+"""The exact search, where it may change only some of the units."""
+
+import numpy as np
+import pytest
+from tieline.area import revision
+from tieline.area.dive import Diver
+from tieline.solvers.columns import ColumnRelaxation
+from tieline.solvers.relaxation import FREE
+
+from tests.solvers.columns.cases import random_area, random_terms
+
+
+def test_a_search_among_a_few_units_gains_and_never_loses(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(revision, "EXACT_UNITS", 3)
+    gains = []
+    for seed in range(20):
+        rng = np.random.default_rng(seed)
+        problem = random_area(rng)
+        solver, terms = ColumnRelaxation(problem), random_terms(rng, problem)
+        other = Diver(solver, problem, random_terms(rng, problem), seed=0)
+        free = np.full((len(problem.units), problem.periods), FREE, np.int8)
+        stale = other.advance(other.solve(free), share=1).solution.on > 0.5
+        before = solver.solve(terms, stale.astype(np.int8))
+        if problem.lines and before.shortfall_mw.any():
+            continue  # the two models price that differently
+        on = revision.recommit_exactly(problem, terms, before, np.ones(problem.periods, bool), seed)
+        assert (on != stale).any(axis=1).sum() <= 3
+        after = solver.solve(terms, on.astype(np.int8))
+        gains.append((before.objective - after.objective) / (1 + abs(before.objective)))
+    assert min(gains) > -1e-5
+    assert max(gains) > 1e-3
