@@ -146,8 +146,12 @@ def test_multipliers_do_reveal_the_marginal_price(recording: Recording) -> None:
 
 def test_the_search_can_read_the_coordinators_store(recording: Recording) -> None:
     stored = files_of(recording.cluster.replicas(None))
-    # The limit is in the grid's record. The price is in warm starts and checkpoints, both gobs.
-    assert search(stored, {"limit": TIE_LIMIT_MW, "price": MARGINAL_PRICE}) == {"limit", "price"}
+    orders = [m.order for _, m in recording.messages() if isinstance(m, Instruction)]
+    tasks = [order.task for order in orders if order.brief.run == recording.runs["day-ahead"].id]
+    bound = [task for task in tasks if task.kind == Task.KIND_BOUND][-1]
+    # The limit is in the grid's record. The price is in the first version's warm start, a gob.
+    numbers = {"limit": TIE_LIMIT_MW, "price": abs(bound.multipliers[0])}
+    assert search(stored, numbers) == {"limit", "price"}
     assert b"StageRounds" in stored  # Only a checkpoint names this, so they lie open too.
 
 
