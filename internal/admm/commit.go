@@ -16,11 +16,11 @@ const (
 	leastShare   = 0.2
 	// As units are fixed the rest of the system responds less to prices, and an area that rounds
 	// should count on it less. The penalties grow by this factor over the dive.
-	diveStiffening = 20
+	diveStiffening = 6
 	// So many rounds in a row that leave nothing fractional end the dive.
 	wholeRounds = 3
 	// Then, unless their residuals are small, areas reconsider their decisions, and the flows follow.
-	polishingRounds = 4
+	polishingRounds = 8
 	followingRounds = 2
 	// While committing, no answer's multiplier counts for more than this many usual prices.
 	temperedPrices = 4
@@ -110,10 +110,7 @@ func (c *committing) polishes(area int) bool {
 
 func (r *Run) commitTask(a *area) *pb.Task {
 	task := a.task(pb.Task_KIND_COMMIT)
-	task.Variation = uint32(r.Committing.Passes - 1)
-	if a.Afresh {
-		task.Release, a.Afresh = slices.Repeat([]bool{true}, r.Periods), false
-	}
+	task.Variation, task.Afresh, a.Afresh = uint32(r.Committing.Passes-1), a.Afresh, false
 	return task
 }
 

@@ -76,7 +76,7 @@ class OwnResponder:
 
     def _commit(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.read(task)
-        fixings = state.released(task.release) if task.release else state.fixings.copy()
+        fixings = self._model.nothing_fixed() if task.afresh else state.fixings.copy()
         if task.polish:
             fixings, answer = self._polish(terms, fixings)
         else:
@@ -119,7 +119,7 @@ class OwnResponder:
         missed = np.abs(answer.exports_mw - terms.targets_mw).sum(axis=0) > SHORT_MW
         if not missed.any():
             return answer
-        fixings = state.released(to_release(missed, task.variation).tolist())
+        fixings = state.released(to_release(missed, task.variation))
         other = self._model.solve(terms, self._decide(terms, fixings))
         return min(answer, other, key=lambda candidate: candidate.objective)
 

@@ -22,6 +22,8 @@ from tieline.solvers.relaxation import (
 # As shares of the area's cost: a rounding that is not worth trying the other way, the most that
 # rounding a whole size class may cost, and the least gain for which a search goes on.
 NEGLIGIBLE_SHARE, CLASS_SHARE, SEARCH_GAP = 1e-5, 3e-4, 2e-4
+# Where no rounding of a large fleet is cheap, the guide's is seldom worth the time to better it.
+GUIDED_SHARE, LEAST_GUIDED_UNITS = 3e-3, 200
 LEAST_ROUNDED_UP = 0.02  # where rounding to the nearest leaves too little capacity
 SHORT_MW = 1e-4  # less than this is a solver's noise
 
@@ -47,10 +49,18 @@ class Node:
 
 
 class Diver:
-    """Searches an area's commitments under one set of terms. A seed but 0 varies its choices."""
+    """Searches an area's commitments under one set of terms. A seed but 0 varies its choices, and
+    a guide is a commitment that an earlier search found for nearly the same problem."""
 
-    def __init__(self, solver: Relaxation, problem: AreaProblem, terms: Terms, seed: int) -> None:
-        self._solver, self._terms = solver, terms
+    def __init__(
+        self,
+        solver: Relaxation,
+        problem: AreaProblem,
+        terms: Terms,
+        seed: int,
+        guide: Bools | None = None,
+    ) -> None:
+        self._solver, self._terms, self._guide = solver, terms, guide
         self.sizes_mw = np.array([unit.maximum_mw for unit in problem.units])
         self._random, self._spread = np.random.default_rng(seed), 0.5 * bool(seed)
         self._priorities = self.sizes_mw * self._random.lognormal(
@@ -132,12 +142,15 @@ class Diver:
         """
         on = node.solution.on
         units = self.sizes_mw >= self.sizes_mw[fractional(on).any(axis=1)].max() / 2
-        nearest, upward = on[units] > 0.5, on[units] > LEAST_ROUNDED_UP
-        for states in [nearest] if (nearest == upward).all() else [nearest, upward]:
-            fixings = node.fixings.copy()
-            fixings[units] = states
-            rounded = self.fix(fixings, [])
-            if rounded and rounded.objective - node.objective <= node.share(CLASS_SHARE):
+        nearest, upward = on > 0.5, on > LEAST_ROUNDED_UP
+        tries = [(nearest, CLASS_SHARE)]
+        if (nearest != upward)[units].any():
+            tries.append((upward, CLASS_SHARE))
+        if self._guide is not None and len(units) >= LEAST_GUIDED_UNITS:
+            tries.append((np.where(fractional(on), self._guide, nearest), GUIDED_SHARE))
+        for states, tolerated in tries:
+            rounded = self.fix(np.where(units[:, None], states, node.fixings).astype(np.int8), [])
+            if rounded and rounded.objective - node.objective <= node.share(tolerated):
                 return rounded
         return None
 

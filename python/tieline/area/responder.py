@@ -18,6 +18,7 @@ from tieline.area.state import State
 from tieline.area.stretch import fractional
 from tieline.area.terms import TermsReader
 from tieline.area.validator import validate
+from tieline.arrays import Bools
 from tieline.solvers.choice import choose_solver
 from tieline.solvers.relaxation import FREE, Relaxation, Solution
 from tieline.study import InputError
@@ -64,6 +65,17 @@ class Responder:
         return choose_solver(self._solver_name)(self._problem)
 
     @cached_property
+    def _base_on(self) -> Bools | None:
+        """The base version's commitment over the open periods. A unit that it lacks is off."""
+        if self._inputs.base is None:
+            return None
+        plans, on = self._inputs.base.thermal, State.fresh(self._problem).on
+        for row, unit in enumerate(self._problem.units):
+            if unit.name in plans:
+                on[row] = plans[unit.name].on[self._inputs.brief.from_period :]
+        return on
+
+    @cached_property
     def _own(self) -> OwnResponder:
         return OwnResponder(self._inputs)
 
@@ -101,8 +113,9 @@ class Responder:
         return solved(state, Answer(excess_mw=excess_mw))
 
     def _commit(self, task: Task, state: State) -> FinishJobRequest:
-        diver = Diver(self._solver, self._problem, self._terms.read(task), task.variation)
-        fixings = state.released(task.release) if task.release else state.fixings
+        terms, guide = self._terms.read(task), None if task.variation else self._base_on
+        diver = Diver(self._solver, self._problem, terms, task.variation, guide)
+        fixings = np.full_like(state.fixings, FREE) if task.afresh else state.fixings
         node = diver.advance(diver.solve(fixings), task.commit_share)
         if task.polish:
             node = polish(diver, node)

@@ -14,7 +14,7 @@ from tieline.solvers.relaxation import FREE, OFF, ON, Solution, Terms
 
 # An area polishes for as many solves as its distance from its own relaxation is worth, that
 # distance being a share of its cost. Nearer than the last share, it has nothing to regret.
-POLISH_SOLVES = ((0.015, 250), (1.5e-3, 60))
+POLISH_SOLVES = ((0.015, 120), (1.5e-3, 60))
 POLISH_MARGIN_PERIODS = 2
 GOOD_DIVE_SHARE = 1e-3  # of the area's cost, above its relaxation
 MARGINS_PERIODS = (2, 2, 4, 8, 16, 32)

@@ -5,7 +5,6 @@ The gateway stores it, so that any worker can take the next call. It never leave
 
 import io
 import zlib
-from collections.abc import Sequence
 from dataclasses import dataclass, fields
 from typing import Self
 
@@ -58,10 +57,10 @@ class State:
             np.save(buffer, getattr(self, field.name))
         return zlib.compress(buffer.getvalue(), level=1)
 
-    def released(self, periods: Sequence[bool]) -> Fixings:
+    def released(self, periods: Bools) -> Fixings:
         """The latest whole commitment as fixings, but for the chosen periods."""
         fixings = self.on.astype(np.int8)
-        fixings[:, np.flatnonzero(periods)] = FREE
+        fixings[:, periods] = FREE
         return fixings
 
     def value(self) -> float:

@@ -256,7 +256,7 @@ class Task(_message.Message):
     NET_WEIGHTS_FIELD_NUMBER: _builtins.int
     TYPICAL_PRICE_FIELD_NUMBER: _builtins.int
     COMMIT_SHARE_FIELD_NUMBER: _builtins.int
-    RELEASE_FIELD_NUMBER: _builtins.int
+    AFRESH_FIELD_NUMBER: _builtins.int
     VARIATION_FIELD_NUMBER: _builtins.int
     POLISH_FIELD_NUMBER: _builtins.int
     PREMIUMS_FIELD_NUMBER: _builtins.int
@@ -269,6 +269,8 @@ class Task(_message.Message):
     """
     commit_share: _builtins.float
     """For KIND_COMMIT: the share of what is still fractional to fix in this call, from 0 to 1."""
+    afresh: _builtins.bool
+    """For KIND_COMMIT: release every decision first."""
     variation: _builtins.int
     """How many tries came before this one. With each, the area chooses its commitments differently."""
     polish: _builtins.bool
@@ -286,12 +288,6 @@ class Task(_message.Message):
         """The penalty's weight on net export, one a period."""
 
     @_builtins.property
-    def release(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bool]:
-        """The periods whose commitments are to be decided afresh, while the others keep the latest whole
-        commitment. One a period, or none.
-        """
-
-    @_builtins.property
     def premiums(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """For KIND_CONFIRM: the price of a MW off target. A table."""
 
@@ -306,14 +302,14 @@ class Task(_message.Message):
         net_weights: _abc.Iterable[_builtins.float] | None = ...,
         typical_price: _builtins.float = ...,
         commit_share: _builtins.float = ...,
-        release: _abc.Iterable[_builtins.bool] | None = ...,
+        afresh: _builtins.bool = ...,
         variation: _builtins.int = ...,
         polish: _builtins.bool = ...,
         premiums: _abc.Iterable[_builtins.float] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["commit_share", b"commit_share", "from_state", b"from_state", "kind", b"kind", "multipliers", b"multipliers", "net_weights", b"net_weights", "polish", b"polish", "premiums", b"premiums", "release", b"release", "targets_mw", b"targets_mw", "tie_weights", b"tie_weights", "typical_price", b"typical_price", "variation", b"variation"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["afresh", b"afresh", "commit_share", b"commit_share", "from_state", b"from_state", "kind", b"kind", "multipliers", b"multipliers", "net_weights", b"net_weights", "polish", b"polish", "premiums", b"premiums", "targets_mw", b"targets_mw", "tie_weights", b"tie_weights", "typical_price", b"typical_price", "variation", b"variation"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -559,9 +559,8 @@ type Task struct {
 	TypicalPrice float64 `protobuf:"fixed64,7,opt,name=typical_price,json=typicalPrice,proto3" json:"typical_price,omitempty"`
 	// For KIND_COMMIT: the share of what is still fractional to fix in this call, from 0 to 1.
 	CommitShare float64 `protobuf:"fixed64,8,opt,name=commit_share,json=commitShare,proto3" json:"commit_share,omitempty"`
-	// The periods whose commitments are to be decided afresh, while the others keep the latest whole
-	// commitment. One a period, or none.
-	Release []bool `protobuf:"varint,9,rep,packed,name=release,proto3" json:"release,omitempty"`
+	// For KIND_COMMIT: release every decision first.
+	Afresh bool `protobuf:"varint,14,opt,name=afresh,proto3" json:"afresh,omitempty"`
 	// How many tries came before this one. With each, the area chooses its commitments differently.
 	Variation uint32 `protobuf:"varint,10,opt,name=variation,proto3" json:"variation,omitempty"`
 	// Spend more effort: reconsider earlier decisions, or for KIND_CONFIRM search exactly.
@@ -658,11 +657,11 @@ func (x *Task) GetCommitShare() float64 {
 	return 0
 }
 
-func (x *Task) GetRelease() []bool {
+func (x *Task) GetAfresh() bool {
 	if x != nil {
-		return x.Release
+		return x.Afresh
 	}
-	return nil
+	return false
 }
 
 func (x *Task) GetVariation() uint32 {
@@ -1895,7 +1894,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04ties\x18\x06 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\x17\n" +
 	"\awhat_if\x18\a \x01(\bR\x06whatIf\x12\"\n" +
 	"\rstart_unix_ms\x18\b \x01(\x03R\vstartUnixMs\x12\x1b\n" +
-	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\"\xab\x04\n" +
+	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\"\xaf\x04\n" +
 	"\x04Task\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.tieline.v1.Task.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -1908,8 +1907,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vnet_weights\x18\x06 \x03(\x01R\n" +
 	"netWeights\x12#\n" +
 	"\rtypical_price\x18\a \x01(\x01R\ftypicalPrice\x12!\n" +
-	"\fcommit_share\x18\b \x01(\x01R\vcommitShare\x12\x18\n" +
-	"\arelease\x18\t \x03(\bR\arelease\x12\x1c\n" +
+	"\fcommit_share\x18\b \x01(\x01R\vcommitShare\x12\x16\n" +
+	"\x06afresh\x18\x0e \x01(\bR\x06afresh\x12\x1c\n" +
 	"\tvariation\x18\n" +
 	" \x01(\rR\tvariation\x12\x16\n" +
 	"\x06polish\x18\v \x01(\bR\x06polish\x12\x1a\n" +
@@ -1925,7 +1924,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vKIND_COMMIT\x10\x04\x12\x0f\n" +
 	"\vKIND_SETTLE\x10\x05\x12\x10\n" +
 	"\fKIND_CONFIRM\x10\x06\x12\r\n" +
-	"\tKIND_KEEP\x10\b\"\x04\b\a\x10\a\"\x04\b\t\x10\tJ\x04\b\f\x10\r\"\xab\x03\n" +
+	"\tKIND_KEEP\x10\b\"\x04\b\a\x10\a\"\x04\b\t\x10\tJ\x04\b\t\x10\n" +
+	"J\x04\b\f\x10\r\"\xab\x03\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
