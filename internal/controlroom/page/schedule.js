@@ -76,7 +76,7 @@ function summary({ shown, other, horizon, period, ties }) {
 
 const backButton = () =>
   html`<button @click=${() => update({ shown: null, compared: null, inspected: null, period: null })}>
-    Back to the version in force</button>`;
+    ${state.shown ? "Back to the version in force" : "Stop comparing"}</button>`;
 
 function comparison(shown) {
   const evaluated = state.overview.whatIfs?.filter((run) => run.outcome === "OUTCOME_EVALUATED");
