@@ -69,12 +69,12 @@ function setback() {
   const fresh = all.filter((each) => !each.acknowledged);
   const first = fresh[0] ?? all.find((each) => each.stands);
   if (!first) return nothing;
-  const earlier = fresh.length > 1 ? ` ${fresh.length - 1} more before it: see the history.` : "";
+  const earlier = fresh.length > 1 ? `${fresh.length - 1} more in the history.` : nothing;
   const look = first.acknowledged ? "quiet" : first.stands ? "standing" : "past";
   return html`<div class="alarm ${look}" role="alert">
     <b class="word">${first.word}</b>
-    <div><strong>${first.what} at ${moment(first.atMs, now())} UTC.</strong>
-      <p>${sentence(first.reason ?? "")}.${earlier}</p></div>
+    <div><strong>${first.what} at ${moment(first.atMs, now())} UTC.</strong> ${earlier}
+      <p>${sentence(first.reason ?? "")}.</p></div>
     <b class="kept">${consequence(first)}</b>
     ${first.acknowledged ? nothing : html`<button @click=${() => acknowledge(all)}>Acknowledge</button>`}
   </div>`;
