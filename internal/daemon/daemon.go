@@ -59,7 +59,7 @@ func Serve(ctx context.Context, node *config.Node, method coordinator.Method, lo
 		if err != nil {
 			return fmt.Errorf("monitor.listen: %w", err)
 		}
-		watched := &http.Server{Handler: monitor.Handler(s, node.Monitor.Token), ReadHeaderTimeout: quiet}
+		watched := &http.Server{Handler: monitor.Handler(withCredentials{s, node.Credentials}, node.Monitor.Token), ReadHeaderTimeout: quiet}
 		defer watched.Close()
 		go watched.Serve(probes) // The replica's work goes on even if this fails.
 	}

@@ -190,3 +190,16 @@ func must(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
+
+func TestALeaderHandsOverBeforeItStops(t *testing.T) {
+	g := startGroup(t, 3)
+	g.put("version", "1")
+	leader, _, rest := g.roles()
+	g.stop(leader)
+	// Without a handover both would follow the old leader until their election timers ran out.
+	first, _ := rest[0].Leader()
+	second, _ := rest[1].Leader()
+	if first.Name == leader.Name && second.Name == leader.Name {
+		t.Errorf("%s has stopped, and is still followed", leader.Name)
+	}
+}
