@@ -32,6 +32,7 @@ from bench.main_job import GENERATE_OPTIONS, UP_OPTIONS, given, peak_memory_mb, 
 from bench.traffic import Traffic, add_scenarios, load_scenarios
 
 Figures = dict[str, Any]
+CORES = sorted(os.sched_getaffinity(0))
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -47,8 +48,13 @@ def parse_arguments() -> argparse.Namespace:
     for name in UP_OPTIONS:
         add(f"--{name}", help="as for `tieline up`")
     add("--solve-floor", action="append", default=[], metavar="[AREA=]SECONDS")
-    add("--cores", type=int, help="run on so many cores; with --dir, the cores that it has")
+    add(
+        "--cores",
+        type=int,
+        help="give the cluster so many cores; with --dir, the cores that it has",
+    )
     add("--what-ifs", type=int, default=40, metavar="N")
+    add("--batches", type=int, default=1, metavar="N", help="for `throughput`")
     add("--reads", type=float, default=100, metavar="N", help="a second, by all readers")
     add("--deadline", type=float, default=3600, metavar="SECONDS", help="of every run")
     add("--warm-up", type=float, default=10, metavar="SECONDS", help="of load, before `deadline`")
@@ -93,7 +99,10 @@ class Bench:
         cluster = self.folder / "cluster"
         floors = [f"--solve-floor={floor}" for floor in self.arguments.solve_floor]
         try:
+            # The clients stand for other machines, so they get the cores that are left, if any.
+            os.sched_setaffinity(0, its_cores := CORES[: self.arguments.cores])
             tieline("up", self.study, "--dir", cluster, *given(self.arguments, UP_OPTIONS), *floors)
+            os.sched_setaffinity(0, CORES[len(its_cores) :] or CORES)
             yield cluster
             for role, mb in peak_memory_mb(cluster).items():
                 self.memory_mb[role] = round(max(mb, self.memory_mb.get(role, 0)))
@@ -113,7 +122,7 @@ class Bench:
         """Those that the workers can use."""
         if self.arguments.dir:
             return int(self.arguments.cores or 0)
-        return min(len(os.sched_getaffinity(0)), areas * int(self.arguments.workers or 1))
+        return min(len(CORES[: self.arguments.cores]), areas * int(self.arguments.workers or 1))
 
 
 def publish(bench: Bench, traffic: Traffic) -> dict[str, Run]:
@@ -154,15 +163,21 @@ def loaded(bench: Bench, traffic: Traffic) -> Iterator[None]:
 
 
 def throughput(bench: Bench) -> Figures:
+    """On a fresh service, the first batch also pays for starting the background solvers."""
     with bench.traffic() as traffic:
         with Coordinator(traffic.access.endpoint()) as coordinator:
             if not coordinator.schedule().version:
                 traffic.run(coordinator)
-        with traffic.readers(bench.arguments.reads):
-            began = time.time()
-            runs = traffic.what_ifs(bench.arguments.what_ifs)
-            seconds = time.time() - began
-        figures = describe(runs, traffic.read_s) | {"worker_s": worker_seconds(bench.jobs(began))}
+        return {f"batch_{n + 1}": batch(bench, traffic) for n in range(bench.arguments.batches)}
+
+
+def batch(bench: Bench, traffic: Traffic) -> Figures:
+    traffic.read_s.clear()
+    with traffic.readers(bench.arguments.reads):
+        began = time.time()
+        runs = traffic.what_ifs(bench.arguments.what_ifs)
+        seconds = time.time() - began
+    figures = describe(runs, traffic.read_s) | {"worker_s": worker_seconds(bench.jobs(began))}
     per_hour, cores = 3600 * len(runs) / seconds, bench.cores(len(traffic.access.areas))
     per_core = (
         {"cores": cores, "runs_an_hour_per_core": round(per_hour / cores, 1)} if cores else {}
@@ -210,8 +225,6 @@ def prepare(arguments: argparse.Namespace, folder: Path) -> Bench:
         shutil.copytree(arguments.study, folder / "study")
     else:
         tieline("generate", folder / "study", *given(arguments, GENERATE_OPTIONS))
-    if arguments.cores and not arguments.dir:
-        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: arguments.cores])
     return Bench(arguments, folder, add_scenarios(folder / "study", random.Random(1)))
 
 

@@ -31,10 +31,11 @@ func (p *Pool) place(live []*worker, now time.Time) {
 		hosts = live // Guests must make do with what the owners lend.
 	}
 	seat(p.runs[owners:], hosts)
-	// While a run publishes, a what-if is slow because it is meant to be.
-	if owners == 0 {
-		raceGuests(live, now)
+	// While a run publishes, a guest may be slow because its machine has paused it.
+	if owners > 0 {
+		p.lastOwned = now
 	}
+	p.raceGuests(live, now)
 }
 
 func unowned(w *worker) bool { return w.owner == nil }
@@ -58,7 +59,7 @@ func reserve(runs []*Run, live []*worker, now time.Time) {
 		if !slices.Contains(free, r.spare) {
 			r.spare = nil
 		}
-		if r.spare == nil && len(free) > 0 && r.overdue(r.since, live, now) {
+		if r.spare == nil && len(free) > 0 && r.overdue(now.Sub(r.since), live) {
 			r.spare = slices.MinFunc(free, r.asOwner)
 		}
 		if r.spare != nil {
@@ -90,11 +91,12 @@ func seat(runs []*Run, hosts []*worker) {
 func (w *worker) hasRoom() bool { return len(w.guests) < w.seats }
 
 // raceGuests gives overdue guests the workers that have nothing else to do.
-func raceGuests(live []*worker, now time.Time) {
+func (p *Pool) raceGuests(live []*worker, now time.Time) {
 	idle := where(live, func(w *worker) bool { return len(w.guests) == 0 })
 	for _, w := range live {
 		for _, r := range w.guests {
-			if len(idle) == 0 || r.spare == w || !w.solves(r) || !r.overdue(w.since, live, now) {
+			taken := min(now.Sub(w.since), now.Sub(p.lastOwned))
+			if len(idle) == 0 || r.spare == w || !w.solves(r) || !r.overdue(taken, live) {
 				continue
 			}
 			if !slices.Contains(idle, r.spare) {
@@ -106,9 +108,8 @@ func raceGuests(live []*worker, now time.Time) {
 	}
 }
 
-// overdue reports whether a job that began at some time deserves a spare.
-func (r *Run) overdue(began time.Time, live []*worker, now time.Time) bool {
-	taken := now.Sub(began)
+// overdue reports whether a job that has taken so long deserves a spare.
+func (r *Run) overdue(taken time.Duration, live []*worker) bool {
 	if r.job == nil || taken < max(shortestRace, raceFactor*r.outran) {
 		return false
 	}

@@ -26,6 +26,8 @@ type Pool struct {
 	// runs is in order of rank.
 	runs    []*Run
 	workers []*worker
+	// lastOwned is when any of them last had an owner.
+	lastOwned time.Time
 }
 
 // Run is an open run's place in the pool.

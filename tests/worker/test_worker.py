@@ -21,6 +21,7 @@ from tieline.cluster import processes
 from tieline.v1 import worker_pb2 as pb
 from tieline.v1.border_pb2 import Answer
 from tieline.v1.worker_pb2_grpc import WorkerServiceServicer, add_WorkerServiceServicer_to_server
+from tieline.worker.beacons import Beacons
 
 from tests.client.servers import Servers
 from tests.waiting import PATIENCE_S, eventually
@@ -93,7 +94,7 @@ def rig(tmp_path: Path) -> Iterator[Rig]:
         config = {
             "gateways": ["127.0.0.1:1", address],
             "tls": {"cert": "node.pem", "key": "node.key", "ca": "ca.pem"},
-            "beacon": "beacon",
+            "beacons": "beacons",
             "solve_floor_s": FLOOR_S,
         }
         (tmp_path / "worker.json").write_text(json.dumps(config))
@@ -170,17 +171,39 @@ def test_a_pre_empted_call_loses_nothing(rig: Rig) -> None:
     assert gateway.do("urgent", keep="w").job == "urgent"
 
     gateway.unwanted.clear()
+    solver.resume()
     gateway.give("second", "w", background=True)
     assert gateway.finished.get(timeout=PATIENCE_S).job == "second"
     assert rig.solver("background") == solver
     assert gateway.inputs_read == ["w", "run"]
 
 
-@pytest.mark.skipif(len(os.sched_getaffinity(0)) == 1, reason="one processor has no corner")
-def test_a_background_solver_makes_room_while_the_beacon_is_lit(rig: Rig, tmp_path: Path) -> None:
-    rig.gateway.give("what-if", background=True)
+def test_a_background_solver_is_paused_while_beacons_take_half_the_machine(
+    rig: Rig, tmp_path: Path
+) -> None:
+    others = [Beacons(tmp_path / "beacons") for _ in os.sched_getaffinity(0)]
+    rig.gateway.give("first", background=True)
     rig.gateway.finished.get(timeout=PATIENCE_S)
-    solver, everywhere = rig.solver("background").pid, os.sched_getaffinity(0)
-    eventually(lambda: rig.gateway.do("publishing") and os.sched_getaffinity(solver) < everywhere)
-    eventually(lambda: os.sched_getaffinity(solver) == everywhere)
-    assert (tmp_path / "beacon").read_bytes() == b""
+    solver = rig.solver("background")
+
+    def paused_by_the_others() -> bool:
+        for other in others:
+            other.light()
+        if rig.gateway.jobs.empty():
+            rig.gateway.give("later", background=True)
+        return processes.is_paused(solver)
+
+    eventually(paused_by_the_others)
+    eventually(lambda: not processes.is_paused(solver))
+
+
+def test_each_beacon_takes_a_processor_from_the_half_that_is_left(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(8)))
+    monkeypatch.setattr("tieline.worker.beacons._LIT_S", 30)
+    rooms = []
+    for beacons in [Beacons(tmp_path / "beacons") for _ in range(6)]:
+        rooms.append(len(beacons.room()))
+        beacons.light()
+    assert rooms == [8, 3, 2, 1, 0, 0]

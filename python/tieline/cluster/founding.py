@@ -110,7 +110,7 @@ def _settings(cluster: Cluster, node: Node, solver: str) -> dict[str, object]:
         return settings | {"archive": archive}
     floors_s = cluster.settings.solve_floor_s
     floor_s = floors_s.get(node.area or "", floors_s.get("", 0.0))
-    settings["beacon"] = os.path.relpath(cluster.folder / "beacon", node.folder)
+    settings["beacons"] = os.path.relpath(cluster.folder / "beacons", node.folder)
     return settings | {"solver": solver or cluster.settings.solver, "solve_floor_s": floor_s}
 
 

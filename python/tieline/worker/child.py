@@ -16,7 +16,7 @@ from multiprocessing.connection import Connection
 
 from tieline.worker.priority import Priority, assume
 
-READY = "ready"
+STARTED, READY = "started", "ready"
 
 _PR_SET_PDEATHSIG = 1
 
@@ -24,6 +24,8 @@ _PR_SET_PDEATHSIG = 1
 def main(descriptor: int, solver: str, priority: Priority) -> None:
     _die_with_parent()
     assume(priority)
+    worker = Connection(descriptor)
+    worker.send(STARTED)
     # Imported here because they are slow, and because the worker imports this module too.
     from tieline.area.paperwork import paperwork
     from tieline.area.responder import Responder
@@ -33,7 +35,6 @@ def main(descriptor: int, solver: str, priority: Priority) -> None:
     load_solver(solver)
     # Or each full collection would spend a tenth of a second on what has been imported.
     gc.freeze()
-    worker = Connection(descriptor)
     warm: dict[str, Responder] = {}
     worker.send(READY)
     while True:

@@ -33,7 +33,7 @@ class WorkerConfig(BaseModel, extra="forbid"):
     monitor: Monitor | None = None
     solver: str = "default"
     warm_runs: int = Field(default=3, ge=1)
-    beacon: Path = Path("/dev/shm/tieline-beacon")
+    beacons: Path = Path("/dev/shm/tieline-beacons")
     solve_floor_s: float = Field(default=0.0, ge=0, allow_inf_nan=False)
 
     @classmethod
@@ -50,7 +50,7 @@ class WorkerConfig(BaseModel, extra="forbid"):
         config.tls = Tls(**{name: path.parent / file for name, file in config.tls if file})
         if not config.gateways and not config.tls.trust:
             raise BadRequestError(f"{path}: tls.trust: is required, unless there are gateways")
-        config.beacon = path.parent / config.beacon
+        config.beacons = path.parent / config.beacons
         if config.monitor:
             config.monitor.token_file = path.parent / config.monitor.token_file
         return config

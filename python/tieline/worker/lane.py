@@ -4,9 +4,8 @@ import logging
 import signal
 import threading
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import contextmanager
 from dataclasses import dataclass, field
 from itertools import chain, repeat
 
@@ -78,18 +77,6 @@ class Lane:
         call.abandoned.set()
         if not call.solved.done():
             threading.Thread(target=self._stop, args=[call], daemon=True).start()
-
-    @contextmanager
-    def paused(self) -> Iterator[None]:
-        """No solver can ignore this, and none loses its work."""
-        process = self._process if self.busy() else None
-        if process:
-            process.signal(signal.SIGSTOP)
-        try:
-            yield
-        finally:
-            if process:
-                process.signal(signal.SIGCONT)
 
     def confine(self, processors: list[int]) -> None:
         if process := self._process:

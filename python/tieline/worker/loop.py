@@ -10,7 +10,7 @@ from tieline.client import BadRequestError, UnavailableError
 from tieline.v1 import worker_pb2 as pb
 from tieline.v1.border_pb2 import Task
 from tieline.worker import monitor, renewal
-from tieline.worker.beacon import WATCH_S, Beacon
+from tieline.worker.beacons import WATCH_S, Beacons
 from tieline.worker.config import WorkerConfig
 from tieline.worker.lane import Lane
 from tieline.worker.lease import Lease
@@ -38,7 +38,8 @@ class Worker:
     def __init__(self, config: WorkerConfig) -> None:
         self._config = config
         self._gateway = renewal.connect(config)
-        self._beacon = Beacon(config.beacon)
+        self._beacons = Beacons(config.beacons)
+        self._job_began = threading.Event()
         self._foreground = Lane(config.solver, Priority.FOREGROUND, self._read_inputs)
         self._background = Lane(config.solver, Priority.BACKGROUND, self._read_inputs)
 
@@ -71,17 +72,16 @@ class Worker:
         if taken.background:
             self._do(taken, self._background)
         elif taken.HasField("job"):
-            self._beacon.light()
-            with self._background.paused():
-                try:
-                    self._do(taken, self._foreground)
-                finally:
-                    self._foreground.abandon()
+            try:
+                self._do(taken, self._foreground)
+            finally:
+                self._foreground.abandon()
 
     def _do(self, taken: pb.TakeJobResponse, lane: Lane) -> None:
         """Returns once the job is handed in, or the gateway recalls us from it."""
         job, started, solving_s, fate = taken.job, time.monotonic(), 0.0, "dropped"
         call = lane.start(job, taken.keep_warm)
+        self._job_began.set()
         with Lease(self._gateway, job.id, RECALLABLE_AFTER_S[lane.priority]) as lease:
             either: list[Future[Any]] = [call.solved, lease.lost]
             wait(either, return_when=FIRST_COMPLETED)
@@ -96,11 +96,15 @@ class Worker:
         _report(job, fate, time.monotonic() - started, solving_s)
 
     def _share_machine(self) -> NoReturn:
+        """Pauses our background solver while the other works, and else gives it what is spare."""
         while True:
             if self._foreground.busy():
-                self._beacon.light()
-            self._background.confine(self._beacon.room())
-            time.sleep(WATCH_S)
+                self._beacons.light()
+                self._background.confine([])
+            elif self._background.busy():
+                self._background.confine(self._beacons.room())
+            self._job_began.wait(WATCH_S)
+            self._job_began.clear()
 
     def _read_inputs(self, job: pb.Job) -> pb.GetInputsResponse:
         request = pb.GetInputsRequest(run=job.run, inputs=job.inputs)

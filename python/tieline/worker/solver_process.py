@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 from multiprocessing import Pipe
 from pathlib import Path
-from signal import SIGKILL
+from signal import SIGCONT, SIGKILL, SIGSTOP
 from typing import Any, NamedTuple
 
 import psutil
@@ -53,10 +53,12 @@ class SolverProcess:
             )
         # For each run that the process is warm for, the name of its inputs.
         self.warm: dict[str, str] = {}
-        self._processors: list[int] = []
+        self._started = False
+        self._processors: list[int] | None = None
         monitor.SOLVER_STARTS.inc()
 
     def wait_until_ready(self) -> None:
+        self._started = self._receive() == child.STARTED
         self._receive()
         log.info("the solver is ready", extra={"pid": self._process.pid})
 
@@ -80,11 +82,18 @@ class SolverProcess:
             os.killpg(self._process.pid, number)
 
     def confine(self, processors: list[int]) -> None:
-        """Keeps every thread of the solver, and of the programs that it has started, to these."""
-        if processors == self._processors:
+        """Keeps every thread of the solver, and of the programs that it has started, to these.
+
+        With none it is paused, which no solver can ignore, and which loses none of its work.
+        """
+        # Paused before it has asked to die with us, it could stay so for ever.
+        if processors == self._processors or not self._started:
             return
-        with suppress(OSError):  # One has just ended. The next call will do.
-            _confine(self._process.pid, processors)
+        self._processors = None
+        self.signal(SIGCONT if processors else SIGSTOP)
+        with suppress(OSError):  # A thread has just ended. The next call will do.
+            if processors:
+                _confine(self._process.pid, processors)
             self._processors = processors
 
     def resident_bytes(self) -> float:

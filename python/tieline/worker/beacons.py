@@ -1,0 +1,64 @@
+"""Making room on a machine while any of its workers, of any area, solves for a publishing run.
+
+Priority settles who gets a processor, and no more. Solvers on the other processors still compete
+for the caches, the memory bus and the second thread of each core: see journal/scheduling.md.
+So each such worker lights a beacon, and background solvers keep to what those workers leave of
+half the processors, which may be nothing.
+"""
+
+import os
+import time
+import uuid
+from contextlib import suppress
+from pathlib import Path
+
+# How often a worker tends its beacon and looks at the others.
+WATCH_S = 0.05
+# A beacon stays lit between the rounds of a run.
+_LIT_S = 0.5
+# One that has been out for so long is cleared away.
+_FORSAKEN_S = 60.0
+_SUFFIX = ".beacon"
+
+
+class Beacons:
+    """A folder of empty files, whose times of modification are all that the workers share.
+
+    Without it they merely get in each other's way, so no error with it stops a worker.
+    """
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._own = folder, folder / f"{uuid.uuid4().hex}{_SUFFIX}"
+        self._processors = sorted(os.sched_getaffinity(0), key=_core_of)
+
+    def light(self) -> None:
+        with suppress(OSError):
+            if not self._folder.exists():
+                self._folder.mkdir()
+                self._folder.chmod(0o1777)  # Other areas' workers may be other users.
+            self._own.touch()
+
+    def room(self) -> list[int]:
+        """The processors that a background solver may use just now."""
+        lit = 0
+        with suppress(OSError):
+            lit = sum(map(_is_lit, self._folder.glob(f"*{_SUFFIX}")))
+        spare = max(0, len(self._processors) // 2 - lit)
+        return self._processors[len(self._processors) - spare :] if lit else self._processors
+
+
+def _is_lit(beacon: Path) -> bool:
+    with suppress(OSError):
+        age_s = abs(time.time() - beacon.stat().st_mtime)
+        if age_s > _FORSAKEN_S:
+            beacon.unlink()
+        return age_s < _LIT_S
+    return False
+
+
+def _core_of(processor: int) -> tuple[int, int]:
+    """Sorts the threads of one core together."""
+    with suppress(OSError):
+        siblings = Path(f"/sys/devices/system/cpu/cpu{processor}/topology/thread_siblings_list")
+        return int(siblings.read_text().replace("-", ",").split(",")[0]), processor
+    return processor, processor
