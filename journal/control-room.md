@@ -40,7 +40,8 @@ The first page showed one price for a tie, the multiplier at which both ends pro
 looked plausible until a congested tie read 63.1 between an area at 31.4 and one at 94.8: the midpoint
 is nobody's price. A version now keeps the spread too. That tells an area nothing new, since it knows
 its own end and is sent the midpoint. The spread was first shown only on ties at their limit, but
-commitment moves a flow a little off a limit that set its price, so it is shown wherever it is over 3%.
+commitment moves a flow a little off a limit that set its price, so it is shown wherever it is over 3%
+along the flow. Against the flow it is noise: a slow area's end read 49.7 beside its neighbour's 53.5.
 
 ## The map
 

@@ -2,7 +2,7 @@
 
 /** The flows of a settled run lie a little inside a limit that binds. */
 const CONGESTED_LOADING = 0.99;
-/** A spread below this share of the price is what the stopping test let pass. */
+/** A spread against the flow, or below this share of the price, is what the stopping test let pass. */
 const PRICE_NOISE = 0.03;
 /** The two ends of a tie may differ by this much, so less is no flow and no change. */
 export const TOLERANCE_MW = 0.5;
@@ -63,13 +63,13 @@ function standing(detail, tie, period) {
   const loading = limitMw > 0 ? Math.abs(flowMw) / limitMw : 0;
   const congested = loading >= CONGESTED_LOADING;
   const out = forwardMw === 0 && reverseMw === 0;
-  const prices = out ? [] : endPrices(tie.price[period], tie.spread[period]);
+  const prices = out ? [] : endPrices(tie.price[period], tie.spread[period], flowMw);
   return { flowMw, prices, limitMw, loading, congested, out };
 }
 
 /** The prices in `fromArea` and in `toArea`, if they may be seen. */
-function endPrices(middle, spread) {
-  const half = Math.abs(spread) > PRICE_NOISE * Math.abs(middle) ? spread / 2 : 0;
+function endPrices(middle, spread, flowMw) {
+  const half = (flowMw < 0 ? -spread : spread) > PRICE_NOISE * Math.abs(middle) ? spread / 2 : 0;
   return [middle - half, middle + half].filter(Number.isFinite);
 }
 
