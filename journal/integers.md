@@ -1,5 +1,8 @@
 # From prices to whole commitments
 
+The dive described here still stands. Its steps are now [whole size classes](size-classes.md), and
+[a pump](pump.md) has replaced the auction and the exact agreement.
+
 ## The problem
 
 ADMM converges on the relaxation, and nothing says that it does on whole commitments. Earlier trials

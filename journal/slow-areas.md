@@ -63,7 +63,10 @@ Two more mistakes. An anchored area's bids were first accepted at any price, bec
 dear, and one raised a study's cost by 45%. And a miss was read off the current targets, so that a
 neighbour's later move of a fifth of a MW cost the slow area two calls.
 
-## Where it stands
+## Where it stood
+
+[The pump](pump.md#slow-areas) has since replaced the anchor's bids and misses, and solves the small
+studies that are refused below.
 
 | Case | Seconds | Calls of a slow area | Gap bound |
 |---|---|---|---|

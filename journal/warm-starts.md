@@ -16,7 +16,9 @@ so the gap holds on today's data. That solve is not wasted when the plan falls, 
 A re-run on unchanged data takes one round, 0.2-1.8 s, in small studies as in large. A run from an earlier
 period than its base has no prices for those periods. It prices cold and keeps the plans afterwards (12 rounds).
 
-## Committing briskly (`brisk.go`, `rounding.py`)
+## Committing briskly
+
+This short way was removed in 7662bc0, when [cold runs had become as fast](size-classes.md#intraday).
 
 Cold runs end within 0.02% of their bound and 0.05% is allowed, so a warm run can round instead of diving, and
 let the proven gap say whether that was good enough.

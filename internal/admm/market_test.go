@@ -42,6 +42,8 @@ type trader struct {
 	planLoss float64
 	// recommitted says that a premium has moved it to commit all that it has.
 	recommitted bool
+	// stubborn says that no premium does.
+	stubborn bool
 
 	tasks     []*pb.Task
 	exportsMW []float64
@@ -185,7 +187,7 @@ func (a *trader) trade(task *pb.Task, mostMW float64, answer *pb.Answer) {
 }
 
 func (a *trader) meet(task *pb.Task, answer *pb.Answer) {
-	if slices.Max(task.GetTargetsMw()) > a.committedMW && a.committedMW < a.relaxedMW && slices.Max(task.GetPremiums()) > 10*a.price {
+	if !a.stubborn && slices.Max(task.GetTargetsMw()) > a.committedMW && a.committedMW < a.relaxedMW && slices.Max(task.GetPremiums()) > 10*a.price {
 		a.recommitted, a.committedMW = true, a.relaxedMW
 	}
 	a.exportsMW = nil

@@ -10,7 +10,7 @@ import (
 // feasibility pump (Fischetti, Glover and Lodi 2005) under an exact penalty: an area misses a target
 // only if meeting it would cost more than a premium, after trying other commitments. Each flow then
 // moves to the end that missed, and wherever a period stays open the premium rises, until someone
-// finds it worth closing the gap. journal/integers.md has the measurements.
+// finds it worth closing the gap. journal/pump.md has the measurements.
 const (
 	// A period's premium starts at the typical price and triples with each round that it is open,
 	// up to steepPremium. Then it grows slowly: a fleet's last MW can cost almost anything.

@@ -11,17 +11,7 @@ import (
 )
 
 func TestACheckpointLosesNothing(t *testing.T) {
-	// East's commitment does not fit the hub's, so the pump has work to do.
-	troubled := func() *market {
-		m := newMarket(t, 1)
-		m.traders["hub"].relaxedMW, m.traders["hub"].committedMW = -190, -190
-		m.traders["east"].committedMW = 180
-		for _, area := range m.traders {
-			area.takes = always(0)
-		}
-		return m
-	}
-	steady, restored := troubled(), troubled()
+	steady, restored := edgy(t), edgy(t)
 	restored.watch = func() {
 		run, err := Restore(restored.run.Checkpoint())
 		if err != nil {

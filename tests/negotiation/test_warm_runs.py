@@ -8,8 +8,13 @@ from typing import Any
 import numpy as np
 import pytest
 from tieline.area.audit import audit
+from tieline.area.build import build_problem
+from tieline.area.inputs import AreaInputs
+from tieline.area.plan import Plan
 from tieline.central import solve_central
 from tieline.generate import Networks, Settings
+from tieline.solvers.plain.joint import JointModel
+from tieline.solvers.plain.search import Effort
 from tieline.study import Study, load_study
 from tieline.study.documents import write_json
 
@@ -87,6 +92,26 @@ def test_each_run_of_a_chain_keeps_the_past_of_the_one_before(control: Control) 
     for step, scenario in enumerate(("wind-forecast", "cold-snap", "unit-loss")):
         before, version = version, control.run(version, scenario, EVENT + step)
         assert version.result != before.result
+
+
+@pytest.mark.parametrize("scenario", ["wind-forecast", "unit-loss"])
+def test_an_intraday_gap_bound_holds_against_the_best_schedule_with_that_past(
+    control: Control, scenario: str
+) -> None:
+    study, base = control.study(scenario), control.day_ahead.result
+    run = control.run(control.day_ahead, scenario, EVENT)
+    assert base
+    assert run.result
+    problems = {}
+    for area, plan_json in base.plan_json.items():
+        past = Plan.from_json(area, SETTINGS.periods, plan_json)
+        problems[area] = build_problem(AreaInputs.from_study(study, area, EVENT, past))
+    model = JointModel(problems)
+    central = model.commit(model.nothing_fixed(), Effort(time_limit_s=20, gap=1e-5)).objective
+    cost = audit(study, run.result, EVENT, base).cost
+    assert cost is not None
+    assert run.gap_bound is not None
+    assert -1e-4 * central <= cost - central <= min(run.gap_bound, 0.01 * central)
 
 
 @pytest.mark.parametrize("money_scale", [1, 1e-3])

@@ -1,0 +1,33 @@
+"""Rounding a large fleet of real units, many of which are small."""
+
+from pathlib import Path
+
+import numpy as np
+from tieline.area.build import build_problem
+from tieline.area.dive import Diver
+from tieline.area.inputs import AreaInputs
+from tieline.area.state import State
+from tieline.area.terms import TermsReader
+from tieline.generate import Fleet, Networks, Settings
+from tieline.solvers.columns import ColumnRelaxation
+from tieline.study import load_study
+from tieline.v1.border_pb2 import Task
+
+from tests.catalogue import FEASIBLE
+
+
+def test_a_large_fleet_is_rounded_in_few_solves_and_at_little_cost(tmp_path: Path) -> None:
+    settings = Settings(areas=2, generators=(400, 400), fleet=Fleet.CA, networks=Networks.NONE)
+    FEASIBLE["plain"](settings).write(tmp_path / "study")
+    study = load_study(tmp_path / "study")
+    problem = build_problem(AreaInputs.from_study(study, next(iter(study.areas))))
+    opening = Task(targets_mw=np.zeros(len(problem.ties) * problem.periods).tolist())
+    diver = Diver(ColumnRelaxation(problem), problem, TermsReader.of(problem).read(opening), seed=0)
+
+    root = diver.solve(State.fresh(problem).fixings)
+    node = diver.advance(root, share=1)
+
+    assert not root.whole
+    assert node.whole
+    assert diver.solves <= 15
+    assert node.objective - root.objective <= root.share(1e-3)
