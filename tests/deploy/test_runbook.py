@@ -17,7 +17,7 @@ from tieline.generate import Settings, generate
 from tieline.study import Result, load_study
 
 from tests.cluster.rig import DEADLINE_S
-from tests.deploy.parties import Organisation, cut_down, new_host, stream_of_runs
+from tests.deploy.parties import Organisation, cut_down, new_host, stream_of_runs, tieline
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.xdist_group("runbook")  # They share one service.
@@ -78,7 +78,11 @@ def test_a_revoked_worker_is_cut_off_and_its_replacement_carries_on(service: Ser
         north.enrol("thief", "worker")
         north.start("thief")
         eventually(lambda: "thief" in service.workers(north))
+        shutil.copytree(north.folder, old_copy := north.root / "old-copy")
         assert north.party("revoke", "thief")["stored"]
+        with pytest.raises(BadRequestError, match="older than the replicas'"):
+            tieline("party", "rotate", old_copy)
+        assert len(Trust.read(old_copy).own.authorities) == 1
         eventually(lambda: service.workers(north) == ["worker"])
     north.stop("thief")
     del north.roles["thief"]

@@ -13,7 +13,7 @@ from typer import Argument, Exit, Option
 
 from tieline import files
 from tieline.cli import options
-from tieline.cli.exits import Status
+from tieline.cli.exits import Status, tell
 from tieline.client import BadRequestError
 from tieline.client.trust import Trust
 from tieline.party import exchange
@@ -98,7 +98,7 @@ def sign(
     as_json: options.Json = False,
 ) -> None:
     """Answer a request with a certificate."""
-    with _changing(folder) as party:
+    with _signing(folder) as party:
         party.sign(request, role, name, days).write(out)
     _say(as_json, [f"Take {out} to {name}, for `tieline enrol accept`."], grant=str(out))
 
@@ -114,7 +114,7 @@ def enrol(
     as_json: options.Json = False,
 ) -> None:
     """Request, sign and accept at once, for a folder on this machine."""
-    with _changing(folder) as party:
+    with _signing(folder) as party:
         party.enrol(holder, role, name, days, **_settings(settings or []))
     _say(as_json, [f"{holder} now holds the keys of {name}."], name=name, role=role)
 
@@ -137,8 +137,9 @@ def revoke(
             names = [name] if name else party.register.names()
             _check_renewed(party, names)
             revoked = party.revoke_superseded(names)
+        elif party.publishes_as(name):
+            raise BadRequestError(f"{name} publishes from here: renew it, then use --superseded")
         else:
-            _check_not_own(party, name)
             revoked = party.revoke(name)
     lines = [f"Revoked certificate {issued.generation} of {issued.name}." for issued in revoked]
     if party.card != card:
@@ -240,6 +241,15 @@ def accept(
 
 @contextmanager
 def _changing(folder: Path) -> Iterator[Party]:
+    """Asks the replicas first, so that an old copy of the folder cannot overtake their file."""
+    with _signing(folder) as party:
+        if party.has_replicas():
+            exchange.publish(folder)
+        yield party
+
+
+@contextmanager
+def _signing(folder: Path) -> Iterator[Party]:
     from tieline.party.party import Party
 
     Trust.read(folder)
@@ -262,15 +272,6 @@ def _check_renewed(party: Party, names: list[str]) -> None:
             raise BadRequestError(f"{name} still shows an older certificate: accept its grant")
 
 
-def _check_not_own(party: Party, name: str) -> None:
-    from cryptography import x509
-
-    own = party.folder / ("operator.pem" if party.trust.own.area else "dispatcher.pem")
-    held = x509.load_pem_x509_certificate(own.read_bytes())
-    if any(issued.certificate == held for issued in party.register.of(name)):
-        raise BadRequestError(f"{name} is who publishes from here: renew it, then use --superseded")
-
-
 def _card_line(party: Party) -> str:
     to = "the coordination service" if party.card.area else "every area"
     return f"Send {party.folder / 'card.json'} to {to}. Fingerprint: {party.card.fingerprint}"
@@ -278,8 +279,7 @@ def _card_line(party: Party) -> str:
 
 def _publish(party: Party, as_json: bool, *lines: str) -> None:
     """The change is made either way. The exit status is 4 if the replicas have yet to store it."""
-    replicas = party.trust.own.replicas
-    enrolled = any(party.register.of(replica.name) for replica in replicas)
+    enrolled = party.has_replicas()
     replies = exchange.publish(party.folder, _PUBLISH_S) if enrolled else {}
     stored = exchange.is_stored(replies)
     said = [*lines, *(f"{name}: {r.trouble}" for name, r in replies.items() if r.trouble)]
@@ -293,4 +293,4 @@ def _publish(party: Party, as_json: bool, *lines: str) -> None:
 
 
 def _say(as_json: bool, lines: list[str], **facts: object) -> None:
-    print(json.dumps(facts) if as_json else "\n".join(lines))
+    tell("\n".join(lines), facts, as_json=as_json)

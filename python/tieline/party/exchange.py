@@ -64,7 +64,7 @@ def publish(folder: Path, patience_s: float = 0.0) -> Replies:
             if (folder / "ca.key").exists():
                 raise BadRequestError(
                     f"{folder / FILE}: is older than the replicas'. If this folder is an old copy, "
-                    "put a replica's trust.json in its place, and make the last change again"
+                    "put a replica's trust.json in its place"
                 )
             take_latest(folder, replies)
         if is_stored(replies) or time.monotonic() >= give_up or not any_answer(replies):

@@ -112,6 +112,16 @@ class Party:
             and issued.certificate.issuer in issuers
         ]
 
+    def has_replicas(self) -> bool:
+        """Whether any has been enrolled, and so may be running."""
+        return any(self.register.of(replica.name) for replica in self.trust.own.replicas)
+
+    def publishes_as(self, name: str) -> bool:
+        """Whether this folder's own calls are made with one of a holder's certificates."""
+        own = self.folder / ("operator.pem" if self.trust.own.area else "dispatcher.pem")
+        held = x509.load_pem_x509_certificate(own.read_bytes())
+        return any(issued.certificate == held for issued in self.register.of(name))
+
     def admit(self, card: Card) -> None:
         """Trusts another party, or takes a later card of one that is trusted."""
         trust = self.trust
