@@ -22,7 +22,6 @@ type warmStart struct {
 	FromPeriod, Periods int
 	TypicalPrice        float64
 	AttainedGap         float64 // see inheritance
-	GapPeriods          int     // how many periods that gap was attained over
 	Prices              []warmTie
 	Areas               []warmArea
 }
@@ -68,7 +67,7 @@ func (r *Run) warmStart() []byte {
 	if r.Pricing.Converged == nil {
 		return nil // time ran out after startCold
 	}
-	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Periods, TypicalPrice: r.TypicalPrice, AttainedGap: r.attainedGap(), GapPeriods: r.Periods}
+	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Periods, TypicalPrice: r.TypicalPrice, AttainedGap: r.attainedGap()}
 	for k, tie := range r.Ties {
 		warm.Prices = append(warm.Prices, warmTie{tie.Name, r.Pricing.Prices[k]})
 	}
