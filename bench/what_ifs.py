@@ -2,6 +2,7 @@
 
 deadline    publishing runs alone, and then the same beside what-ifs and readers
 throughput  what-ifs that are all submitted at once, beside readers
+flood       publishing runs alone, and then beside far more calls than the service can take
 load        what-ifs and readers for a while, as a background for something else
 """
 
@@ -28,6 +29,7 @@ from tieline.client.coordinator import seconds_taken
 from tieline.study import load_study
 from tieline.v1.coordinator_pb2 import Run
 
+from bench.flood import flooding
 from bench.main_job import GENERATE_OPTIONS, UP_OPTIONS, given, peak_memory_mb, tieline
 from bench.traffic import Traffic, add_scenarios, load_scenarios
 
@@ -57,7 +59,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--batches", type=int, default=1, metavar="N", help="for `throughput`")
     add("--reads", type=float, default=100, metavar="N", help="a second, by all readers")
     add("--deadline", type=float, default=3600, metavar="SECONDS", help="of every run")
-    add("--warm-up", type=float, default=10, metavar="SECONDS", help="of load, before `deadline`")
+    add("--warm-up", type=float, default=10, metavar="SECONDS", help="of load, before timing")
     add("--seconds", type=float, default=600, help="for `load`, which SIGTERM also ends")
     add("--keep", type=Path, help="keep study/ and results/ in a new folder")
     arguments = parser.parse_args()
@@ -144,11 +146,11 @@ def deadline(bench: Bench) -> Figures:
         beside = publish(bench, traffic)
         meanwhile = bench.jobs(began)
     publishing = {run.id for run in beside.values()}
-    alone_s, beside_s = ([seconds_taken(run) for run in runs.values()] for runs in (alone, beside))
+    alone_s, beside_s = seconds_of(alone), seconds_of(beside)
     return {
         "runs": list(alone),
-        "alone_s": [round(seconds, 2) for seconds in alone_s],
-        "beside_s": [round(seconds, 2) for seconds in beside_s],
+        "alone_s": alone_s,
+        "beside_s": beside_s,
         "alone_rounds": [run.progress.round for run in alone.values()],
         "beside_rounds": [run.progress.round for run in beside.values()],
         "what_if_solves_meanwhile": sum(job["run"] not in publishing for job in meanwhile),
@@ -194,6 +196,21 @@ def worker_seconds(jobs: list[dict[str, Any]]) -> dict[str, int]:
     return {kind: round(total) for kind, total in seconds.most_common()}
 
 
+def flood(bench: Bench) -> Figures:
+    """The what-ifs that get in are left to run, so this is not for a service that is in use."""
+    with bench.traffic() as traffic:
+        publish(bench, traffic)
+        alone = publish(bench, traffic)
+        with flooding(traffic.access) as answers:
+            time.sleep(bench.arguments.warm_up)
+            beside = publish(bench, traffic)
+            return {"alone_s": seconds_of(alone), "beside_s": seconds_of(beside), **answers}
+
+
+def seconds_of(runs: dict[str, Run]) -> list[float]:
+    return [round(seconds_taken(run), 2) for run in runs.values()]
+
+
 def load(bench: Bench) -> Figures:
     with bench.traffic() as traffic:
         with loaded(bench, traffic), suppress(KeyboardInterrupt):
@@ -217,7 +234,7 @@ def describe(runs: list[Run], read_s: list[float]) -> Figures:
     return figures
 
 
-FIGURES = {figure.__name__: figure for figure in (deadline, throughput, load)}
+FIGURES = {figure.__name__: figure for figure in (deadline, throughput, flood, load)}
 
 
 def prepare(arguments: argparse.Namespace, folder: Path) -> Bench:
