@@ -1,0 +1,91 @@
+# Scheduling
+
+**The problem.** The first pool gave each job to any free worker, publishing runs first. Beside 40
+full-size what-ifs a deadline run took 1.28 times as long with a core for each worker, and 3.55 times
+on a saturated machine. The 40 what-ifs themselves had not finished after 200 s, when we stopped
+them. Unless marked, figures are single runs of `bench/what_ifs.py` on a quiet 32-core machine, with
+twelve FERC areas; that pool is 7d355c2.
+
+## Place runs, not jobs
+
+A run's first call in a worker costs four to six times a later one (0.48 s against 0.08 to 0.11 s, in one area's log), and
+a worker can keep only a few runs warm. Forty runs taking turns on two workers are cold nearly every time.
+
+| Option | Verdict |
+|---|---|
+| Keep all 40 warm | Three what-ifs and a publishing run already take 590 MB, of the 1 GB that a worker has. |
+| The coordinator runs only as many as the smallest pool can hold | It would have to be told the pools' sizes, and only tie values may leave an area. |
+| **Each gateway seats as many as its workers can hold** | Chosen: the 40 took 48 s. |
+
+Seats have a trap. If two areas choose differently, each run waits for ever in the area that did not
+seat it. Our first sketch ranked runs by the round in their last order, which two areas can see
+differently. So the coordinator ranks them, by the order of the agenda that it already sent, and the
+border has no new field. Seats are not shared in turn, since equal runs that share alike all end last,
+which doubles the median wait.
+
+**Fairness.** A run has one job at a time, and is never in the queue when its own job has just ended.
+So any rule that never idles gives a 0.1 s run one call for each call of a 10 s run. The worker now waits
+up to a second for a run that is 5 s behind. The story for this failed at first (41 s, where a fair share
+is about 31): textbook start-time fair queueing forgot those 5 s each time that the slow run started.
+
+## Pre-empt by pausing
+
+| Option | Verdict |
+|---|---|
+| Keep a worker free | With two workers it halves the what-ifs' share all day, and with one it is impossible. |
+| Interrupt the what-if | A solver may ignore it, and a 40 s call loses its work. |
+| **A second solver process, paused by SIGSTOP** | Chosen. It is needed anyway, since a process cannot raise its priority again. A worker's peak went from 375 to 590 MB. |
+
+An interrupt ends the process even if the solver obeys it. Going on after an exception at an arbitrary
+line, in the middle of an import perhaps, could fail every later call of a publishing run.
+
+The gateway holds each renewal of a lease open. That was meant to save the half second until the next
+one, and also tells it at once of a worker that dies.
+
+## Priority is not enough
+
+With `SCHED_IDLE` and the session's niceness at 19, the saturated machine (72 workers) still gave **1.43**.
+
+We guessed that waking threads waited for an idle-class time slice, since each solver's session is a
+scheduling group of its own. Wrong: beside eight such processes on four cores of a busy machine, a
+thread woke 0.2 ms late on average, and 0.1 to 0.2 ms without them. Shorter slices changed nothing. What is left
+is the hardware that processors share, and where Linux puts a thread on a full machine. We did not
+separate the two. No priority cures either, so the what-ifs must leave.
+
+| While any worker solves for a publishing run, what-ifs | 72 workers, 32 cores | 24 workers, 8 cores |
+|---|---|---|
+| go on at idle priority (66ddb94) | 1.43 | |
+| keep to a quarter of the processors (628c119) | 1.03 | 1.32, with the clients on those cores too |
+| **keep to what those workers leave of half** (c653f09) | not yet measured | not yet measured |
+
+A fixed quarter is too much when the run needs every core, and too little when it waits for one slow
+area. The gateways cannot decide this, since they do not know which workers share a machine, nor may
+they speak to another area. Empty files can.
+
+The earlier code lost its session's niceness silently when many unprivileged workers started together:
+the kernel takes ten such changes a second and says EAGAIN to the rest. We found that by reading, not
+by a failure, since the tests run as root.
+
+## Racing
+
+A race costs a cold start, and a solver that is slow everywhere must not cause one at each call. A
+worker's own history cannot show that it was always slow, so its call is compared with the other
+workers'. If they have none, only a race can tell. A spare that loses is credited with the winner's time,
+so one race settles it: `TestASlowSolverIsRacedOnceAndNeverStopped`.
+
+## The coordinator
+
+A lock with priorities would still make a publishing run wait for the step in hand, about 10 ms at
+150 ties. A second leader for what-ifs would have to share the agenda and the epoch. Instead a what-if's step is an
+errand, like a write, so the simulator drives it too. Its checkpoints are still encoded in an event, once a
+second at most while a run publishes.
+
+An exact limit on open runs needs a counter that every submission compares, and 40 at once would then
+make hundreds of failed writes. Each replica takes one submission of a kind at a time instead, and three
+replicas can overshoot by two.
+
+## Not built
+
+Reusing a finished what-if's model for the next with the same inputs. Reading and building the model take
+56 ms of an area's two seconds, and the cold solve 210 ms, so even a hit each time would gain about an eighth. Answering
+equal scenarios from a cache would flatter the benchmark, whose scenarios repeat, and help no operator.
