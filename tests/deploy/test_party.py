@@ -106,13 +106,13 @@ def test_python_clients_shun_a_revoked_replica(tmp_path: Path) -> None:
     servers, party = Servers(tmp_path), Party(tmp_path / "party")
     address = servers.start(lambda server: add_TrustServiceServicer_to_server(Answering(), server))
 
-    def is_believed() -> bool:
+    def trouble() -> str:
         endpoint = Access.open(party.folder).endpoint("north")
         channels = replace(endpoint, addresses={"north-gateway-0": address}).channels()
-        return exchange.any_answer(exchange.ask(channels, ExchangeTrustRequest()))
+        return exchange.ask(channels, ExchangeTrustRequest())["north-gateway-0"].trouble
 
     party.enrol(tmp_path / "renewed", "gateway", "north-gateway-0")
-    assert is_believed()
+    assert trouble() == ""
     party.revoke_superseded(["north-gateway-0"])
-    assert not is_believed()
+    assert trouble() == "its certificate is not one that we trust"
     servers.close()

@@ -165,6 +165,10 @@ class _Race:
 
 def excuse(error: grpc.RpcError) -> str:
     details = error.details() or error.code().name
+    if "CERTIFICATE_VERIFY_FAILED" in details or "Hostname Verification" in details:
+        return "its certificate is not one that we trust"
+    if "TSI_DATA_CORRUPTED" in details:  # which is what gRPC makes of a TLS alert
+        return "it seems to refuse our certificate, and its log says why"
     if details.startswith("failed to connect"):
         # gRPC wraps the cause in several layers of its own.
         return f"cannot connect: {details.rpartition(': ')[2]}"

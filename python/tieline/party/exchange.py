@@ -67,14 +67,11 @@ def publish(folder: Path, patience_s: float = 0.0) -> Replies:
                     "put a replica's trust.json in its place"
                 )
             take_latest(folder, replies)
-        if is_stored(replies) or time.monotonic() >= give_up or not any_answer(replies):
+        silent = not any(reply.serial for reply in replies.values())
+        if is_stored(replies) or silent or time.monotonic() >= give_up:
             return replies
         time.sleep(_RETRY_S)
 
 
 def is_stored(replies: Replies) -> bool:
     return any(not reply.trouble for reply in replies.values())
-
-
-def any_answer(replies: Replies) -> bool:
-    return any(reply.serial for reply in replies.values())
