@@ -22,8 +22,9 @@ from tieline.solvers.relaxation import (
 # As shares of the area's cost: a rounding that is not worth trying the other way, the most that
 # rounding a whole size class may cost, and the least gain for which a search goes on.
 NEGLIGIBLE_SHARE, CLASS_SHARE, SEARCH_GAP = 1e-5, 3e-4, 2e-4
-# Where no rounding of a large fleet is cheap, the guide's is seldom worth the time to better it.
-GUIDED_SHARE, LEAST_GUIDED_UNITS = 3e-3, 200
+# In a fleet of so many units, searching gains little and takes long. Where no rounding is cheap,
+# it takes the guide's for up to this share.
+LARGE_FLEET, GUIDED_SHARE = 200, 3e-3
 LEAST_ROUNDED_UP = 0.02  # where rounding to the nearest leaves too little capacity
 SHORT_MW = 1e-4  # less than this is a solver's noise
 
@@ -41,11 +42,18 @@ class Node:
         return not fractional(self.solution.on).any()
 
     @property
+    def short(self) -> bool:
+        return bool(self.solution.shortfall_mw.max() > SHORT_MW)
+
+    @property
     def negligible(self) -> float:
         return self.share(NEGLIGIBLE_SHARE)
 
     def share(self, of_cost: float) -> float:
         return of_cost * abs(self.solution.cost)
+
+    def is_near(self, below: "Node | None", share: float) -> bool:
+        return below is not None and below.objective - self.objective <= self.share(share)
 
 
 class Diver:
@@ -66,6 +74,7 @@ class Diver:
         self._priorities = self.sizes_mw * self._random.lognormal(
             0, self._spread, len(problem.units)
         )
+        self.large = len(problem.units) >= LARGE_FLEET
         self.solves = 0
 
     def solve(self, fixings: Fixings) -> Node:
@@ -130,7 +139,7 @@ class Diver:
                 node, refusals = rounded, 0
             else:
                 refusals += wait == 0
-                wait = wait - 1 if wait else refusals
+                wait = wait - 1 if wait else 2 ** (refusals - 1)
                 node, sibling, batch = self._step(node, batch)
             yield node, sibling
 
@@ -143,15 +152,22 @@ class Diver:
         on = node.solution.on
         units = self.sizes_mw >= self.sizes_mw[fractional(on).any(axis=1)].max() / 2
         nearest, upward = on > 0.5, on > LEAST_ROUNDED_UP
-        tries = [(nearest, CLASS_SHARE)]
-        if (nearest != upward)[units].any():
-            tries.append((upward, CLASS_SHARE))
-        if self._guide is not None and len(units) >= LEAST_GUIDED_UNITS:
-            tries.append((np.where(fractional(on), self._guide, nearest), GUIDED_SHARE))
-        for states, tolerated in tries:
-            rounded = self.fix(np.where(units[:, None], states, node.fixings).astype(np.int8), [])
-            if rounded and rounded.objective - node.objective <= node.share(tolerated):
-                return rounded
+
+        def fix(states: Bools) -> Node | None:
+            return self.fix(np.where(units[:, None], states, node.fixings).astype(np.int8), [])
+
+        if node.is_near(rounded := fix(nearest), CLASS_SHARE):
+            return rounded
+        may_lack = not rounded or rounded.short or self._terms.pin_prices.any()
+        if (
+            may_lack
+            and (nearest != upward)[units].any()
+            and node.is_near(rounded := fix(upward), CLASS_SHARE)
+        ):
+            return rounded
+        if self._guide is not None and self.large:
+            rounded = fix(np.where(fractional(on), self._guide, nearest))
+            return rounded if node.is_near(rounded, GUIDED_SHARE) else None
         return None
 
     def _step(self, node: Node, batch: int) -> tuple[Node, Node | None, int]:

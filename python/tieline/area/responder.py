@@ -25,6 +25,9 @@ from tieline.study import InputError
 from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
 
+# A large fleet searches thoroughly for a way to meet its targets only from this variation on.
+LARGE_FLEETS_PATIENCE = 4
+
 
 class Responder:
     """Answers the tasks of one run. It keeps only warm starts: the State travels with each job."""
@@ -117,7 +120,7 @@ class Responder:
         diver = Diver(self._solver, self._problem, terms, task.variation, guide)
         fixings = np.full_like(state.fixings, FREE) if task.afresh else state.fixings
         node = diver.advance(diver.solve(fixings), task.commit_share)
-        if task.polish:
+        if task.polish and not diver.large:
             node = polish(diver, node)
         reply = self._offer(task, replace(state, fixings=node.fixings), node.solution)
         if node.whole:
@@ -131,11 +134,12 @@ class Responder:
         if not (missed := diver.misses(node)).any():
             return node.solution
         released = to_release(missed, task.variation)
-        solution = recommit(diver, node, released).solution
-        if solution.shortfall_mw.max() > SHORT_MW or task.polish:
-            on = recommit_exactly(self._problem, terms, solution, released, task.variation)
+        thorough = not diver.large or task.variation >= LARGE_FLEETS_PATIENCE
+        node = recommit(diver, node, released, thorough=thorough)
+        if node.short or (task.polish and thorough):
+            on = recommit_exactly(self._problem, terms, node.solution, released, task.variation)
             return self._solver.solve(terms, on.astype(np.int8))
-        return solution
+        return node.solution
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:
         solution = self._solver.solve(self._terms.read(task), state.on.astype(np.int8))

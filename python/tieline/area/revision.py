@@ -63,14 +63,14 @@ def to_release(missed: Bools, variation: int) -> Bools:
     return np.asarray(np.convolve(missed, np.ones(2 * margin + 1))[margin:-margin] > 0)
 
 
-def recommit(diver: Diver, best: Node, released: Bools) -> Node:
+def recommit(diver: Diver, best: Node, released: Bools, *, thorough: bool) -> Node:
     """Dive in all released periods at once. If that leaves much to gain, search each window of
     them in turn, and then alone each period that is still off."""
     fixings = best.fixings.copy()
     fixings[:, released] = FREE
     root = diver.solve(fixings)
     best = diver.search(root, best.objective - best.negligible, solves=0) or best
-    if best.objective - root.objective <= best.share(GOOD_DIVE_SHARE):
+    if root.is_near(best, GOOD_DIVE_SHARE) or not (thorough or best.short):
         return best
     for window in windows(released):
         best = _search_window(diver, best, window)

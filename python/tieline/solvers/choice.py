@@ -12,7 +12,7 @@ from tieline.study.own_file import SHIPPED
 SolverFactory = Callable[[AreaProblem], Relaxation]
 
 BUILT_IN = {
-    "default": "tieline.solvers.columns:ColumnRelaxation",
+    "default": "tieline.solvers.backed:BackedRelaxation",
     "plain": "tieline.solvers.plain:PlainRelaxation",
     "columns": "tieline.solvers.columns:ColumnRelaxation",
 }
@@ -31,7 +31,7 @@ def load_solver(name: str) -> None:
     """Pay now what the first call would: the imports, and loading the compiled code."""
     if own := _own(name):
         own.warm_up()
-    elif BUILT_IN.get(name) == BUILT_IN["columns"]:
+    elif name in ("default", "columns"):
         resolve_name("tieline.solvers.columns:fill_cache")()
 
 

@@ -98,6 +98,9 @@ class Curves:
         start = lowest[variable] + passed - passed[np.searchsorted(variable, variable)]
         # Rounding must leave no gap between two segments, or a simplex can cycle in it.
         end = np.where(np.roll(begins_group(variable), -1), start + width, np.roll(start, -1))
+        # The others stay exactly as they were: a tie may have to ramp at its very limit.
+        same, was = ~np.isin(variable, variables), ~np.isin(self.variable, variables)
+        start[same], end[same] = self.start[was], self.end[was]
         return Curves(variable, start, end, slope[order], start)
 
 

@@ -1,0 +1,44 @@
+"""The default solver: the fast one, with the plain one behind it."""
+
+import logging
+from functools import cached_property
+
+from tieline.area.problem import AreaProblem
+from tieline.arrays import Floats
+from tieline.solvers.columns import ColumnRelaxation
+from tieline.solvers.plain import PlainRelaxation
+from tieline.solvers.relaxation import Fixings, ImpossibleFixingsError, Solution, Terms
+
+log = logging.getLogger(__name__)
+
+
+class BackedRelaxation:
+    """A numerical failure would recur at every retry, and cost the run. So a call that fails goes
+    to the plain model, which is far slower but shares none of that code. The next starts afresh."""
+
+    def __init__(self, problem: AreaProblem) -> None:
+        self._problem, self._fast = problem, ColumnRelaxation(problem)
+
+    def solve(self, terms: Terms, fixings: Fixings) -> Solution:
+        try:
+            return self._fast.solve(terms, fixings)
+        except ImpossibleFixingsError:
+            raise
+        except Exception:
+            self._start_afresh()
+            return self._plain.solve(terms, fixings)
+
+    def bound(self, multipliers: Floats, shortfall_price: float) -> float:
+        try:
+            return self._fast.bound(multipliers, shortfall_price)
+        except Exception:
+            self._start_afresh()
+            return self._plain.bound(multipliers, shortfall_price)
+
+    @cached_property
+    def _plain(self) -> PlainRelaxation:
+        return PlainRelaxation(self._problem)
+
+    def _start_afresh(self) -> None:
+        log.exception("the column solver failed, and the plain model takes this call")
+        self._fast = ColumnRelaxation(self._problem)
