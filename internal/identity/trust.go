@@ -47,19 +47,18 @@ var ErrNotSigned = errors.New("it is not signed by this party's authority")
 
 // ParseTrust reads a trust file. It does not check the signature: see Trust.Allows.
 func ParseTrust(document []byte) (*Trust, error) {
-	var envelope struct {
-		Trust     json.RawMessage `json:"trust"`
-		Signature []byte          `json:"signature"`
-	}
+	// A struct would take "Trust" for "trust", and so check another part than the workers read.
+	var envelope map[string]json.RawMessage
 	var signed bytes.Buffer
 	t := &Trust{Document: document}
 	if err := json.Unmarshal(document, &envelope); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(json.Compact(&signed, envelope.Trust), json.Unmarshal(envelope.Trust, t)); err != nil {
+	if err := errors.Join(json.Compact(&signed, envelope["trust"]), json.Unmarshal(envelope["trust"], t)); err != nil {
 		return nil, fmt.Errorf("trust: %w", err)
 	}
-	t.signed, t.signature = signed.Bytes(), envelope.Signature
+	t.signed = signed.Bytes()
+	_ = json.Unmarshal(envelope["signature"], &t.signature) // Without one, no file is allowed.
 	for _, card := range t.cards() {
 		if card == nil {
 			return nil, errors.New("trust: a card is missing")
@@ -98,6 +97,15 @@ func (t *Trust) Card(area string) *Card {
 		}
 	}
 	return nil
+}
+
+// SaysTheSameAs reports whether a file differs from this one in its layout at most.
+func (t *Trust) SaysTheSameAs(document []byte) bool {
+	if bytes.Equal(document, t.Document) {
+		return true
+	}
+	other, err := ParseTrust(document)
+	return err == nil && bytes.Equal(other.signed, t.signed)
 }
 
 // Allows returns nil if another file is this party's, and is either older or fit to replace this.

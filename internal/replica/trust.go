@@ -98,13 +98,13 @@ func (r *Replica) shareTrust(ctx context.Context, stored []byte) error {
 			return fmt.Errorf("the group's trust file: %w", err)
 		}
 	}
-	own := r.node.Credentials.Trust().Document
-	if string(own) == string(stored) {
+	own := r.node.Credentials.Trust()
+	if own.SaysTheSameAs(stored) {
 		return nil
 	}
 	done, err := r.Write(ctx, store.Change{
 		If:  []store.Condition{{Key: trustKey, Exists: stored != nil, Value: stored}},
-		Put: []store.Entry{{Key: trustKey, Value: own}},
+		Put: []store.Entry{{Key: trustKey, Value: own.Document}},
 	})
 	if err == nil && !done {
 		return errTrustRaced

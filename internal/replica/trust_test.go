@@ -1,12 +1,15 @@
 package replica_test
 
 import (
+	"bytes"
 	"errors"
 	"os"
+	"slices"
 	"testing"
 
 	"tieline/internal/config"
 	"tieline/internal/identity"
+	"tieline/internal/store"
 )
 
 // publish gives a trust file to one member only, and has it stored.
@@ -76,5 +79,28 @@ func TestAnOldDiskDoesNotUndoARevocation(t *testing.T) {
 	for _, m := range g.members {
 		g.awaitReady(m)
 		wantRevoked(m, "when it answers")
+	}
+}
+
+// A file that an editor or a deployment tool has touched is still the same file.
+func TestMembersDoNotFightOverATrustFilesLayout(t *testing.T) {
+	g := startGroup(t, 3)
+	document := g.authorities.Signed(identity.Card{Serial: 2, Replicas: g.members[0].Group()}).Document
+	for i, m := range g.members {
+		if err := m.Offer(slices.Concat(document, bytes.Repeat([]byte("\n"), i))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	storedAfter := func(m *member) (stored []byte) {
+		eventually(t, func() error {
+			return errors.Join(m.ShareTrust(t.Context()), store.Read(t.Context(), m, store.Bytes("replica/trust", &stored)))
+		})
+		return stored
+	}
+	first := storedAfter(g.members[0])
+	for _, m := range slices.Repeat(g.members, 3) {
+		if !bytes.Equal(storedAfter(m), first) {
+			t.Fatalf("%s has stored its own copy over an equal one", m.Name)
+		}
 	}
 }
