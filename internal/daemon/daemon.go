@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"tieline/internal/config"
 	"tieline/internal/coordinator"
 	coordinatorserver "tieline/internal/coordinator/server"
@@ -21,6 +23,9 @@ import (
 
 // quiet is how long a caller may be silent before it is pinged, and then has to reply.
 const quiet = 10 * time.Second
+
+// mostProbes bounds the files and memory that callers without a certificate can take.
+const mostProbes = 32
 
 type service interface {
 	Handler() http.Handler
@@ -59,9 +64,12 @@ func Serve(ctx context.Context, node *config.Node, method coordinator.Method, lo
 		if err != nil {
 			return fmt.Errorf("monitor.listen: %w", err)
 		}
-		watched := &http.Server{Handler: monitor.Handler(withCredentials{s, node.Credentials}, node.Monitor.Token), ReadHeaderTimeout: quiet}
+		watched := &http.Server{
+			Handler:     monitor.Handler(withCredentials{s, node.Credentials}, node.Monitor.Token),
+			ReadTimeout: quiet, WriteTimeout: quiet, IdleTimeout: quiet, MaxHeaderBytes: 16 << 10,
+		}
 		defer watched.Close()
-		go watched.Serve(probes) // The replica's work goes on even if this fails.
+		go watched.Serve(netutil.LimitListener(probes, mostProbes)) // The replica's work goes on even if this fails.
 	}
 	server := &http.Server{
 		Handler:           trustService{node, r}.before(s.Handler()),

@@ -3,8 +3,10 @@
 import http.client
 import json
 import shutil
+import socket
+import time
 from collections.abc import Iterator
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
@@ -34,6 +36,12 @@ def get(node: Node, path: str, token: str = "") -> tuple[int, str]:
         call.request("GET", path, headers={"Authorization": f"Bearer {token}"})
         response = call.getresponse()
         return response.status, response.read().decode()
+
+
+def healthy(node: Node) -> bool:
+    with suppress(ConnectionError):
+        return get(node, "/healthz")[0] == 200
+    return False
 
 
 def token_of(cluster: Cluster, area: str | None) -> str:
@@ -82,6 +90,22 @@ def test_logs_are_json_lines(cluster: Cluster) -> None:
         lines = [json.loads(line) for line in node.log.read_text().splitlines()]
         assert lines
         assert all({"time", "level", "msg"} <= line.keys() for line in lines)
+
+
+@pytest.mark.parametrize("name", ["coordinator-0", f"{NORTH}-worker-0"])
+def test_strangers_cannot_use_up_a_nodes_files(cluster: Cluster, name: str) -> None:
+    node, strangers = cluster.node(name), 200
+    process = eventually(lambda: processes.find([node]).get(name))
+    eventually(lambda: healthy(node))
+    host, _, port = str(node.monitor).rpartition(":")
+    files = process.num_fds()
+    with ExitStack() as stack, suppress(TimeoutError, ConnectionError):
+        for _ in range(strangers):
+            stranger = stack.enter_context(socket.create_connection((host, int(port)), 3))
+            stranger.sendall(b"GET /healthz HTTP/1.1\r\n")
+            time.sleep(0.002)  # for the node to accept it
+            assert process.num_fds() < files + strangers / 2
+    eventually(lambda: healthy(node))
 
 
 def test_a_worker_without_a_gateway_is_healthy_and_not_ready(rig: Rig, cluster: Cluster) -> None:

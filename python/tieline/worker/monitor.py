@@ -6,6 +6,7 @@ from collections.abc import Callable
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from socketserver import ThreadingTCPServer
+from typing import Any
 
 from prometheus_client import CONTENT_TYPE_LATEST, Counter, Gauge, Histogram, generate_latest
 
@@ -29,6 +30,17 @@ class _Server(ThreadingTCPServer):
     """Unlike http.server's own, it does not wait for a name server before it starts."""
 
     allow_reuse_address = daemon_threads = True
+    # Anyone may connect, and a worker that has run out of files cannot start its solver.
+    _places = threading.Semaphore(16)
+
+    def verify_request(self, request: object, client_address: object) -> bool:
+        return self._places.acquire(blocking=False)
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        try:
+            super().finish_request(request, client_address)
+        finally:
+            self._places.release()
 
 
 def serve(config: Monitor, obstacle: Callable[[], str | None]) -> None:
