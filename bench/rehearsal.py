@@ -76,6 +76,7 @@ def build_negotiator(folder: Path) -> Path:
 
 
 def rehearse(study: Study, setting: Setting) -> Rehearsal:
+    solvers = study.own_solvers
     with ExitStack() as stack:
         negotiator = stack.enter_context(
             subprocess.Popen(
@@ -85,7 +86,9 @@ def rehearse(study: Study, setting: Setting) -> Rehearsal:
         workers = {
             area: stack.enter_context(
                 ProcessPoolExecutor(
-                    1, initializer=_start, initargs=(_inputs(study, area, setting), setting.solver)
+                    1,
+                    initializer=_start,
+                    initargs=(_inputs(study, area, setting), solvers.get(area, setting.solver)),
                 )
             )
             for area in study.areas
@@ -149,6 +152,9 @@ class _Stage:
         return json.loads(self._negotiator.stdout.readline())
 
     def _solve(self, requests: list[dict[str, Any]]) -> None:
+        # A run that starts over withdraws the tasks that were open.
+        asked = {request["Area"] for request in requests}
+        self._arrivals = sorted(arrival for arrival in self._arrivals if arrival[1] not in asked)
         futures = []
         for request in requests:
             task = Task.FromString(base64.b64decode(request["Task"]))

@@ -36,7 +36,6 @@ def test_runs_that_agree_and_runs_that_must_be_refused(rig: Rig, tmp_path: Path)
     scenarios = {
         "cold": {"demand_mw": [90, 80, 100, 140, 200, 200, 180, 150]},
         "famine": {"demand_mw": 450},
-        "broken": {"solver": "tests.adapter.gallery:BreaksItsOwnRules", "gas": {"min_mw": 199}},
     }
     for name, patch in scenarios.items():
         write_json(rig.study / "scenarios" / name / "areas" / "valley.json", patch)
@@ -52,13 +51,19 @@ def test_runs_that_agree_and_runs_that_must_be_refused(rig: Rig, tmp_path: Path)
     assert intraday["lake_mwh"][:4] == day_ahead["lake_mwh"][:4]
 
     assert "no agreement exists" in rig.run("--scenario", "famine").json(3)["reason"]
-    refused = rig.run("--scenario", "broken")
-    assert refused.json(3)["latest_version"] == 3
-    assert "the gas plant is outside its range" in refused.stdout + refused.stderr
 
     write_json(typo := tmp_path / "typo.json", {"demand_mw": [1, 2]})
     rig("revise", typo, "--patch", "--area", "valley").assert_bad_input("8 periods")
     assert rig("report", 1, "--area", "valley", "--json").json()["cost"] > 0
+
+
+def test_a_plan_that_breaks_its_own_solvers_rules_is_refused(rig: Rig) -> None:
+    broken = {"solver": "tests.adapter.gallery:BreaksItsOwnRules", "gas": {"min_mw": 199}}
+    patch_file(rig.study / "areas" / "valley.json", broken)
+    rig.up()
+    refused = rig.run()
+    assert refused.json(3)["latest_version"] == 0
+    assert "the gas plant is outside its range" in refused.stdout + refused.stderr
 
 
 def test_the_lake_is_carried_when_the_horizon_rolls(rig: Rig) -> None:

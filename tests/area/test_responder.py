@@ -1,6 +1,7 @@
 """An area's answers, on one unit of 20 to 100 MW at 10 a MW and one tie."""
 
 import json
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -108,3 +109,17 @@ def test_the_text_of_an_error_stays_out_of_the_answer() -> None:
 )
 def test_a_residual_is_rounded_up_to_two_digits(residual: float, sent: float) -> None:
     assert round_up(residual) == sent
+
+
+@pytest.mark.parametrize("part", ["area_json", "patch_json"])
+def test_no_loaded_file_makes_a_worker_import_a_module(
+    part: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / f"planted_{part}.py").write_text(f"open({str(tmp_path / 'ran')!r}, 'w').close()")
+    monkeypatch.syspath_prepend(tmp_path)
+    inputs = GetInputsResponse(area="a", brief=Brief(periods=PERIODS), area_json=b"{}")
+    setattr(inputs, part, json.dumps({"solver": f"planted_{part}:Solver"}).encode())
+    reply = Responder(inputs).answer(Job(task=Task(kind=Task.KIND_PRICE)))
+    assert not (tmp_path / "ran").exists()
+    assert reply.answer.status == Answer.STATUS_BAD_INPUT
+    assert "node.json" in reply.failure

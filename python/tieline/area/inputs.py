@@ -50,10 +50,12 @@ class AreaInputs:
 
     @classmethod
     @paperwork
-    def from_message(cls, inputs: worker_pb2.GetInputsResponse) -> Self:
+    def from_message(
+        cls, inputs: worker_pb2.GetInputsResponse, only_solver: str | None = None
+    ) -> Self:
         """Read what a worker gets from its gateway, or raise InputError."""
         name, brief = inputs.area, inputs.brief
-        file = parse_area(name, brief, inputs.area_json, inputs.patch_json)
+        file = parse_area(name, brief, inputs.area_json, inputs.patch_json, only_solver)
         if not inputs.base_plan_json:
             return cls.over_horizon(name, file, brief)
         try:

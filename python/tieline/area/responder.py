@@ -53,7 +53,7 @@ class Responder:
 
     @cached_property
     def _inputs(self) -> AreaInputs:
-        return AreaInputs.from_message(self._message)
+        return AreaInputs.from_message(self._message, self._solver_name)
 
     @cached_property
     def _problem(self) -> AreaProblem:

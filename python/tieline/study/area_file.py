@@ -141,16 +141,20 @@ class _Length(Model):
 
 
 def parse_area(
-    name: str, brief: border_pb2.Brief, area_json: bytes, patch_json: bytes = b""
+    name: str,
+    brief: border_pb2.Brief,
+    area_json: bytes,
+    patch_json: bytes = b"",
+    only_solver: str | None = None,
 ) -> AreaFile | OwnFile:
     """Read an area's file, and its patch for the brief's scenario unless that is empty."""
     file = f"areas/{name}.json"
     patch = Source(f"scenarios/{brief.scenario}/{file}", patch_json) if patch_json else None
-    return parse_area_sources(brief, Source(file, area_json), patch)
+    return parse_area_sources(brief, Source(file, area_json), patch, only_solver)
 
 
 def parse_area_sources(
-    brief: border_pb2.Brief, source: Source, patch: Source | None
+    brief: border_pb2.Brief, source: Source, patch: Source | None, only_solver: str | None = None
 ) -> AreaFile | OwnFile:
     """Read an area's file and patch, and check them against the horizon and the area's ties."""
     tie_names = [tie.name for tie in brief.ties]
@@ -158,6 +162,8 @@ def parse_area_sources(
     def validate(document: dict[str, Any]) -> AreaFile | OwnFile:
         if "solver" in document:
             own = OwnFile(document)
+            if only_solver is not None:
+                own.check_solver(only_solver)
             own.check(brief)
             return own
         timed = document.get("start") is not None

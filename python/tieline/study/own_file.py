@@ -28,6 +28,12 @@ class OwnFile:
     def solver(self) -> str:
         return str(self.document["solver"])
 
+    def check_solver(self, configured: str) -> None:
+        """To import a module is to run it, so no loaded file may choose one for a worker."""
+        if self.solver not in (configured, *SHIPPED):
+            reason = f"is {self.solver!r}, but the worker's node.json names {configured!r}"
+            raise FieldError(reason, "solver")
+
     def check(self, brief: border_pb2.Brief) -> None:
         """Have the solver read the file, as for a run that begins where the file does."""
         if "outages" in self.document:
