@@ -26,5 +26,8 @@ worker, move a coordinator replica and a gateway, upgrade twice, renew, and repl
 | A new group warned that it could not keep its credentials up to date. | All three raced to store the same file. | Losing that race is not reported. |
 | The coordination service was told "can take a run" while the new area's worker was still compiling. | It sees gateways, not workers. | The new operator gives the word. |
 
+The hang also meant that the replicas were moved with no run in flight. So all of it was done again on fresh
+machines, with these fixes, and nothing tripped.
+
 Two more were seen while preparing the machines: the units hide `/root`, where the first Python on the path lived,
 and numba will not use a cache in a folder that it cannot write, so the worker's unit has one of its own.
