@@ -29,7 +29,7 @@ func TestAgreementOnWrongPricesIsNotConvergence(t *testing.T) {
 			m.run.rebalance(1e4)
 		}
 	}
-	m.agree(200, 100, 10)
+	m.agree(200, 100, 5.01) // Pricing stops 5.3 MW out, which is within its share of the value traded.
 }
 
 func TestPricingRecoversFromPenaltiesThatAreFarTooSoft(t *testing.T) {
@@ -45,13 +45,9 @@ func TestPricingRecoversFromPenaltiesThatAreFarTooSoft(t *testing.T) {
 }
 
 func TestNoAgreementIsProved(t *testing.T) {
-	for name, overlooked := range map[string]bool{"while pricing": false, "after the stopping test has overlooked it": true} {
+	for name, mostMW := range map[string]float64{"while pricing": 150, "once overlooked by the stopping test": 195, "by 1 MW": 199} {
 		t.Run(name, func(t *testing.T) {
-			m := newMarket(t, 1)
-			mostMW := 150.0
-			if overlooked {
-				mostMW = 199
-			}
+			m, overlooked := newMarket(t, 1), mostMW > 150
 			// The hub must import more than east can export.
 			m.traders["hub"].relaxedMW, m.traders["hub"].committedMW = -200, -200
 			m.traders["east"].relaxedMW, m.traders["east"].committedMW = mostMW, mostMW
