@@ -15,7 +15,7 @@ SHELL := bash
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
-.PHONY: install demo test simulate fuzz faults planted lint format bench bench-failover proto \
+.PHONY: install demo test simulate fuzz faults faults-day planted lint format bench bench-failover proto \
 	requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
@@ -42,6 +42,10 @@ fuzz: install ## Fuzz the border's messages and the study files, for FUZZ_SECOND
 faults: install ## Check the promises through 500 faults on real processes; pass options in ARGS
 	rm -rf build/faults
 	go run ./tests/faults run build/faults $(ARGS)
+
+faults-day: install ## The same with a timetable, revisions, an archive, limits and revocations
+	rm -rf build/faults-day
+	go run ./tests/faults run build/faults-day --day --faults 300 --versions 100 $(ARGS)
 
 planted: install ## Show that the fault harness catches bugs planted in the daemon
 	tests/faults/planted/catch build/planted

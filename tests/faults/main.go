@@ -44,21 +44,31 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	); err != nil {
 		return err
 	}
+	if t.Day {
+		if err := compressClock(f.study()); err != nil {
+			return err
+		}
+	}
 	log, err := record.Create(f.record())
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	cluster, err := testbed.Start(testbed.Options{
+	options := testbed.Options{
 		Study: f.study(), Dir: f.cluster(), Daemon: t.daemon,
 		Up:     []string{fmt.Sprint("--workers=", t.workers)},
 		Exited: func(exit record.Exit) { log.Add(record.Entry{Exit: &exit}) },
-	})
+	}
+	var day *record.Day
+	if t.Day {
+		day, options.Configure = &shortDay, configureForDay
+	}
+	cluster, err := testbed.Start(options)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	clients, err := load.Start(ctx, cluster.Layout, f.study(), t.Seed, log)
+	clients, err := load.Start(ctx, cluster.Layout, f.study(), t.Seed, day, log)
 	if err != nil {
 		return err
 	}
@@ -81,7 +91,7 @@ func observe(ctx context.Context, f folder, seed uint64, duration time.Duration)
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	clients, err := load.Start(context.WithoutCancel(ctx), cluster, f.study(), seed, log)
+	clients, err := load.Start(context.WithoutCancel(ctx), cluster, f.study(), seed, nil, log)
 	if err != nil {
 		return err
 	}
@@ -117,6 +127,7 @@ func runCommand() *cobra.Command {
 	flags.IntVar(&t.Versions, "versions", 200, "commit at least this many versions")
 	flags.IntVar(&t.Storm, "storm", 3, "random faults in each group before each story")
 	flags.StringSliceVar(&t.Stories, "stories", nil, "tell only these stories")
+	flags.BoolVar(&t.Day, "day", false, "add a timetable, revisions, an archive, limits and revocations")
 	flags.IntVar(&t.areas, "areas", 3, "areas in the study")
 	flags.IntVar(&t.workers, "workers", 2, "workers in each area")
 	flags.StringVar(&t.daemon, "daemon", "tielined", "the daemon to test")

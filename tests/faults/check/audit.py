@@ -6,13 +6,15 @@ Each result is also written to a folder of its own, beside a file that names its
 import json
 import sys
 from collections.abc import Iterator
+from dataclasses import replace
+from datetime import datetime
 from functools import cache
 from pathlib import Path
 from typing import Any
 
 from tieline.area.audit import audit
 from tieline.central import solve_central
-from tieline.study import Result, Study, load_study, write_result
+from tieline.study import Result, Study, load_study, parse_area, write_result
 
 Read = dict[str, Any]
 
@@ -21,7 +23,8 @@ NOISE = 1e-6  # as a share of a cost
 
 def as_result(read: Read) -> Result:
     plans = {area: json.dumps(plan).encode() for area, plan in read["plans"].items()}
-    return Result(read["version"] or None, read["flows"], plans)
+    start = datetime.fromisoformat(read["start"]) if "start" in read else None
+    return Result(read["version"] or None, read["flows"], plans, start)
 
 
 @cache
@@ -37,20 +40,32 @@ def central_cost(folder: Path, scenario: str) -> float:
     return cost
 
 
+def revised(study: Study, read: Read) -> Study:
+    """The study with the files that the areas say they used."""
+    areas = {
+        area: parse_area(area, study.brief(area), json.dumps(file).encode(), study.patch_json[area])
+        for area, file in read.get("files", {}).items()
+    }
+    return replace(study, areas=study.areas | areas)
+
+
 def violations(folder: Path, read: Read, before: Read | None) -> Iterator[tuple[str, object]]:
-    """Each promise that a result breaks, with the evidence. `before` is the previous version."""
+    """Each promise that a result breaks, with the evidence. `before` is the one it continues."""
     scenario, from_period, bound = read["scenario"], read["from_period"], read["gap_bound"]
-    study, base = study_of(folder, scenario), as_result(before) if before else None
+    study, timed = revised(study_of(folder, scenario), read), "start" in read
+    base = as_result(before) if before else None
     if from_period and base is None:
         yield "feasible", "the version before it was never read"
         return
-    verdict = audit(study, as_result(read), from_period, base if from_period else None)
+    verdict = audit(study, as_result(read), from_period, base if from_period or timed else None)
     yield from (("feasible", violation) for violation in verdict.violations)
     if (cost := verdict.cost) is None:
         return
 
     if bound < 0:
         yield "bounded", "its gap_bound is negative or not finite"
+    elif timed:
+        return  # The central solve takes no past, and the files never stay the same.
     elif not from_period and (gap := cost - central_cost(folder, scenario)) > bound + NOISE * cost:
         yield "bounded", f"it is {gap:.2f} dearer than the central solve, with a bound of {bound}"
 
@@ -67,7 +82,7 @@ def main(folder: Path, out: Path) -> None:
         name = read["name"]
         write_result(out / name, as_result(read))
         (out / f"{name}.scenario").write_text(read["scenario"])
-        for promise, evidence in violations(folder, read, versions.get(read["version"] - 1)):
+        for promise, evidence in violations(folder, read, versions.get(read["base"])):
             print(f"{promise}: {name}: {evidence}")
 
 

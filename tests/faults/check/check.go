@@ -14,8 +14,18 @@ import (
 
 // promise is a row of PROMISES.md.
 type promise struct {
-	name  string
-	check func(*history, complain)
+	name    string
+	check   func(*history, complain)
+	dayOnly bool
+}
+
+func always(name string, check func(*history, complain)) promise {
+	return promise{name: name, check: check}
+}
+
+// promises lists those that the record puts to the test.
+func (h *history) promises() []promise {
+	return slices.DeleteFunc(slices.Clone(promises), func(p promise) bool { return p.dayOnly && h.Setup.Day == nil })
 }
 
 type complain func(format string, args ...any)
@@ -24,25 +34,31 @@ type complain func(format string, args ...any)
 const Prompt = "prompt"
 
 var promises = []promise{
-	{"atomic", atomic},
-	{"durable", durable},
-	{"consistent", consistent},
-	{"feasible", audited("feasible")},
-	{"whole", whole},
-	{"monotonic", monotonic},
-	{"linearizable", linearizable},
-	{"numbered", numbered},
-	{"one outcome", oneOutcome},
-	{"deadline", deadline},
-	{"no quorum, no word", noQuorumNoWord},
-	{"survives", survives},
-	{"resumes", resumes},
-	{"bounded", audited("bounded")},
-	{"steady", audited("steady")},
-	{"available", available},
-	{"honest errors", honestErrors},
-	{"stays up", staysUp},
-	{Prompt, prompt},
+	always("atomic", atomic),
+	always("durable", durable),
+	always("consistent", consistent),
+	always("feasible", audited("feasible")),
+	always("whole", whole),
+	always("monotonic", monotonic),
+	always("linearizable", linearizable),
+	always("numbered", numbered),
+	always("one outcome", oneOutcome),
+	always("deadline", deadline),
+	always("no quorum, no word", noQuorumNoWord),
+	always("survives", survives),
+	always("resumes", resumes),
+	always("bounded", audited("bounded")),
+	always("steady", audited("steady")),
+	always("available", available),
+	always("honest errors", honestErrors),
+	always("stays up", staysUp),
+	always(Prompt, prompt),
+	inADay("once a slot", onceASlot),
+	inADay("rolling", rolling),
+	inADay("revisions", revisions),
+	inADay("archived", archived),
+	inADay("admission", admission),
+	inADay("revoked", revoked),
 }
 
 // Report is the verdict on a record.
@@ -55,7 +71,7 @@ type Report struct {
 // All checks every promise.
 func All(r *record.Record, validate Validate) Report {
 	report := Report{Broken: map[string][]string{}, history: index(r, validate)}
-	for _, p := range promises {
+	for _, p := range report.history.promises() {
 		p.check(report.history, func(format string, args ...any) {
 			report.Broken[p.name] = append(report.Broken[p.name], fmt.Sprintf(format, args...))
 		})
@@ -70,7 +86,7 @@ func (r Report) String() string {
 	const shown = 5
 	var text strings.Builder
 	r.history.summarise(&text)
-	for _, p := range promises {
+	for _, p := range r.history.promises() {
 		evidence := r.Broken[p.name]
 		if len(evidence) == 0 {
 			fmt.Fprintf(&text, "kept    %s\n", p.name)
@@ -93,7 +109,11 @@ func (h *history) summarise(text *strings.Builder) {
 		}
 	}
 	for _, r := range h.runs {
-		outcomes[strings.TrimSuffix(r.Outcome+": "+r.Refusal, ": ")]++
+		if r.turnedAway() {
+			outcomes["turned away"]++
+		} else {
+			outcomes[strings.TrimSuffix(r.Outcome+": "+r.Refusal, ": ")]++
+		}
 	}
 	var first, last time.Time
 	for i, call := range h.Calls {
@@ -109,7 +129,25 @@ func (h *history) summarise(text *strings.Builder) {
 	fmt.Fprintf(text, "%d faults (%d at leaders)\n", len(h.Faults), atLeaders)
 	tally(text, faults)
 	fmt.Fprintf(text, "%d runs\n", len(h.runs))
-	tally(text, outcomes)
+	if tally(text, outcomes); h.Setup.Day != nil {
+		h.summariseDay(text)
+	}
+}
+
+func (h *history) summariseDay(text *strings.Builder) {
+	counts, horizons := map[string]int{}, map[time.Time]bool{}
+	for _, slot := range h.slots() {
+		counts["slots "+slot.State]++
+	}
+	for _, r := range h.byVersion {
+		horizons[r.Start] = true
+	}
+	for _, shelf := range h.Shelves {
+		counts["versions archived, in all groups"] += int(shelf.Versions)
+	}
+	counts["files revised"], counts["certificates revoked"] = len(h.answered(record.Revise)), len(h.answered(record.Revoke))
+	fmt.Fprintf(text, "%d horizons\n", len(horizons))
+	tally(text, counts)
 }
 
 func tally(text *strings.Builder, counts map[string]int) {

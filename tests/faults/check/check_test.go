@@ -139,11 +139,13 @@ var (
 	hurried = record.Request{Key: "3", Deadline: time.Second}
 )
 
-var doctorings = []struct {
+type doctoring struct {
 	name   string
 	doctor func(*story)
 	broken []string
-}{
+}
+
+var doctorings = []doctoring{
 	{"nothing", func(*story) {}, nil},
 	{"a slow read returns the old version", func(s *story) { s.read(record.ReadSchedule, "n", span(22, 26), 0, 1) }, nil},
 	{"a read sees a version before its submitter", func(s *story) { s.read(record.ReadSchedule, "n", span(21, 22), 0, 2) }, nil},
@@ -220,9 +222,13 @@ var doctorings = []struct {
 }
 
 func TestDoctoredRecordsBreakExactlyTheirPromises(t *testing.T) {
+	expect(t, faithful, doctorings)
+}
+
+func expect(t *testing.T, original func() *story, doctorings []doctoring) {
 	for _, d := range doctorings {
 		t.Run(d.name, func(t *testing.T) {
-			s := faithful()
+			s := original()
 			d.doctor(s)
 			report := check.All(&s.Record, func([]check.Result) ([]string, error) { return s.violations, nil })
 			if broken := slices.Sorted(maps.Keys(report.Broken)); !slices.Equal(broken, d.broken) {

@@ -57,7 +57,7 @@ func index(r *record.Record, validate Validate) *history {
 		h.latest = max(h.latest, call.Version, call.Run.Version)
 		if call.Request.Key != "" {
 			h.addToRun(call)
-		} else if call.Code == "" {
+		} else if call.Code == "" && call.Op.ReadsVersion() {
 			h.reads = append(h.reads, call)
 		}
 	}
@@ -77,6 +77,11 @@ func (h *history) addToRun(call record.Call) {
 	r.calls = append(r.calls, call)
 	if call.Start.Before(r.known.Start) {
 		r.known.Start = call.Start
+	}
+	if slot := call.Request.Slot; !slot.Start.IsZero() && call.Run.ID != "" {
+		// The timetable is this run's client.
+		r.known.Start = slot.Start.Add(-skew)
+		r.request.Deadline, r.request.FromPeriod = slot.End.Sub(call.Run.Submitted), call.Run.FromPeriod
 	}
 	if call.Run.Outcome != "" && r.known.End.IsZero() {
 		r.known.End = call.End
@@ -133,6 +138,9 @@ func describe(call record.Call) string {
 		what += " of " + call.Request.Key
 	} else if call.Asked != 0 {
 		what += fmt.Sprint(" ", call.Asked)
+	}
+	if call.Holder != "" {
+		what += " of " + call.Holder
 	}
 	if call.Node != "" {
 		what += " at " + call.Node

@@ -116,7 +116,7 @@ func (h *history) operations() []porcupine.Operation {
 	}
 	for _, call := range h.Calls {
 		switch {
-		case call.Request.Key != "":
+		case !call.Op.ReadsVersion():
 		case call.Code == record.NotFound:
 			observe(claim{below, max(call.Asked, 1)}, call.Span)
 		case call.Code == "" && call.Asked == 0:

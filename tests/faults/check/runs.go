@@ -19,7 +19,7 @@ const (
 // oneOutcome: a key names one run, which has one deadline, and one outcome that never changes.
 func oneOutcome(h *history, complain complain) {
 	for _, r := range h.runs {
-		if r.Outcome == "" {
+		if r.Outcome == "" && !r.turnedAway() {
 			complain("%s has no outcome", r)
 		}
 		for _, call := range r.calls {
@@ -101,6 +101,9 @@ func survives(h *history, complain complain) {
 		case r.Refusal == "deadline" && r.request.Deadline < record.Patient:
 		// Every scenario has a schedule, but not from every past.
 		case r.Refusal == "no agreement" && r.request.FromPeriod > 0:
+		// Across a roll even period 0 has a past.
+		case r.Refusal == "no agreement" && h.byVersion[1] != nil && r.Start.After(h.byVersion[1].Start):
+		case r.Refusal == "horizon moved" && h.rolledPast(r):
 		default:
 			complain("%s was refused at %s (%s): %s", r, clock(r.Decided), r.Refusal, r.Reason)
 		}
@@ -110,8 +113,9 @@ func survives(h *history, complain complain) {
 // resumes: a run never falls back from progress that it has reported.
 func resumes(h *history, complain complain) {
 	for _, r := range h.runs {
-		// An intraday run whose base has moved has another problem to solve, but it counts on.
-		mayStartOver := r.request.FromPeriod > 0 && h.overtaken(r)
+		// A run with a past has another problem to solve once its base has moved, but it counts on.
+		// In a study with times every run has one: the units' state before period 0.
+		mayStartOver := (r.request.FromPeriod > 0 || !r.Start.IsZero()) && h.overtaken(r)
 		var furthest record.Call
 		for _, call := range r.calls {
 			if call.Run.ID == "" || call.Op == record.Command {

@@ -32,7 +32,7 @@ func available(h *history, complain complain) {
 // honestErrors: a fault is never blamed on the request, and an exit status tells the outcome.
 func honestErrors(h *history, complain complain) {
 	for _, call := range h.Calls {
-		if call.Misread() || call.Op == record.Command && !h.fitsStatus(call) {
+		if call.Misread() && call.Holder == "" || call.Op == record.Command && !h.fitsStatus(call) {
 			complain("%s: %q with outcome %q: %s", describe(call), call.Code, call.Run.Outcome, call.Error)
 		}
 	}
@@ -64,7 +64,7 @@ func staysUp(h *history, complain complain) {
 // prompt: a replica that runs, and that the client can reach, replies to a read in time.
 func prompt(h *history, complain complain) {
 	for _, call := range h.Calls {
-		if call.Request.Key != "" || call.End.Sub(call.Start) <= answerTime {
+		if !call.Op.ReadsVersion() || call.End.Sub(call.Start) <= answerTime {
 			continue
 		}
 		if !h.faulty(call.Span, func(f record.Fault) bool {

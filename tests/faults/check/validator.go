@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"time"
 
 	"tieline/tests/faults/record"
 )
@@ -23,6 +24,11 @@ type Result struct {
 	GapBound   float64                    `json:"gap_bound"`
 	// Follows says that the run was submitted after the version before its own was committed.
 	Follows bool `json:"follows"`
+	// Base is the version that it continues.
+	Base uint64 `json:"base"`
+	// In a day of operation a result has a horizon, and the files that its areas say they used.
+	Start time.Time                  `json:"start,omitzero"`
+	Files map[string]json.RawMessage `json:"files,omitempty"`
 }
 
 // Validate returns what is wrong with the results, each as "PROMISE: evidence".
@@ -69,10 +75,15 @@ func (h *history) results() []Result {
 		result := Result{
 			Name: r.request.Key, Version: r.Version, Scenario: r.request.Scenario,
 			FromPeriod: r.request.FromPeriod, Flows: h.flows(r.Flows), Plans: map[string]json.RawMessage{},
-			GapBound: r.GapBound,
+			GapBound: r.GapBound, Start: r.Start, Files: map[string]json.RawMessage{},
+		}
+		for _, call := range r.calls {
+			if call.Op == record.ReadInputs && call.Code == "" {
+				result.Base, result.Files[h.group(call)] = call.Base, h.Bodies[call.Body]
+			}
 		}
 		if r.Version != 0 {
-			result.Name = fmt.Sprint("version-", r.Version)
+			result.Name, result.Base = fmt.Sprint("version-", r.Version), r.Version-1
 		}
 		if before := h.byVersion[r.Version-1]; before != nil {
 			result.Follows = before.Decided.Before(r.Submitted)

@@ -1,10 +1,12 @@
 package check
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"tieline/tests/faults/record"
 )
@@ -13,23 +15,36 @@ const toleranceMW = 0.5
 
 // atomic: a version that anybody saw is in the end on every replica of every group.
 func atomic(h *history, complain complain) {
-	type copyOf struct {
-		version uint64
-		node    string
-		op      record.Op
+	served := h.served(time.Time{})
+	for version := uint64(1); version <= h.latest; version++ {
+		h.checkServed(served, version, complain, append(slices.Clone(h.areas), record.Coordinator)...)
 	}
+}
+
+type copyOf struct {
+	version uint64
+	node    string
+	op      record.Op
+}
+
+func (h *history) served(since time.Time) map[copyOf]bool {
 	served := map[copyOf]bool{}
 	for _, call := range h.reads {
-		served[copyOf{call.Version, call.Node, call.Op}] = true
+		if call.Start.After(since) {
+			served[copyOf{call.Version, call.Node, call.Op}] = true
+		}
 	}
-	for version := uint64(1); version <= h.latest; version++ {
-		for _, node := range slices.Sorted(maps.Keys(h.Setup.Groups)) {
-			if !served[copyOf{version, node, record.ReadSchedule}] {
-				complain("%s never served version %d", node, version)
-			} else if h.Setup.Groups[node] != record.Coordinator &&
-				!served[copyOf{version, node, record.ReadPlan}] {
-				complain("%s never served its plan for version %d", node, version)
-			}
+	return served
+}
+
+func (h *history) checkServed(served map[copyOf]bool, version uint64, complain complain, groups ...string) {
+	for _, node := range slices.Sorted(maps.Keys(h.Setup.Groups)) {
+		switch group := h.Setup.Groups[node]; {
+		case !slices.Contains(groups, group):
+		case !served[copyOf{version, node, record.ReadSchedule}]:
+			complain("%s never served version %d", node, version)
+		case group != record.Coordinator && !served[copyOf{version, node, record.ReadPlan}]:
+			complain("%s never served its plan for version %d", node, version)
 		}
 	}
 }
@@ -55,13 +70,18 @@ func whole(h *history, complain complain) {
 		version     uint64
 		group, body string
 	}
-	judged := map[content]bool{}
+	judged, details := map[content]bool{}, map[uint64]string{}
 	for _, call := range h.reads {
 		if call.Asked != 0 && call.Version != call.Asked {
 			complain("%s returned version %d", describe(call), call.Version)
 		}
 		read := content{call.Version, h.group(call), call.Body}
-		if call.Op != record.ReadSchedule || judged[read] {
+		if call.Op == record.ReadDetail {
+			if details[call.Version] = cmp.Or(details[call.Version], call.Detail); call.Detail != details[call.Version] {
+				complain("%s is a second detail of version %d", describe(call), call.Version)
+			}
+		}
+		if call.Op != record.ReadSchedule && call.Op != record.ReadDetail || judged[read] {
 			continue
 		}
 		judged[read] = true

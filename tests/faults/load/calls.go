@@ -142,7 +142,10 @@ func (l *Load) command(r record.Request) {
 func (l *Load) describe(run *pb.Run) record.Run {
 	described := record.Run{
 		ID: run.GetId(), Submitted: run.GetSubmitted().AsTime(), Deadline: run.GetDeadline().AsTime(),
-		Progress: progress(run.GetProgress()),
+		FromPeriod: run.GetRequest().GetFromPeriod(), Progress: progress(run.GetProgress()),
+	}
+	if run.GetStart() != nil {
+		described.Start = run.Start.AsTime()
 	}
 	if run.GetOutcome() != pb.Run_OUTCOME_UNSPECIFIED {
 		described.Decided, described.Reason = run.Decided.AsTime(), run.Reason
@@ -163,6 +166,7 @@ func progress(p *pb.Progress) record.Progress {
 	described := record.Progress{Stage: word(p.GetStage().String(), "STAGE_"), Round: p.GetRound(), Warm: p.GetWarm()}
 	for _, solves := range p.GetSolves() {
 		described.Solves += solves
+		described.Reached += int(min(solves, 1))
 	}
 	return described
 }

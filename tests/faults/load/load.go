@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,13 +28,18 @@ type Load struct {
 	seed      uint64
 	scenarios []string
 	periods   int
+	// day is nil unless this is a day of operation.
+	day        *record.Day
+	guestbooks map[string]*guestbook
 
 	ctx        context.Context
 	cancel     context.CancelFunc
 	readers    sync.WaitGroup
 	dispatches sync.WaitGroup
 	// Each run holds busy for reading, so that Quiet can wait for them all.
-	busy      sync.RWMutex
+	busy sync.RWMutex
+	// Each guest holds hosting for reading, until its certificate is revoked.
+	hosting   sync.RWMutex
 	finishing atomic.Bool
 	keys      atomic.Uint64
 	latest    atomic.Uint64
@@ -46,11 +52,12 @@ type Load struct {
 
 // Start sets the clients to work on a cluster that has the study loaded.
 func Start(
-	ctx context.Context, cluster *testbed.Layout, study string, seed uint64, log *record.Writer,
+	ctx context.Context, cluster *testbed.Layout, study string, seed uint64, day *record.Day, log *record.Writer,
 ) (*Load, error) {
 	l := &Load{
-		cluster: cluster, log: log, seed: seed, scenarios: []string{""},
-		owed: map[*record.Window]chan struct{}{}, accepted: map[record.Request]record.Run{},
+		cluster: cluster, log: log, seed: seed, day: day, guestbooks: map[string]*guestbook{},
+		scenarios: []string{""},
+		owed:      map[*record.Window]chan struct{}{}, accepted: map[record.Request]record.Run{},
 	}
 	if err := l.readStudy(study); err != nil {
 		return nil, err
@@ -59,7 +66,13 @@ func Start(
 	for _, node := range cluster.Replicas() {
 		l.readers.Go(func() { l.keepReading(node, Random(seed, "reader of "+node.Name)) })
 	}
-	for _, d := range dispatchers {
+	clients := dispatchers
+	if day != nil {
+		// The timetable takes the place of the steady dispatcher, who would overtake every slot.
+		clients = append(slices.Clone(dispatchers[1:]), crowd)
+		l.beginDay()
+	}
+	for _, d := range clients {
 		l.dispatches.Go(func() { l.keepDispatching(d, Random(seed, d.name)) })
 	}
 	return l, nil
@@ -76,7 +89,7 @@ func (l *Load) readStudy(study string) error {
 		l.scenarios = append(l.scenarios, scenario.Name())
 	}
 	l.periods = grid.Periods
-	setup := record.Setup{Seed: l.seed, Ties: grid.Ties, Groups: map[string]string{}}
+	setup := record.Setup{Seed: l.seed, Ties: grid.Ties, Periods: l.periods, Day: l.day, Groups: map[string]string{}}
 	for _, node := range l.cluster.Replicas() {
 		setup.Groups[node.Name] = node.Group()
 	}
@@ -106,6 +119,15 @@ func Sleep(ctx context.Context, d time.Duration) {
 	select {
 	case <-ctx.Done():
 	case <-time.After(d):
+	}
+}
+
+// working reports whether the clients should start anything new.
+func (l *Load) working() bool { return l.ctx.Err() == nil && !l.finishing.Load() }
+
+func (l *Load) rest(d time.Duration) {
+	for rested := time.Now().Add(d); time.Now().Before(rested) && l.working(); {
+		time.Sleep(min(retryPause, time.Until(rested)))
 	}
 }
 
@@ -192,7 +214,9 @@ func (l *Load) Finish() error {
 	}
 	l.finishing.Store(true)
 	defer time.AfterFunc(2*patience, l.cancel).Stop()
-	l.dispatches.Wait()
+	if l.dispatches.Wait(); l.day != nil {
+		l.endDay()
+	}
 	l.readBack()
 	return l.ctx.Err()
 }

@@ -13,8 +13,7 @@ import (
 // keysKept is how many runs that published nothing the service remembers (docs/api.md).
 const keysKept = 2000
 
-// keepReading reads from one replica. It does not wait out a slow reply, because the reads most
-// likely to be stale are those sent to a paused or cut-off replica after the others have moved on.
+// keepReading reads from one replica.
 func (l *Load) keepReading(node *testbed.Node, random *rand.Rand) {
 	for l.ctx.Err() == nil {
 		read, version := l.readSchedule, uint64(0)
@@ -29,17 +28,23 @@ func (l *Load) keepReading(node *testbed.Node, random *rand.Rand) {
 		case 2:
 			version = 1 + draw/8%max(latest, 1)
 		}
-		replied := make(chan struct{})
-		l.readers.Go(func() {
-			defer close(replied)
-			read(node, version)
-		})
-		select {
-		case <-replied:
-		case <-time.After(300 * time.Millisecond):
-		}
-		Sleep(l.ctx, Between(random, 0, 200*time.Millisecond))
+		l.impatiently(random, func() { read(node, version) })
 	}
+}
+
+// impatiently makes a call, and pauses. It does not wait out a slow reply, because the reads most
+// likely to be stale are those sent to a paused or cut-off replica after the others have moved on.
+func (l *Load) impatiently(random *rand.Rand, call func()) {
+	replied := make(chan struct{})
+	l.readers.Go(func() {
+		defer close(replied)
+		call()
+	})
+	select {
+	case <-replied:
+	case <-time.After(300 * time.Millisecond):
+	}
+	Sleep(l.ctx, Between(random, 0, 200*time.Millisecond))
 }
 
 // readBack asks every replica for every version, and submits every key once more.
@@ -62,7 +67,9 @@ func (l *Load) readBack() {
 	for request, run := range accepted {
 		if run.Outcome == record.Committed || len(accepted) <= keysKept {
 			l.insist(record.Follow, request, run.ID)
-			l.insist(record.Submit, request, "")
+			if request.Slot == (record.Span{}) {
+				l.insist(record.Submit, request, "")
+			}
 		}
 	}
 	reads.Wait()

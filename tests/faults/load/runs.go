@@ -54,7 +54,7 @@ var dispatchers = []dispatcher{
 
 func (l *Load) keepDispatching(d dispatcher, random *rand.Rand) {
 	// Scenarios take turns, so that neighbouring versions differ and a mix of them would show.
-	for turn := random.IntN(len(l.scenarios)); l.ctx.Err() == nil && !l.finishing.Load(); turn++ {
+	for turn := random.IntN(len(l.scenarios)); l.working(); turn++ {
 		r := l.request(d.name)
 		r.Scenario = l.scenarios[turn%len(l.scenarios)]
 		if l.Latest() > 0 && random.IntN(3) == 0 {
@@ -64,10 +64,7 @@ func (l *Load) keepDispatching(d dispatcher, random *rand.Rand) {
 		l.busy.RLock()
 		d.dispatch(l, random, r)
 		l.busy.RUnlock()
-		rested := time.Now().Add(Between(random, 0, d.rest))
-		for time.Now().Before(rested) && l.ctx.Err() == nil && !l.finishing.Load() {
-			time.Sleep(min(retryPause, time.Until(rested)))
-		}
+		l.rest(Between(random, 0, d.rest))
 	}
 }
 
@@ -92,13 +89,18 @@ func (l *Load) follow(r record.Request, id string) {
 	for call.Code == "" && call.Run.Outcome == "" {
 		call = l.insist(record.Follow, r, id)
 	}
-	if call.Run.Outcome != record.Evaluated {
+	if call.Run.Outcome != record.Evaluated && call.Run.Outcome != record.Committed {
 		return
 	}
 	for _, area := range l.cluster.Groups()[1:] {
-		l.anyOf(l.cluster.Members(area), func(node *testbed.Node) record.Call {
-			return l.readWhatIf(node, r, id)
-		})
+		if l.day != nil {
+			l.readInputs(area, r, call.Run)
+		}
+		if r.WhatIf {
+			l.anyOf(l.cluster.Members(area), func(node *testbed.Node) record.Call {
+				return l.readWhatIf(node, r, id)
+			})
+		}
 	}
 }
 

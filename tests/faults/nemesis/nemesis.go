@@ -38,12 +38,14 @@ type Plan struct {
 	Storm int
 	// Stories are the names of the stories to tell. None means all.
 	Stories []string
+	// Day says that the load is a day of operation.
+	Day bool
 }
 
 // Run carries out the plan. It stops early, with an error, if the cluster fails to recover.
 func Run(ctx context.Context, c *testbed.Cluster, l *load.Load, log *record.Writer, plan Plan) error {
 	n := &Nemesis{ctx: ctx, cluster: c, load: l, log: log}
-	chosen, err := choose(plan.Stories)
+	chosen, err := choose(plan)
 	if err != nil {
 		return err
 	}

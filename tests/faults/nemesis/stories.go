@@ -31,16 +31,20 @@ var stories = []story{
 	{"full-group", (*Nemesis).fullGroup},
 }
 
-func choose(names []string) (chosen []story, err error) {
-	if len(names) == 0 {
-		return stories, nil
+func choose(plan Plan) (chosen []story, err error) {
+	known := stories
+	if plan.Day {
+		known = slices.DeleteFunc(slices.Concat(dayStories, stories), func(s story) bool { return s.name == "island" })
 	}
-	for _, name := range names {
-		i := slices.IndexFunc(stories, func(s story) bool { return s.name == name })
+	if len(plan.Stories) == 0 {
+		return known, nil
+	}
+	for _, name := range plan.Stories {
+		i := slices.IndexFunc(known, func(s story) bool { return s.name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("there is no story called %q", name)
 		}
-		chosen = append(chosen, stories[i])
+		chosen = append(chosen, known[i])
 	}
 	return chosen, nil
 }

@@ -19,6 +19,7 @@ type Entry struct {
 	Fault  *Fault                     `json:",omitempty"`
 	Window *Window                    `json:",omitempty"`
 	Exit   *Exit                      `json:",omitempty"`
+	Shelf  *Shelf                     `json:",omitempty"`
 	Bodies map[string]json.RawMessage `json:",omitempty"`
 }
 
@@ -54,10 +55,15 @@ func (w *Writer) add(entry Entry) {
 	}
 }
 
+// Digest names a body.
+func Digest(body []byte) string {
+	sum := sha256.Sum256(body)
+	return hex.EncodeToString(sum[:8])
+}
+
 // Keep stores a body unless it is already stored, and returns its digest.
 func (w *Writer) Keep(body []byte) string {
-	sum := sha256.Sum256(body)
-	digest := hex.EncodeToString(sum[:8])
+	digest := Digest(body)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.kept[digest] {
@@ -100,6 +106,8 @@ func Read(path string) (*Record, error) {
 			r.Faults = append(r.Faults, *entry.Fault)
 		case entry.Window != nil:
 			r.Windows = append(r.Windows, *entry.Window)
+		case entry.Shelf != nil:
+			r.Shelves = append(r.Shelves, *entry.Shelf)
 		case entry.Exit != nil:
 			r.Exits = append(r.Exits, *entry.Exit)
 		}

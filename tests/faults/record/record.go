@@ -18,6 +18,7 @@ type Record struct {
 	Faults  []Fault
 	Windows []Window
 	Exits   []Exit
+	Shelves []Shelf
 	// Bodies holds each distinct set of flows and each distinct plan once, by digest.
 	Bodies map[string]json.RawMessage
 }
@@ -26,8 +27,10 @@ type Record struct {
 type Setup struct {
 	Seed uint64
 	// Groups gives the group of each replica.
-	Groups map[string]string
-	Ties   map[string]Tie
+	Groups  map[string]string
+	Ties    map[string]Tie
+	Periods int
+	Day     *Day `json:",omitempty"`
 }
 
 // Tie names the areas at the two ends of a tie.
@@ -62,6 +65,11 @@ const (
 	ReadWhatIf   Op = "what-if plan"
 )
 
+// ReadsVersion reports whether a reply tells of a version, or that there is none.
+func (o Op) ReadsVersion() bool {
+	return o == ReadSchedule || o == ReadPlan || o == ReadOverview || o == ReadDetail
+}
+
 // Call is one request and its reply.
 type Call struct {
 	Span
@@ -71,6 +79,8 @@ type Call struct {
 	Request Request `json:",omitzero"`
 	// Asked is the version to read, or 0 for the latest.
 	Asked uint64 `json:",omitempty"`
+	// Holder is the guest who calls, or whose certificate is revoked.
+	Holder string `json:",omitempty"`
 
 	// Code is empty on success. Otherwise it is an RPC code, NoReply, or a command's exit status.
 	Code  string `json:",omitempty"`
@@ -79,6 +89,14 @@ type Call struct {
 	// Version and Body are what a read returned. Body is a digest.
 	Version uint64 `json:",omitempty"`
 	Body    string `json:",omitempty"`
+	// Detail is a digest of all that the control room shows of a version.
+	Detail string `json:",omitempty"`
+	// Revision numbers an area's file. Base is the version that a plan was made from.
+	Revision uint64 `json:",omitempty"`
+	Base     uint64 `json:",omitempty"`
+	Slots    []Slot `json:",omitempty"`
+	// Keys has the key of each run in a list, by its id.
+	Keys map[string]string `json:",omitempty"`
 }
 
 // The codes that the checker tells apart.
@@ -105,6 +123,8 @@ type Request struct {
 	Scenario   string `json:",omitempty"`
 	FromPeriod uint32 `json:",omitempty"`
 	WhatIf     bool   `json:",omitempty"`
+	// Slot is set if the timetable started the run, and the client only follows it.
+	Slot Span `json:",omitzero"`
 }
 
 // Patient is a deadline that no fault of the harness should make a run miss.
@@ -117,6 +137,9 @@ type Run struct {
 	Deadline  time.Time `json:",omitzero"`
 	Decided   time.Time `json:",omitzero"`
 	Reason    string    `json:",omitempty"`
+	// Start is that of period 0, in a study with times.
+	Start      time.Time `json:",omitzero"`
+	FromPeriod uint32    `json:",omitempty"`
 	// Flows is a digest.
 	Flows string `json:",omitempty"`
 	// GapBound is negative if the service gave no finite number.
@@ -131,7 +154,9 @@ type Progress struct {
 	Round uint32 `json:",omitempty"`
 	// Solves is the sum over the areas.
 	Solves uint32 `json:",omitempty"`
-	Warm   bool   `json:",omitempty"`
+	// Reached counts the areas that have answered.
+	Reached int  `json:",omitempty"`
+	Warm    bool `json:",omitempty"`
 }
 
 // PastPricing reports whether the run has left its first stage.

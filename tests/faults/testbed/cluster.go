@@ -35,6 +35,8 @@ type Options struct {
 	Up []string
 	// Daemon is the tielined to run, which may be one with a planted bug.
 	Daemon string
+	// Configure, unless nil, may change the file of each replica.
+	Configure func(config map[string]any)
 	// Exited is told of each node that ends by itself.
 	Exited func(record.Exit)
 }
@@ -55,7 +57,7 @@ func Start(o Options) (*Cluster, error) {
 	}
 	c.Network = newNetwork(c.holderOf)
 	for _, node := range c.Replicas() {
-		err = errors.Join(err, c.interpose(node))
+		err = errors.Join(err, c.interpose(node, o.Configure))
 	}
 	if err = errors.Join(err, c.Revive(c.Nodes...)); err != nil {
 		c.Close()
@@ -66,10 +68,13 @@ func Start(o Options) (*Cluster, error) {
 
 // interpose puts proxies at the addresses by which the others know the replica. The harness's own
 // clients go round them, so that they still reach a replica that is cut off.
-func (c *Cluster) interpose(node *Node) error {
+func (c *Cluster) interpose(node *Node, configure func(map[string]any)) error {
 	var config map[string]any
 	if err := ReadJSON(node.Config, &config); err != nil {
 		return err
+	}
+	if configure != nil {
+		configure(config)
 	}
 	listen := config["listen"].(map[string]any)
 	for purpose, address := range listen {
@@ -89,8 +94,8 @@ func (c *Cluster) interpose(node *Node) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(
-		os.WriteFile(node.Config, text, 0o600), c.connect(node, listen["api"].(string)))
+	c.connect(node, listen["api"].(string))
+	return os.WriteFile(node.Config, text, 0o600)
 }
 
 // Close ends every process and proxy.

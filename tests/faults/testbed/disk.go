@@ -20,15 +20,20 @@ func (n *Node) Wipe() error {
 func (c *Cluster) Snapshot(node *Node, name string) error {
 	c.Pause(node)
 	defer c.Resume(node)
-	return replaceFolder(node.DataDir+"."+name, node.DataDir)
+	return errors.Join(replace(node.DataDir+"."+name, node.DataDir), node.KeepTrust(name))
 }
 
-// RollBack swaps the disk of a node that is down for a snapshot.
+// KeepTrust makes a node's present trust file that of a snapshot.
+func (n *Node) KeepTrust(name string) error { return replace(n.trust()+"."+name, n.trust()) }
+
+func (n *Node) trust() string { return filepath.Join(filepath.Dir(n.Config), "trust.json") }
+
+// RollBack swaps the disk of a node that is down for a snapshot, trust file and all.
 func (n *Node) RollBack(name string) error {
-	return replaceFolder(n.DataDir, n.DataDir+"."+name)
+	return errors.Join(replace(n.DataDir, n.DataDir+"."+name), replace(n.trust(), n.trust()+"."+name))
 }
 
-func replaceFolder(old, with string) error {
+func replace(old, with string) error {
 	if err := os.RemoveAll(old); err != nil {
 		return err
 	}

@@ -4,11 +4,8 @@ package testbed
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,7 +29,10 @@ type Node struct {
 	Name, Role, Area, Address, Config, Log string
 	DataDir                                string `json:"data_dir"`
 
-	// A replica has the client that fits its role.
+	// URL is where the harness calls a replica, and Page where a browser would.
+	URL, Page string `json:"-"`
+	// A replica has the clients that fit its role.
+	ControlRoom api.ControlRoomServiceClient `json:"-"`
 	Coordinator api.CoordinatorServiceClient `json:"-"`
 	Gateway     api.GatewayServiceClient     `json:"-"`
 }
@@ -44,41 +44,24 @@ func Open(dir string) (*Layout, error) {
 		return nil, err
 	}
 	for _, node := range l.Replicas() {
-		if err := l.connect(node, node.Address); err != nil {
+		var config struct{ Page struct{ URL string } }
+		if err := ReadJSON(node.Config, &config); err != nil {
 			return nil, err
 		}
+		node.Page = config.Page.URL
+		l.connect(node, node.Address)
 	}
 	return l, nil
 }
 
-func (l *Layout) connect(node *Node, address string) error {
-	folder, holder := filepath.Join(l.Dir, "credentials", "coordination"), "dispatcher"
-	if node.Area != "" {
-		folder, holder = filepath.Join(l.Dir, "credentials", "areas", node.Area), "operator"
-	}
-	pair, err := tls.LoadX509KeyPair(
-		filepath.Join(folder, holder+".pem"), filepath.Join(folder, holder+".key"))
-	if err != nil {
-		return err
-	}
-	authority, err := os.ReadFile(filepath.Join(folder, "ca.pem"))
-	if err != nil {
-		return err
-	}
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(authority)
-	client := &http.Client{Transport: &http.Transport{
-		TLSClientConfig:   &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: roots},
-		ForceAttemptHTTP2: true,
-		// A machine that vanishes closes no connection.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: 5 * time.Second},
-	}}
-	if node.Area == "" {
-		node.Coordinator = api.NewCoordinatorServiceClient(client, "https://"+address)
+func (l *Layout) connect(node *Node, address string) {
+	client := l.Holder(node.Group(), l.Party(node.Group()), People(node.Group())[0])
+	if node.URL = "https://" + address; node.Area == "" {
+		node.Coordinator = api.NewCoordinatorServiceClient(client, node.URL)
+		node.ControlRoom = api.NewControlRoomServiceClient(client, node.URL)
 	} else {
-		node.Gateway = api.NewGatewayServiceClient(client, "https://"+address)
+		node.Gateway = api.NewGatewayServiceClient(client, node.URL)
 	}
-	return nil
 }
 
 // Group is the coordinator, or the node's area.
