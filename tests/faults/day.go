@@ -1,8 +1,7 @@
 package main
 
 import (
-	"encoding/json"
-	"os"
+	"errors"
 	"path/filepath"
 	"time"
 
@@ -17,23 +16,29 @@ var shortDay = record.Day{
 
 // compressClock makes a study's horizon two short days, of which the first is today.
 func compressClock(study string) error {
-	var grid map[string]any
-	path := filepath.Join(study, "grid.json")
-	if err := testbed.ReadJSON(path, &grid); err != nil {
-		return err
-	}
-	now := time.Now().UnixNano()
-	grid["start"] = time.Unix(0, now-now%int64(shortDay.Length)).UTC()
-	grid["period_minutes"] = 2 * shortDay.Length.Minutes() / grid["periods"].(float64)
-	text, err := json.Marshal(grid)
+	return testbed.EditJSON(filepath.Join(study, "grid.json"), func(grid map[string]any) {
+		now := time.Now().UnixNano()
+		grid["start"] = time.Unix(0, now-now%int64(shortDay.Length)).UTC()
+		grid["period_minutes"] = 2 * shortDay.Length.Minutes() / grid["periods"].(float64)
+	})
+}
+
+// prepareDay makes a folder that has been laid out for separate machines fit for a day of operation.
+func prepareDay(f folder) error {
+	cluster, err := testbed.Open(f.cluster())
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, text, 0o644)
+	for _, node := range cluster.Replicas() {
+		err = errors.Join(err, testbed.EditJSON(node.Config, configureForDay))
+	}
+	return errors.Join(err, compressClock(f.study()))
 }
 
 func configureForDay(config map[string]any) {
-	config["archive"].(map[string]any)["keep"] = shortDay.VersionsKept
+	if archive, ok := config["archive"].(map[string]any); ok {
+		archive["keep"] = shortDay.VersionsKept
+	}
 	if config["role"] == "coordinator" {
 		config["limits"] = map[string]int{
 			"running_what_ifs": shortDay.RunningWhatIfs, "queued_what_ifs": shortDay.QueuedWhatIfs,

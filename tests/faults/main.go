@@ -81,7 +81,7 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 
 // observe loads a cluster that somebody else runs and injures, until the time is up or a signal
 // says that the faults are over.
-func observe(ctx context.Context, f folder, seed uint64, duration time.Duration) (err error) {
+func observe(ctx context.Context, f folder, seed uint64, day *record.Day, duration time.Duration) (err error) {
 	cluster, err := testbed.Open(f.cluster())
 	if err != nil {
 		return err
@@ -91,7 +91,7 @@ func observe(ctx context.Context, f folder, seed uint64, duration time.Duration)
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	clients, err := load.Start(context.WithoutCancel(ctx), cluster, f.study(), seed, nil, log)
+	clients, err := load.Start(context.WithoutCancel(ctx), cluster, f.study(), seed, day, log)
 	if err != nil {
 		return err
 	}
@@ -137,14 +137,21 @@ func runCommand() *cobra.Command {
 func observeCommand() *cobra.Command {
 	var seed uint64
 	var duration time.Duration
+	var isDay bool
 	command := &cobra.Command{
 		Use: "observe FOLDER", Short: "Load and record a cluster that runs on other machines",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			return observe(command.Context(), folder(args[0]), seed, duration)
+			var day *record.Day
+			if isDay {
+				day = new(shortDay)
+				day.VersionsKept = 0 // The machines share no folder.
+			}
+			return observe(command.Context(), folder(args[0]), seed, day, duration)
 		},
 	}
 	command.Flags().Uint64Var(&seed, "seed", 1, "for the load")
+	command.Flags().BoolVar(&isDay, "day", false, "as for run, after prepare-day")
 	command.Flags().DurationVar(&duration, "for", 10*time.Minute, "when to finish, if not interrupted")
 	return command
 }
@@ -154,6 +161,9 @@ func main() {
 	root.AddCommand(runCommand(), observeCommand(), &cobra.Command{
 		Use: "check FOLDER", Short: "Check a record against the promises", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error { return judge(folder(args[0])) },
+	}, &cobra.Command{
+		Use: "prepare-day FOLDER", Short: "Set up what spread.py has laid out for observe --day", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error { return prepareDay(folder(args[0])) },
 	})
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

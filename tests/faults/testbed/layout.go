@@ -144,6 +144,20 @@ func Names(nodes []*Node) []string {
 	return names
 }
 
+// EditJSON changes the object in the file at path.
+func EditJSON(path string, change func(map[string]any)) error {
+	var object map[string]any
+	if err := ReadJSON(path, &object); err != nil {
+		return err
+	}
+	change(object)
+	text, err := json.Marshal(object)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o600)
+}
+
 // ReadJSON decodes the file at path.
 func ReadJSON(path string, into any) error {
 	text, err := os.ReadFile(path)
