@@ -270,3 +270,15 @@ func TestARunIsRefusedWhenTheHorizonRollsPastIt(t *testing.T) {
 		t.Errorf("a run that names no start begins at %v", run.Start)
 	}
 }
+
+// The slot opens with no past to keep. Were it to go on, it would plan anew what version 1 has begun.
+func TestAFirstSlotIsRefusedWhenAnotherRunGivesItAPast(t *testing.T) {
+	s := newStory(t, 3)
+	s.startTimetable()
+	s.runTo(period - 20*ms)
+	byHand := dayAhead(period / 2)
+	byHand.Start = timestamppb.New(dawn)
+	s.wantCommitted(s.submit(byHand), 1)
+	s.runTo(2*period + storm)
+	s.wantSlots("RC")
+}
