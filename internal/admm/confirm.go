@@ -13,7 +13,7 @@ const (
 	toleratedMW = 0.25
 	// After so many rounds that is tolerated over all ties together, and after so many on each.
 	exactRounds, strictRounds = 5, 12
-	// Every so many rounds, the areas that still miss their targets search exactly.
+	// Every so many rounds, the areas that still miss their targets search exactly, if there is time.
 	roundsPerExactSearch = 12
 )
 
@@ -66,7 +66,7 @@ func (r *Run) askToConfirm(chosen func(*area) bool) {
 			Multipliers: multipliers.flatten(),
 			Premiums:    premiums.flatten(),
 			Variation:   uint32(r.StageRounds / roundsPerJump),
-			Polish:      r.StageRounds%roundsPerExactSearch == roundsPerExactSearch-1,
+			Polish:      r.StageRounds%roundsPerExactSearch == roundsPerExactSearch-1 && !r.hurried(),
 		}
 	})
 }

@@ -65,8 +65,11 @@ func Open(path string, group Group) (*Dir, error) {
 	return d, nil
 }
 
-// Close releases the directory.
-func (d *Dir) Close() error { return d.folder.Close() }
+// Close releases the directory. Closing alone would not, while a child that has been forked but not
+// yet executed holds a copy of the descriptor.
+func (d *Dir) Close() error {
+	return errors.Join(syscall.Flock(int(d.folder.Fd()), syscall.LOCK_UN), d.folder.Close())
+}
 
 func (d *Dir) path(parts ...string) string {
 	return filepath.Join(d.folder.Name(), filepath.Join(parts...))
