@@ -54,6 +54,14 @@ def test_finds_the_optimum_unaided(seed: int, monkeypatch: pytest.MonkeyPatch) -
     assert curves.cost(best) + found.duals @ (programme.rhs - matrix.times(best)) == optimum
 
 
+def test_distrusts_an_optimum_that_breaks_the_equations(monkeypatch: pytest.MonkeyPatch) -> None:
+    rng = np.random.default_rng(0)
+    programme = random_programme(rng)
+    monkeypatch.setattr(dual_simplex, "_iterate", lambda *_: (True, 0))
+    found = minimise_from_anywhere(programme, rng)
+    assert programme.matrix.times(found.values) == pytest.approx(programme.rhs, abs=1e-5)
+
+
 def test_reports_a_programme_without_a_solution() -> None:
     rng = np.random.default_rng(0)
     programme = random_programme(rng)

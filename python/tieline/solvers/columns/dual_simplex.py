@@ -24,6 +24,7 @@ _MOST_PIVOTS_A_ROW = 20
 _MOST_UPDATES = 100
 _ROUNDING = 1e-13
 _FEASIBLE = 1e-9  # a variable may leave its segment by this much of its range, counted as 1 to 100
+_MOST_RESIDUAL = 1e-4
 _PERTURBATION = 1e-5  # in units of money, over a variable's whole range
 _LEAST_NOISE, _MOST_NOISE = 1e-14, 1e-8  # in a price, relative to its terms and the mean dual
 _LEAST_PIVOT, _PIVOT_THRESHOLD = 1e-9, 1e-5
@@ -118,14 +119,21 @@ def minimise(
         is_feasible, pivots = _iterate(
             columns, rows, factors, updates, segments, variables, by_row, search
         )
-        if is_feasible and pivots == 0:
-            return Vertex(variables.value, variables.basic, by_row.dual)
         if pivots == 0:
+            vertex = Vertex(variables.value, variables.basic, by_row.dual)
+            if is_feasible and _is_sound(vertex, programme):
+                return vertex
             break
         # Fresh factors must confirm an optimum. If they keep undoing it, rounding is to blame.
         pivots_left, noise = pivots_left - pivots, noise * (10 if is_feasible else 1)
         factors = factoriser.factorise(variables.basic)
     return solve_with_highs(programme, money_unit)
+
+
+def _is_sound(vertex: Vertex, programme: Separable) -> bool:
+    """A nearly singular basis could give anything, and compiled code raises no error."""
+    residual = np.abs(programme.matrix.times(vertex.values) - programme.rhs).max()
+    return bool(residual <= _MOST_RESIDUAL and np.isfinite(vertex.duals).all())
 
 
 @compiled
