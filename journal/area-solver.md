@@ -4,7 +4,8 @@ A run calls each area's solver some hundreds of times, and the plain model can n
 for the first call at full size. `solvers/columns` solves the convex hull relaxation instead.
 An exact dynamic programme gives each unit's best schedule at given prices, and a small master
 programme in HiGHS mixes the schedules found so far and sets the next prices. One such exchange is
-a *pass*.
+a *pass*. The master has since got [a simplex of its own](simplex.md), which makes every time below
+about three times shorter.
 
 Times are processor seconds from single runs, with HiGHS 1.16.1, on a shared machine that was
 overloaded by half or more. They vary by a third between runs; counts of passes do not. Areas have

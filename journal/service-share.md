@@ -10,9 +10,14 @@ The aim: all but the solves on the critical path takes under 10% of a run.
 | A worker's whole time on a job counts as solving | It hides parsing, packing states and validating, which are about half of the share. No. |
 | **Each worker logs a job's time and the solver's part of it** | `bench/main_job.py` walks back through the logs from the last job. |
 
-The walk goes each time to the last job that was solved before this one was taken. Time spent waiting
-for a solve that the coordinator then goes on without counts against the service. Building the
+The walk goes each time to the last job that was solved before this one was taken. Building the
 solver's model and choosing where to dive count as solving.
+
+At first, time spent waiting for a solve that the coordinator then goes on without counted against
+the service. That was the unexplained share of 8 to 19% with California's units: the coordinator gives
+a long dive 3 s, and in one traced run two such waits were 3.6 s of the service's 5.8 s. We had
+suspected the size of states, which are 3 kB and take 0.4 ms. Since 32d33bf the bench reports such
+waits apart, as `waiting_seconds`.
 
 ## Where the time goes
 
@@ -49,6 +54,21 @@ the largest cost was hiding among the *solves*, so removing it shortened the run
 
 Our first reading showed a stall of 0.6 s that was none: a late renewal had made the worker log a
 finished job as dropped.
+
+## Once the solves were fast
+
+Runs of 15 to 60 s now take 3 s, and the service's 0.5 to 0.7 s, which used to be 4 to 6%, is a
+fifth. **The target is missed in those runs.** One run of 2.6 s and 33 rounds:
+
+| | |
+|---|---|
+| Fetching, parsing and building the inputs | 0.10 s |
+| Two confirmations: assembling, validating and writing a plan, now about 35 ms each instead of 70 | 0.09 s |
+| Each round: 2.2 ms in the worker, 1.7 ms to hand in, 3 ms for the replicated write and the round trip | 0.23 s |
+| Submission and publication | 0.04 s |
+
+To halve that we would have to give up the write before the answer, or the solver's own process. We
+kept both: they are why a leader's death loses no solve and a stuck solver loses no worker.
 
 ## What a death costs
 
@@ -88,5 +108,9 @@ Peaks of resident memory in the 18 cold runs above. The limits are 1,000 MB and 
 | 120 buses, after 17 | 487 | 79 | 177 |
 
 The last two rows are one trial each of `--more-runs 19` at `c1acee2`, the second cut short. Their
-later runs were on unchanged data, and so short. Nothing needed fixing. We did not trace the 666 MB;
-the exact repair, which builds the plain model, is the suspect.
+later runs were on unchanged data, and so short.
+
+The 666 MB was the exact search, which built the plain model of the whole area. With 789 units and 120
+buses it reached 970 MB, took 10 s, and changed nothing in six trials. Since 0ce1d42 it frees 150
+units at most and holds the others at their output: 460 MB and 2 to 8 s in the same trials, one of
+which now found a gain.
