@@ -27,7 +27,7 @@ demo: install ## Start a cluster, commit a schedule for twelve areas, show it an
 
 test: lint .venv/pypsa ## Run every linter, type check and test
 	go test ./...
-	pytest --numprocesses $(JOBS) --dist loadgroup
+	OPENBLAS_NUM_THREADS=1 pytest --numprocesses $(JOBS) --dist loadgroup
 
 simulate: go ## Simulate a million schedules of faults
 	go test ./internal/sim -run '^TestSchedules' -timeout 0 -v -schedules 1000000

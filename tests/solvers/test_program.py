@@ -1,8 +1,9 @@
+import highspy
 import numpy as np
 import pytest
 from highspy import HighsModelStatus as Status
 from tieline.solvers.builder import Builder
-from tieline.solvers.program import InfeasibleError, Program, SolverError
+from tieline.solvers.program import InfeasibleError, Program, SolverError, load_highs, run_highs
 
 
 def merit_order(demand_mw: float) -> Program:
@@ -44,3 +45,12 @@ def test_a_solve_without_a_sure_verdict_is_tried_again(monkeypatch: pytest.Monke
     misreport(monkeypatch, program, [Status.kUnknown] * 4)
     with pytest.raises(SolverError):
         program.solve()
+
+
+def test_highs_runs_after_other_code_has_sized_its_thread_pool() -> None:
+    highspy.Highs.resetGlobalScheduler(True)
+    for threads in (3, 1):
+        highs = load_highs(highspy.HighsLp(), threads)
+        highs.addVar(0, 1)
+        run_highs(highs)
+        assert highs.getModelStatus() == highspy.HighsModelStatus.kOptimal

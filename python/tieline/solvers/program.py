@@ -83,7 +83,7 @@ class Program:
         for options in (self._options, *_RETRIES):
             for name, value in options.items():
                 self.highs.setOptionValue(name, value)
-            self.highs.run()
+            run_highs(self.highs)
             verdicts.append(self.highs.getModelStatus())
             if verdicts[-1] == Status.kOptimal:
                 return self._optimum()
@@ -112,6 +112,14 @@ def load_highs(lp: highspy.HighsLp, threads: int = 1) -> highspy.Highs:
     if highs.passModel(lp) == highspy.HighsStatus.kError:
         raise SolverError("HiGHS rejected the model")
     return highs
+
+
+def run_highs(highs: highspy.Highs) -> None:
+    """HiGHS keeps the thread pool of a process's first solve, whoever made it, and refuses to run
+    with another size until that is reset."""
+    if highs.run() == highspy.HighsStatus.kError:
+        highspy.Highs.resetGlobalScheduler(True)
+        highs.run()
 
 
 def as_highs_indices(indices: Ints) -> NDArray[np.int32]:

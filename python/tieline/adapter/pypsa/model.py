@@ -21,6 +21,7 @@ from tieline.solvers.program import (
     SolverError,
     as_highs_indices,
     load_highs,
+    run_highs,
 )
 
 # PyPSA's variables that make up the plan.
@@ -102,7 +103,7 @@ class Model:
         for thorough in (False, True):
             for option in _THOROUGH:
                 highs.setOptionValue(option, thorough)
-            highs.run()
+            run_highs(highs)
             if highs.getModelStatus() != highspy.HighsModelStatus.kTimeLimit:
                 break
         if highs.getModelStatus() in INFEASIBLE:
@@ -110,7 +111,7 @@ class Model:
         if not highs.getSolution().value_valid:  # a late commitment is better than none
             highs.setOptionValue("time_limit", np.inf)
             highs.setOptionValue("mip_max_improving_sols", 1)
-            highs.run()
+            run_highs(highs)
         if not highs.getSolution().value_valid:
             raise SolverError(f"HiGHS ended with {highs.getModelStatus().name}")
         info = highs.getInfo()

@@ -6,7 +6,7 @@ from highspy import HighsModelStatus
 from scipy.sparse import csc_array
 
 from tieline.solvers.columns.separable import Separable, Vertex
-from tieline.solvers.program import INFEASIBLE, InfeasibleError, SolverError, load_highs
+from tieline.solvers.program import INFEASIBLE, InfeasibleError, SolverError, load_highs, run_highs
 
 # What to try in turn. Changes accumulate.
 _ATTEMPTS = ({"presolve": "off", "solver": "simplex"}, {"presolve": "on"}, {"solver": "ipm"})
@@ -47,7 +47,7 @@ def _run(highs: highspy.Highs) -> None:
     for options in _ATTEMPTS:
         for name, value in options.items():
             highs.setOptionValue(name, value)
-        highs.run()
+        run_highs(highs)
         verdicts.append(highs.getModelStatus())
         if verdicts[-1] == HighsModelStatus.kOptimal:
             return

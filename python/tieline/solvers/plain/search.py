@@ -15,6 +15,7 @@ from tieline.solvers.program import (
     SolverError,
     as_highs_indices,
     load_highs,
+    run_highs,
 )
 
 
@@ -49,10 +50,7 @@ def search(
     if start is not None:
         _suggest(highs, program, on, start)
 
-    # HiGHS keeps the thread pool of its first solve, and refuses to run with another size.
-    highspy.Highs.resetGlobalScheduler(True)
-    highs.run()
-    highspy.Highs.resetGlobalScheduler(True)
+    run_highs(highs)
     return _read(highs, on, program.money_unit)
 
 
@@ -71,7 +69,7 @@ def _suggest(highs: highspy.Highs, program: Program, on: Ints, start: Bools) -> 
     """Dispatch the start first. HiGHS would do so itself, but drops it if time runs short."""
     dispatcher, values = load_highs(program.highs.getLp()), start.ravel().astype(np.float64)
     dispatcher.changeColsBounds(on.size, as_highs_indices(on), values, values)
-    dispatcher.run()
+    run_highs(dispatcher)
     if dispatcher.getModelStatus() == Status.kOptimal:
         highs.setSolution(dispatcher.getSolution())
 
