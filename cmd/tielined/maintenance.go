@@ -1,15 +1,14 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tieline/internal/config"
+	"tieline/internal/durable"
 	"tieline/internal/replica"
 	"tieline/internal/replica/rejoin"
 )
@@ -45,20 +44,12 @@ func found(_ *cobra.Command, node *config.Node, _ []string) error { return repli
 // backup replaces the file only with a whole backup.
 func backup(command *cobra.Command, node *config.Node, args []string) error {
 	path := args[0]
-	partial, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial")
+	var source rejoin.Report
+	err := durable.Replace(path, func(file *os.File) (err error) {
+		source, err = replica.Backup(command.Context(), node, file)
+		return err
+	})
 	if err != nil {
-		return err
-	}
-	defer os.Remove(partial.Name())
-	source, err := replica.Backup(command.Context(), node, partial)
-	if err = errors.Join(err, partial.Sync(), partial.Close()); err != nil {
-		return err
-	}
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(os.Rename(partial.Name(), path), folder.Sync(), folder.Close()); err != nil {
 		return err
 	}
 	command.Printf("Wrote %s from %s.\n", path, source.Member)

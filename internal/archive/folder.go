@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"tieline/internal/durable"
 )
 
 // Folder has a file for each key, such as version/000000000007.gz. All of a group's replicas share
@@ -46,22 +48,16 @@ func (f Folder) Get(key string) ([]byte, error) {
 // Put returns once a value is on disk and has been read back. The folder itself must exist.
 func (f Folder) Put(key string, value []byte) error {
 	path := f.path(key)
-	parent := filepath.Dir(path)
-	if err := os.Mkdir(parent, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+	if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
-	file, err := os.CreateTemp(parent, ".partial-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	writer := gzip.NewWriter(file)
-	writer.Name = key
-	_, err = writer.Write(value)
-	if err := errors.Join(err, writer.Close(), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := errors.Join(os.Rename(file.Name(), path), syncFolder(parent), syncFolder(string(f))); err != nil {
+	err := durable.Replace(path, func(file *os.File) error {
+		writer := gzip.NewWriter(file)
+		writer.Name = key
+		_, err := writer.Write(value)
+		return errors.Join(err, writer.Close())
+	})
+	if err := errors.Join(err, durable.SyncFolder(string(f))); err != nil {
 		return err
 	}
 	stored, err := f.Get(key)
@@ -69,12 +65,4 @@ func (f Folder) Put(key string, value []byte) error {
 		return fmt.Errorf("%s does not hold what was written", path)
 	}
 	return err
-}
-
-func syncFolder(path string) error {
-	folder, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 
+	"tieline/internal/durable"
 	"tieline/internal/identity"
 )
 
@@ -84,7 +84,7 @@ func (n *Node) reloadTrust() error {
 		n.Credentials.Adopt(found)
 		return nil
 	}
-	return errors.Join(err, replaceFile(n.TLS.Trust, current.Document))
+	return errors.Join(err, n.saveTrust(current.Document))
 }
 
 func (n *Node) reloadCertificate() error {
@@ -118,20 +118,14 @@ func (n *Node) Offer(document []byte) error {
 		return err
 	}
 	n.Credentials.Adopt(offered)
-	_ = replaceFile(n.TLS.Trust, document)
+	_ = n.saveTrust(document)
 	return nil
 }
 
-// replaceFile leaves the old content or the new, whenever the power fails.
-func replaceFile(path string, content []byte) error {
-	partial, err := os.CreateTemp(filepath.Dir(path), ".partial")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(partial.Name())
-	_, err = partial.Write(content)
-	if err := cmp.Or(err, partial.Chmod(0o644), partial.Sync(), partial.Close()); err != nil {
-		return err
-	}
-	return os.Rename(partial.Name(), path)
+// saveTrust leaves the file readable by all: it is public.
+func (n *Node) saveTrust(document []byte) error {
+	return durable.Replace(n.TLS.Trust, func(file *os.File) error {
+		_, err := file.Write(document)
+		return cmp.Or(err, file.Chmod(0o644))
+	})
 }

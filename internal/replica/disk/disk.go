@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"tieline/internal/durable"
+
 	bolt "go.etcd.io/bbolt"
 )
 
@@ -57,7 +59,7 @@ func Open(path string, group Group) (*Dir, error) {
 	if err = syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		err = fmt.Errorf("%s is in use by another process: %w", path, err)
 	} else {
-		err = cmp.Or(syncPath(filepath.Dir(path)), d.finishInstall())
+		err = cmp.Or(durable.SyncFolder(filepath.Dir(path)), d.finishInstall())
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -133,7 +135,11 @@ func (d *Dir) writeDraft(image Image) error {
 	if err := writeLog(d.path(draft, logDir), image.Log, d.group); err != nil {
 		return err
 	}
-	return cmp.Or(syncPath(d.path(draft, snapshotDir)), syncPath(d.path(draft, logDir)), syncPath(d.path(draft)))
+	return cmp.Or(
+		durable.SyncFolder(d.path(draft, snapshotDir)),
+		durable.SyncFolder(d.path(draft, logDir)),
+		durable.SyncFolder(d.path(draft)),
+	)
 }
 
 // finishInstall moves a complete replacement into place, and drops a partial one.
@@ -159,12 +165,4 @@ func (d *Dir) rename(from, to string) error {
 func exists(path string) bool {
 	_, err := os.Lstat(path)
 	return !errors.Is(err, fs.ErrNotExist)
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

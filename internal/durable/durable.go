@@ -1,0 +1,35 @@
+// Package durable writes files that survive a power cut.
+package durable
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
+
+// Replace gives a file the content that `write` makes. Whenever the power fails, and whatever error
+// is returned, the file has all of the old content or all of the new.
+func Replace(path string, write func(*os.File) error) error {
+	folder := filepath.Dir(path)
+	partial, err := os.CreateTemp(folder, ".partial-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(partial.Name())
+	if err := errors.Join(write(partial), partial.Sync(), partial.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(partial.Name(), path); err != nil {
+		return err
+	}
+	return SyncFolder(folder)
+}
+
+// SyncFolder returns once the names in a folder are on disk.
+func SyncFolder(path string) error {
+	folder, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
