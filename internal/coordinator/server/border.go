@@ -20,6 +20,7 @@ import (
 	"tieline/internal/identity"
 	"tieline/internal/input"
 	"tieline/internal/machine"
+	"tieline/internal/presence"
 	"tieline/internal/publish"
 	"tieline/internal/replica"
 	"tieline/internal/rpc"
@@ -81,10 +82,10 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 
 	go archive.Keep(ctx, term, b.node, b.log)
 	go s.watch(b.replica.Watch(ctx, publish.OpenPrefix))
-	presence := rpc.Presence{Host: s.loop, Store: term, Epoch: term.Epoch}
+	present := presence.Register{Host: s.loop, Store: term, Epoch: term.Epoch}
 	s.loop.Run(func() {
 		s.machine.Tick()
-		presence.Update(slices.Collect(maps.Keys(s.streams)))
+		present.Update(slices.Collect(maps.Keys(s.streams)))
 	})
 	return nil
 }

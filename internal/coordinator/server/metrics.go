@@ -11,7 +11,7 @@ import (
 	"tieline/internal/coordinator"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/monitor"
-	"tieline/internal/rpc"
+	"tieline/internal/presence"
 )
 
 const publishing, whatIf = "publishing", "what_if"
@@ -53,7 +53,7 @@ func label(outcome pb.Run_Outcome) string {
 
 // Ready implements monitor.Subject.
 func (s *Service) Ready(ctx context.Context) error {
-	_, _, err := rpc.Status(ctx, s.replica, s.desk.Ledger.Store)
+	_, _, err := presence.Status(ctx, s.replica, s.desk.Ledger.Store)
 	return err
 }
 

@@ -18,6 +18,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/identity"
+	"tieline/internal/presence"
 	"tieline/internal/publish"
 	"tieline/internal/replica"
 	"tieline/internal/rpc"
@@ -170,6 +171,6 @@ func (s *Service) GetTimetable(ctx context.Context, request *pb.GetTimetableRequ
 }
 
 func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
-	claim, names, err := rpc.Status(ctx, s.replica, s.desk.Ledger.Store)
+	claim, names, err := presence.Status(ctx, s.replica, s.desk.Ledger.Store)
 	return &pb.GetStatusResponse{Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, AttendingAreas: names}, err
 }

@@ -5,12 +5,12 @@ import (
 
 	"tieline/internal/gateway"
 	"tieline/internal/monitor"
-	"tieline/internal/rpc"
+	"tieline/internal/presence"
 )
 
 // Ready implements monitor.Subject.
 func (s *Service) Ready(ctx context.Context) error {
-	_, _, err := rpc.Status(ctx, s.replica, s.area.Store)
+	_, _, err := presence.Status(ctx, s.replica, s.area.Store)
 	return err
 }
 

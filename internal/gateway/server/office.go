@@ -15,6 +15,7 @@ import (
 	"tieline/internal/identity"
 	"tieline/internal/machine"
 	"tieline/internal/pool"
+	"tieline/internal/presence"
 	"tieline/internal/publish"
 	"tieline/internal/replica"
 	"tieline/internal/rpc"
@@ -58,10 +59,10 @@ func (o *office) lead(ctx context.Context, term *replica.Term) error {
 	go archive.Keep(ctx, term, o.node, o.log)
 	wait := uplink.attend(ctx, func(instruction *pb.Instruction) { loop.Do(func() { leader.Receive(instruction) }) })
 	defer wait()
-	presence := rpc.Presence{Host: loop, Store: term, Epoch: term.Epoch}
+	present := presence.Register{Host: loop, Store: term, Epoch: term.Epoch}
 	loop.Run(func() {
 		leader.Tick()
-		presence.Update(leader.Workers())
+		present.Update(leader.Workers())
 	})
 	return nil
 }

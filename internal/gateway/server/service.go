@@ -12,6 +12,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/identity"
+	"tieline/internal/presence"
 	"tieline/internal/publish"
 	"tieline/internal/replica"
 	"tieline/internal/rpc"
@@ -91,6 +92,6 @@ func (s *Service) GetFailure(ctx context.Context, request *pb.GetFailureRequest)
 }
 
 func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
-	claim, names, err := rpc.Status(ctx, s.replica, s.area.Store)
+	claim, names, err := presence.Status(ctx, s.replica, s.area.Store)
 	return &pb.GetStatusResponse{Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, Workers: names}, err
 }

@@ -1,4 +1,6 @@
-package rpc
+// Package presence says who is in touch with a group's leader: areas, or workers. That goes through
+// the store, so that any replica can give the group's status.
+package presence
 
 import (
 	"context"
@@ -11,11 +13,10 @@ import (
 	"tieline/internal/store"
 )
 
-const presenceKey = "presence"
+const key = "presence"
 
-// Presence publishes who is in touch with a leader. It goes through the store, so that any replica
-// can give the group's status.
-type Presence struct {
+// Register is one leader's list.
+type Register struct {
 	Host  machine.Host
 	Store store.Store
 	Epoch uint64
@@ -25,14 +26,14 @@ type Presence struct {
 }
 
 // Update is an event. It writes the names if they have changed.
-func (p *Presence) Update(names []string) {
+func (p *Register) Update(names []string) {
 	slices.Sort(names)
 	if p.written != nil && slices.Equal(p.written.Names, names) {
 		return
 	}
 	record := &records.Presence{Epoch: p.Epoch, Names: names}
 	p.writing.Start(p.Host, 0, func(ctx context.Context) func() {
-		if _, err := p.Store.Write(ctx, store.Change{Put: []store.Entry{store.Record(presenceKey, record)}}); err != nil {
+		if _, err := p.Store.Write(ctx, store.Change{Put: []store.Entry{store.Record(key, record)}}); err != nil {
 			record = nil
 		}
 		return func() { p.written = record }
@@ -43,7 +44,7 @@ func (p *Presence) Update(names []string) {
 // the replica's store as clients see it.
 func Status(ctx context.Context, r *replica.Replica, reconciled store.Store) (replica.Claim, []string, error) {
 	var presence *records.Presence
-	if err := store.Read(ctx, reconciled, store.One(presenceKey, &presence)); err != nil {
+	if err := store.Read(ctx, reconciled, store.One(key, &presence)); err != nil {
 		return replica.Claim{}, nil, err
 	}
 	claim, err := r.LatestClaim(ctx)
