@@ -1,11 +1,7 @@
 package config
 
 import (
-	"fmt"
-	"net/http"
 	"slices"
-
-	"tieline/internal/release"
 )
 
 // Group returns the group's members, at the addresses that they have now.
@@ -25,19 +21,8 @@ func (n *Node) Self() Member {
 	return Member{Name: n.Name}
 }
 
-// CoordinatorURL is what the clients of CoordinatorClients are to call.
-const CoordinatorURL = "https://coordinator"
-
-// CoordinatorClients returns a client for each replica of the coordinator, which follows it if it moves.
-func (n *Node) CoordinatorClients() (clients []*http.Client) {
-	transport := n.Credentials.HTTPClient("").Transport
-	for i := range n.coordinatorAPIs() {
-		clients = append(clients, &http.Client{Transport: toCoordinator{n, i, transport}})
-	}
-	return clients
-}
-
-func (n *Node) coordinatorAPIs() (addresses []string) {
+// CoordinatorAPIs returns the addresses that the coordinator's replicas have now.
+func (n *Node) CoordinatorAPIs() (addresses []string) {
 	if n.Coordinator != nil {
 		return n.Coordinator
 	}
@@ -51,29 +36,4 @@ func (n *Node) coordinatorAPIs() (addresses []string) {
 		addresses = append(addresses, replica.API)
 	}
 	return addresses
-}
-
-type toCoordinator struct {
-	node      *Node
-	replica   int
-	transport http.RoundTripper
-}
-
-func (t toCoordinator) RoundTrip(request *http.Request) (*http.Response, error) {
-	addresses := t.node.coordinatorAPIs()
-	if t.replica >= len(addresses) {
-		if request.Body != nil {
-			_ = request.Body.Close()
-		}
-		return nil, fmt.Errorf("the coordinator no longer has a replica %d", t.replica)
-	}
-	return t.transport.RoundTrip(Readdress(request, addresses[t.replica]))
-}
-
-// Readdress returns a call to another replica as it is to be sent.
-func Readdress(request *http.Request, address string) *http.Request {
-	request = request.Clone(request.Context())
-	request.URL.Host, request.Host = address, address
-	release.Stamp(request)
-	return request
 }

@@ -52,10 +52,10 @@ func NewService(replica Replica) *Service {
 		Replica: replica, peers: map[string]api.ControlRoomServiceClient{},
 		logins: newLogins(replica.Desk.Ledger.Store, node.Credentials.Verify, time.Now),
 	}
-	clients := node.CoordinatorClients()
+	clients := rpc.CoordinatorClients(node)
 	for i, member := range node.Group() {
 		if member.Name != node.Name {
-			s.peers[member.Name] = api.NewControlRoomServiceClient(clients[i], config.CoordinatorURL)
+			s.peers[member.Name] = api.NewControlRoomServiceClient(clients[i], rpc.CoordinatorURL)
 		}
 	}
 	return s

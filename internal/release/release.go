@@ -21,8 +21,13 @@ const header = "Tieline-Protocol"
 // String describes this build.
 func String() string { return fmt.Sprintf("%s (protocol %s)", Name, protocol) }
 
-// Stamp marks a call to another replica with this build's protocol.
-func Stamp(request *http.Request) { request.Header.Set(header, protocol) }
+// Stamped returns a copy of a call for the replica at an address, marked with this build's protocol.
+func Stamped(request *http.Request, address string) *http.Request {
+	request = request.Clone(request.Context())
+	request.URL.Host, request.Host = address, address
+	request.Header.Set(header, protocol)
+	return request
+}
 
 // Check turns away a call from a replica whose protocol is not this build's or next to it. Clients
 // name none: their APIs only ever gain fields.

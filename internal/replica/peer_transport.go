@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"tieline/internal/config"
+	"tieline/internal/release"
 	"tieline/internal/replica/disk"
 )
 
@@ -56,7 +57,7 @@ func newRoute(node *config.Node, patience time.Duration) route {
 func (r route) RoundTrip(request *http.Request) (*http.Response, error) {
 	for _, member := range r.node.Group() {
 		if r.group.PeerURLs[member.Name] == "https://"+request.URL.Host {
-			return r.transport.RoundTrip(config.Readdress(request, member.Peer))
+			return r.transport.RoundTrip(release.Stamped(request, member.Peer))
 		}
 	}
 	return nil, fmt.Errorf("%s stands for no member", request.URL.Host)

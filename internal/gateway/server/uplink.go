@@ -31,9 +31,9 @@ type coordinatorGroup struct {
 
 func dialCoordinator(node *config.Node, log *slog.Logger) *coordinatorGroup {
 	group := &coordinatorGroup{log: log}
-	for _, client := range node.CoordinatorClients() {
+	for _, client := range rpc.CoordinatorClients(node) {
 		group.replicas = append(group.replicas,
-			api.NewBorderServiceClient(client, config.CoordinatorURL, connect.WithReadMaxBytes(maxInstructionBytes)))
+			api.NewBorderServiceClient(client, rpc.CoordinatorURL, connect.WithReadMaxBytes(maxInstructionBytes)))
 	}
 	return group
 }
