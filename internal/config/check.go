@@ -72,7 +72,7 @@ func (n *Node) checkRole() error {
 	return fmt.Errorf(`role: must be "coordinator" or "gateway", not %q`, n.Role)
 }
 
-func checkMembers(members []Member, self string) error {
+func checkMembers(members []identity.Member, self string) error {
 	if !slices.Contains([]int{1, 3, 5}, len(members)) {
 		return fmt.Errorf("members: a group has 1, 3 or 5, not %d", len(members))
 	}

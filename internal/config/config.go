@@ -29,8 +29,8 @@ type Node struct {
 	Archive *Archive      `json:"archive,omitempty"`
 
 	// Members and Coordinator, if given, stand in for the trust file's addresses, as behind a proxy.
-	Members     []Member `json:"members,omitempty"`
-	Coordinator []string `json:"coordinator,omitempty"`
+	Members     []identity.Member `json:"members,omitempty"`
+	Coordinator []string          `json:"coordinator,omitempty"`
 
 	// Credentials are what the files under TLS hold. Load sets them.
 	Credentials *identity.Credentials `json:"-"`
@@ -42,9 +42,6 @@ type Listen struct {
 	API  string `json:"api"`
 	Peer string `json:"peer"`
 }
-
-// Member is a replica of the group, at the addresses that others dial.
-type Member = identity.Replica
 
 // TLS names the files that say who the replica is and whom it trusts. They may change while it runs.
 type TLS struct {

@@ -2,10 +2,12 @@ package config
 
 import (
 	"slices"
+
+	"tieline/internal/identity"
 )
 
 // Group returns the group's members, at the addresses that they have now.
-func (n *Node) Group() []Member {
+func (n *Node) Group() []identity.Member {
 	if n.Members != nil {
 		return n.Members
 	}
@@ -13,12 +15,12 @@ func (n *Node) Group() []Member {
 }
 
 // Self returns this replica's entry among the members.
-func (n *Node) Self() Member {
+func (n *Node) Self() identity.Member {
 	group := n.Group()
-	if i := slices.IndexFunc(group, func(m Member) bool { return m.Name == n.Name }); i >= 0 {
+	if i := slices.IndexFunc(group, func(m identity.Member) bool { return m.Name == n.Name }); i >= 0 {
 		return group[i]
 	}
-	return Member{Name: n.Name}
+	return identity.Member{Name: n.Name}
 }
 
 // CoordinatorAPIs returns the addresses that the coordinator's replicas have now.
@@ -26,7 +28,7 @@ func (n *Node) CoordinatorAPIs() (addresses []string) {
 	if n.Coordinator != nil {
 		return n.Coordinator
 	}
-	var replicas []Member
+	var replicas []identity.Member
 	if n.Area == "" {
 		replicas = n.Group()
 	} else if card := n.Credentials.Trust().Card(""); card != nil {

@@ -17,15 +17,15 @@ type Card struct {
 	// Authorities are in PEM. There are two while one replaces the other.
 	Authorities []string `json:"authorities"`
 	// Revoked has serial numbers of certificates, in hexadecimal.
-	Revoked  []string  `json:"revoked"`
-	Replicas []Replica `json:"replicas"`
+	Revoked  []string `json:"revoked"`
+	Replicas []Member `json:"replicas"`
 
 	authorities []*x509.Certificate
 	roots       *x509.CertPool
 }
 
-// Replica is a member of a group, at the addresses that others dial.
-type Replica struct {
+// Member is a replica of a group, at the addresses that others dial.
+type Member struct {
 	Name string `json:"name"`
 	API  string `json:"api"`
 	Peer string `json:"peer"`

@@ -1,6 +1,11 @@
 package replica
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"tieline/internal/identity"
+)
 
 // Cramped shrinks the store and hurries its upkeep.
 func Cramped(quotaBytes int64) Option {
@@ -11,3 +16,14 @@ func Cramped(quotaBytes int64) Option {
 
 // DatabaseBytes returns the size of the database, free pages included.
 func (r *Replica) DatabaseBytes() int64 { return r.etcd.Load().server.Backend().Size() }
+
+// Leader returns the member believed to lead.
+func (r *Replica) Leader() (identity.Member, bool) {
+	if e := r.etcd.Load(); e != nil {
+		name, members := r.group.NameOf(e.server.Lead()), r.node.Group()
+		if i := slices.IndexFunc(members, func(m identity.Member) bool { return m.Name == name }); i >= 0 {
+			return members[i], true
+		}
+	}
+	return identity.Member{}, false
+}

@@ -5,9 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
-	"tieline/internal/config"
 	"tieline/internal/store"
 )
 
@@ -80,17 +78,6 @@ func (r *Replica) readWithClaim(ctx context.Context, spans []store.Span) (Claim,
 		return Claim{}, nil, err
 	}
 	return claim, found[1:], nil
-}
-
-// Leader returns the member believed to lead. It is a hint for redirecting.
-func (r *Replica) Leader() (config.Member, bool) {
-	if e := r.etcd.Load(); e != nil {
-		name, members := r.group.NameOf(e.server.Lead()), r.node.Group()
-		if i := slices.IndexFunc(members, func(m config.Member) bool { return m.Name == name }); i >= 0 {
-			return members[i], true
-		}
-	}
-	return config.Member{}, false
 }
 
 // Lead calls lead once for each term of this replica, with a context that ends

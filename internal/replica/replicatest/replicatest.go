@@ -41,7 +41,7 @@ func found(t testing.TB, authorities *identitytest.Authorities, node *config.Nod
 	card := identity.Card{Area: node.Area, Serial: 1}
 	for i := range size {
 		name := fmt.Sprintf("%s-%d", node.Role, i)
-		card.Replicas = append(card.Replicas, config.Member{Name: name, API: FreeAddress(t), Peer: FreeAddress(t)})
+		card.Replicas = append(card.Replicas, identity.Member{Name: name, API: FreeAddress(t), Peer: FreeAddress(t)})
 	}
 	var members []Member
 	for _, member := range card.Replicas {
