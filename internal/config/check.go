@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"strconv"
-	"strings"
 
 	"tieline/internal/identity"
 )
@@ -29,27 +27,6 @@ func (n *Node) check() error {
 		n.Page.check(n.Area),
 		n.Archive.check(),
 	)
-}
-
-func (m *Monitor) check() error {
-	if m == nil {
-		return nil
-	}
-	return cmp.Or(address("monitor.listen", m.Listen), required("monitor.token_file", m.TokenFile))
-}
-
-func (m *Monitor) loadToken() error {
-	if m == nil {
-		return nil
-	}
-	text, err := os.ReadFile(m.TokenFile)
-	if err != nil {
-		return fmt.Errorf("monitor.token_file: %w", err)
-	}
-	if m.Token = strings.TrimSpace(string(text)); m.Token == "" {
-		return fmt.Errorf("monitor.token_file: %s is empty", m.TokenFile)
-	}
-	return nil
 }
 
 func (n *Node) checkRole() error {

@@ -50,15 +50,6 @@ type TLS struct {
 	Trust string `json:"trust"`
 }
 
-// Monitor says where to serve probes and metrics.
-type Monitor struct {
-	Listen    string `json:"listen"`
-	TokenFile string `json:"token_file"`
-
-	// Token is what TokenFile holds. Load sets it.
-	Token string `json:"-"`
-}
-
 // Load reads and checks a node's file and the certificates that it names.
 // Relative paths start from the file's folder. Errors name the file and field.
 func Load(path string) (*Node, error) {

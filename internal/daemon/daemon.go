@@ -4,13 +4,10 @@ package daemon
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
-
-	"golang.org/x/net/netutil"
 
 	"tieline/internal/config"
 	"tieline/internal/coordinator"
@@ -23,9 +20,6 @@ import (
 
 // quiet is how long a caller may be silent before it is pinged, and then has to reply.
 const quiet = 10 * time.Second
-
-// mostProbes bounds the files and memory that callers without a certificate can take.
-const mostProbes = 32
 
 type service interface {
 	Handler() http.Handler
@@ -60,17 +54,17 @@ func Serve(ctx context.Context, node *config.Node, method coordinator.Method, lo
 		s = gatewayserver.NewService(node, r, log)
 	}
 	if node.Monitor != nil {
-		probes, err := net.Listen("tcp", node.Monitor.Listen)
+		probes, err := serveMonitor(node, s)
 		if err != nil {
-			return fmt.Errorf("monitor.listen: %w", err)
+			return err
 		}
-		watched := &http.Server{
-			Handler:     monitor.Handler(withCredentials{s, node.Credentials}, node.Monitor.Token),
-			ReadTimeout: quiet, WriteTimeout: quiet, IdleTimeout: quiet, MaxHeaderBytes: 16 << 10,
-		}
-		defer watched.Close()
-		go watched.Serve(netutil.LimitListener(probes, mostProbes)) // The replica's work goes on even if this fails.
+		defer probes.Close()
 	}
+	return serveAPI(ctx, listener, node, r, s, log)
+}
+
+// serveAPI runs the service, and takes its calls, until the context ends or the listener fails.
+func serveAPI(ctx context.Context, listener net.Listener, node *config.Node, r *replica.Replica, s service, log *slog.Logger) error {
 	server := &http.Server{
 		Handler:           trustService{node, r}.before(s.Handler()),
 		ReadHeaderTimeout: quiet,

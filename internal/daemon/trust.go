@@ -9,7 +9,6 @@ import (
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/identity"
 	"tieline/internal/input"
-	"tieline/internal/monitor"
 	"tieline/internal/release"
 	"tieline/internal/replica"
 	"tieline/internal/rpc"
@@ -57,16 +56,4 @@ func (t trustService) ExchangeTrust(ctx context.Context, request *pb.ExchangeTru
 		response.TrustJson = trust.Document
 	}
 	return response, nil
-}
-
-// withCredentials adds to a replica's gauges what its administrator must act on in time.
-type withCredentials struct {
-	monitor.Subject
-	credentials *identity.Credentials
-}
-
-func (w withCredentials) Gauges(gauge monitor.Gauge) {
-	w.Subject.Gauges(gauge)
-	gauge("certificate_expiry_timestamp_seconds", "When the replica's certificate expires.", float64(w.credentials.Certificate().Leaf.NotAfter.Unix()))
-	gauge("trust_serial", "The serial of the trust file in force.", float64(w.credentials.Trust().Own.Serial))
 }

@@ -1,0 +1,38 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"strings"
+)
+
+// Monitor says where to serve probes and metrics.
+type Monitor struct {
+	Listen    string `json:"listen"`
+	TokenFile string `json:"token_file"`
+
+	// Token is what TokenFile holds. Load sets it.
+	Token string `json:"-"`
+}
+
+func (m *Monitor) check() error {
+	if m == nil {
+		return nil
+	}
+	return cmp.Or(address("monitor.listen", m.Listen), required("monitor.token_file", m.TokenFile))
+}
+
+func (m *Monitor) loadToken() error {
+	if m == nil {
+		return nil
+	}
+	text, err := os.ReadFile(m.TokenFile)
+	if err != nil {
+		return fmt.Errorf("monitor.token_file: %w", err)
+	}
+	if m.Token = strings.TrimSpace(string(text)); m.Token == "" {
+		return fmt.Errorf("monitor.token_file: %s is empty", m.TokenFile)
+	}
+	return nil
+}
