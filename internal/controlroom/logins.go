@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -58,7 +57,7 @@ func (s *Service) CreateLogin(ctx context.Context, request *pb.CreateLoginReques
 	if len(pages) == 0 {
 		return nil, input.Errorf("no replica of the coordinator that answers serves the page: see `page` in its node.json")
 	}
-	login, expires, err := s.logins.create(ctx, identity.FromContext(ctx), chainOf(ctx), lifetime)
+	login, expires, err := s.logins.create(ctx, identity.FromContext(ctx), identity.ChainFromContext(ctx), lifetime)
 	if err != nil {
 		return nil, err
 	}
@@ -102,17 +101,3 @@ func keyOf(login string) string {
 }
 
 func digest(text string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(text))) }
-
-type chainKey struct{}
-
-// keepChain lets a handler see the caller's certificates.
-func keepChain(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), chainKey{}, r.TLS.PeerCertificates)))
-	})
-}
-
-func chainOf(ctx context.Context) []*x509.Certificate {
-	chain, _ := ctx.Value(chainKey{}).([]*x509.Certificate)
-	return chain
-}

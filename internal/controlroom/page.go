@@ -82,11 +82,11 @@ func (p *page) guarded(serve func(http.ResponseWriter, *http.Request, session) e
 		if err == nil {
 			err = serve(w, r, s)
 		}
-		code := connect.CodeUnavailable
-		switch {
-		case err == nil:
+		if err == nil {
 			return
-		case errors.Is(err, errNoLogin):
+		}
+		code := connect.CodeUnavailable
+		if errors.Is(err, errNoLogin) {
 			code = connect.CodeUnauthenticated
 		}
 		_ = connect.NewErrorWriter().Write(w, r, connect.NewError(code, err)) // The browser has gone if this fails.

@@ -30,3 +30,12 @@ func Redact(area string, runs ...*pb.Run) {
 		}
 	}
 }
+
+// RedactSlots takes out the reason of each refused slot, in place. Its run has what an area may know.
+func RedactSlots(area string, slots []*pb.Slot) {
+	for _, slot := range slots {
+		if area != "" && slot.State == pb.Slot_STATE_REFUSED {
+			slot.Reason = ""
+		}
+	}
+}

@@ -14,10 +14,10 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"tieline/internal/config"
-	"tieline/internal/coordinator"
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/identity"
+	"tieline/internal/publish"
 	"tieline/internal/rpc"
 )
 
@@ -27,10 +27,17 @@ const (
 	maxVersionsListed = 100
 )
 
+// Desk is the part of coordinator.Desk that only reads.
+type Desk interface {
+	Grid(context.Context) (*pb.Grid, error)
+	Timetable(context.Context, *pb.GetTimetableRequest) (*pb.GetTimetableResponse, error)
+}
+
 // Replica is what the control room needs of the replica that serves it.
 type Replica struct {
-	Node *config.Node
-	Desk coordinator.Desk
+	Node   *config.Node
+	Ledger publish.Ledger
+	Desk   Desk
 	// Ready returns nil once the replica has caught up with its group.
 	Ready func() error
 	// Attendance returns the replica's epoch if it leads, and what it can see of each area.
@@ -50,7 +57,7 @@ func NewService(replica Replica) *Service {
 	node := replica.Node
 	s := &Service{
 		Replica: replica, peers: map[string]api.ControlRoomServiceClient{},
-		logins: newLogins(replica.Desk.Ledger.Store, node.Credentials.Verify, time.Now),
+		logins: newLogins(replica.Ledger.Store, node.Credentials.Verify, time.Now),
 	}
 	clients := rpc.CoordinatorClients(node)
 	for i, member := range node.Group() {
@@ -63,12 +70,11 @@ func NewService(replica Replica) *Service {
 
 // API returns the path of the service, and a handler for callers whose certificate has been admitted.
 func (s *Service) API() (string, http.Handler) {
-	path, handler := api.NewControlRoomServiceHandler(s, rpc.Options(maxRequestBytes))
-	return path, keepChain(handler)
+	return api.NewControlRoomServiceHandler(s, rpc.Options(maxRequestBytes))
 }
 
 func (s *Service) GetOverview(ctx context.Context, _ *pb.GetOverviewRequest) (*pb.GetOverviewResponse, error) {
-	overview, err := s.Desk.Ledger.Overview(ctx)
+	overview, err := s.Ledger.Overview(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -79,12 +85,12 @@ func (s *Service) GetOverview(ctx context.Context, _ *pb.GetOverviewRequest) (*p
 	overview.NextSlot = timetable.Next
 	overview.MissedSlots = slices.DeleteFunc(timetable.Slots, func(slot *pb.Slot) bool { return slot.State != pb.Slot_STATE_MISSED })
 	Redact(identity.FromContext(ctx).Area, slices.Concat(overview.OpenRuns, overview.Refusals, overview.WhatIfs)...)
-	overview.Now = timestamppb.New(s.Desk.Now())
+	overview.Now = timestamppb.Now()
 	return overview, nil
 }
 
 func (s *Service) ListVersions(ctx context.Context, request *pb.ListVersionsRequest) (*pb.ListVersionsResponse, error) {
-	runs, err := s.Desk.Ledger.Committed(ctx, request.Before, int(min(cmp.Or(request.Limit, versionsListed), maxVersionsListed)))
+	runs, err := s.Ledger.Committed(ctx, request.Before, int(min(cmp.Or(request.Limit, versionsListed), maxVersionsListed)))
 	Redact(identity.FromContext(ctx).Area, runs...)
 	return &pb.ListVersionsResponse{Runs: runs}, err
 }
@@ -102,11 +108,11 @@ func (s *Service) GetDetail(ctx context.Context, request *pb.GetDetailRequest) (
 
 func (s *Service) detail(ctx context.Context, request *pb.GetDetailRequest) (detail *pb.GetDetailResponse, err error) {
 	if id := request.GetRun(); id != "" {
-		return s.Desk.Ledger.RunDetail(ctx, id)
+		return s.Ledger.RunDetail(ctx, id)
 	}
 	number := request.GetVersion()
 	if number == 0 {
-		if number, err = s.Desk.Ledger.Latest(ctx); err != nil {
+		if number, err = s.Ledger.Latest(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -114,5 +120,5 @@ func (s *Service) detail(ctx context.Context, request *pb.GetDetailRequest) (det
 		grid, err := s.Desk.Grid(ctx)
 		return &pb.GetDetailResponse{Grid: grid}, err
 	}
-	return s.Desk.Ledger.VersionDetail(ctx, number)
+	return s.Ledger.VersionDetail(ctx, number)
 }

@@ -3,12 +3,16 @@ package identity
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"net/http"
 )
 
-type contextKey struct{}
+type (
+	contextKey struct{}
+	chainKey   struct{}
+)
 
-// Middleware puts the caller's identity in each request's context. The server
+// Middleware puts the caller's identity and certificates in each request's context. The server
 // must be behind Listener or PeerListener, whose handshake has verified the certificate.
 func Middleware(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -17,7 +21,8 @@ func Middleware(next http.Handler) http.Handler {
 			http.Error(w, "a Tieline certificate is required", http.StatusUnauthorized)
 			return
 		}
-		next.ServeHTTP(w, r.WithContext(NewContext(r.Context(), id)))
+		ctx := context.WithValue(NewContext(r.Context(), id), chainKey{}, r.TLS.PeerCertificates)
+		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 
@@ -39,4 +44,10 @@ func NewContext(ctx context.Context, id Identity) context.Context {
 func FromContext(ctx context.Context) Identity {
 	id, _ := ctx.Value(contextKey{}).(Identity)
 	return id
+}
+
+// ChainFromContext returns the certificates that the caller showed, leaf first.
+func ChainFromContext(ctx context.Context) []*x509.Certificate {
+	chain, _ := ctx.Value(chainKey{}).([]*x509.Certificate)
+	return chain
 }

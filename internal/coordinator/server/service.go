@@ -87,7 +87,9 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 			trusted: node.Credentials.Areas, began: make(chan struct{}),
 		},
 	}
-	s.room = controlroom.NewService(controlroom.Replica{Node: node, Desk: s.desk, Ready: r.Ready, Attendance: s.border.attendance})
+	s.room = controlroom.NewService(controlroom.Replica{
+		Node: node, Ledger: ledger, Desk: s.desk, Ready: r.Ready, Attendance: s.border.attendance,
+	})
 	return s
 }
 
@@ -162,11 +164,7 @@ func (s *Service) SetTimetable(ctx context.Context, request *pb.SetTimetableRequ
 
 func (s *Service) GetTimetable(ctx context.Context, request *pb.GetTimetableRequest) (*pb.GetTimetableResponse, error) {
 	response, err := s.desk.Timetable(ctx, request)
-	for _, slot := range response.GetSlots() {
-		if slot.State == pb.Slot_STATE_REFUSED && identity.FromContext(ctx).Area != "" {
-			slot.Reason = "" // It may say where another area is short. The run has what an area may know.
-		}
-	}
+	controlroom.RedactSlots(identity.FromContext(ctx).Area, response.GetSlots())
 	return response, err
 }
 
