@@ -19,20 +19,15 @@ type contact struct {
 
 // attendance returns this replica's epoch if it leads, and what it can see of each area.
 func (b *border) attendance() (epoch uint64, areas []*pb.GetHealthResponse_Area) {
-	for _, name := range b.trusted() {
+	for _, name := range b.node.Credentials.Areas() {
 		areas = append(areas, &pb.GetHealthResponse_Area{Name: name})
 	}
-	b.mu.Lock()
-	s := b.current
-	b.mu.Unlock()
-	if s != nil {
-		s.loop.Do(func() { // unless the term is over
-			epoch = s.epoch
-			for _, area := range areas {
-				s.describe(area)
-			}
-		})
-	}
+	b.ifLeading(func(s *session) {
+		epoch = s.epoch
+		for _, area := range areas {
+			s.describe(area)
+		}
+	})
 	return epoch, areas
 }
 

@@ -38,7 +38,6 @@ type border struct {
 	ledger  publish.Ledger
 	method  coordinator.Method
 	limits  coordinator.Limits
-	trusted func() []string
 	log     *slog.Logger
 
 	mu      sync.Mutex
@@ -68,9 +67,10 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	defer resign()
 	s := &session{ctx: ctx, loop: machine.NewLoop(ctx), streams: map[string][]*stream{}, epoch: term.Epoch, contacts: map[string]contact{}}
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
-		Epoch: term.Epoch, Host: s.loop, Ledger: publish.Ledger{Store: archive.Behind(term, b.node)}, Method: b.method, Limits: b.limits, Send: s.send, Random: rand.Uint64,
-		Log: b.log.With("epoch", term.Epoch), TrustedAreas: b.trusted, RaiseEpoch: term.RaiseEpoch, Resign: resign,
-		Decided: observe, Missed: missedSlots.Inc,
+		Epoch: term.Epoch, Host: s.loop, Ledger: publish.Ledger{Store: archive.Behind(term, b.node)},
+		Method: b.method, Limits: b.limits, Send: s.send, Random: rand.Uint64,
+		Log: b.log.With("epoch", term.Epoch), Decided: observe, Missed: missedSlots.Inc,
+		TrustedAreas: b.node.Credentials.Areas, RaiseEpoch: term.RaiseEpoch, Resign: resign,
 	})
 	if err != nil {
 		return err
@@ -126,6 +126,16 @@ func (s *session) remove(area string, removed *stream) {
 	s.streams[area] = slices.DeleteFunc(s.streams[area], func(other *stream) bool { return other == removed })
 	if len(s.streams[area]) == 0 {
 		delete(s.streams, area)
+	}
+}
+
+// ifLeading looks at the session as one of its events, unless this replica has none or its term is over.
+func (b *border) ifLeading(look func(*session)) {
+	b.mu.Lock()
+	s := b.current
+	b.mu.Unlock()
+	if s != nil {
+		s.loop.Do(func() { look(s) })
 	}
 }
 

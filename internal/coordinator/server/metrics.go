@@ -59,16 +59,11 @@ func (s *Service) Ready(ctx context.Context) error {
 
 // Gauges implements monitor.Subject.
 func (s *Service) Gauges(gauge monitor.Gauge) {
-	s.border.mu.Lock()
-	current := s.border.current
-	s.border.mu.Unlock()
 	leads := false
-	if current != nil {
-		current.loop.Do(func() {
-			leads = true
-			current.gauges(gauge, s.border.trusted())
-		})
-	}
+	s.border.ifLeading(func(current *session) {
+		leads = true
+		current.gauges(gauge, s.node.Credentials.Areas())
+	})
 	gauge("leader", "Whether this replica leads its group.", monitor.Flag(leads))
 }
 

@@ -69,9 +69,9 @@ type Service struct {
 	replica *replica.Replica
 	desk    coordinator.Desk
 	border  *border
-	// submissions has a lane for what-ifs and one for the rest, so that neither waits for the other.
-	submissions map[bool]*rpc.Lane
-	room        *controlroom.Service
+	room    *controlroom.Service
+	// Submissions of either kind have their own lane, so that neither waits for the other.
+	publishingLane, whatIfLane *rpc.Lane
 }
 
 // NewService returns a service that does nothing until its Handler is served and it is Run.
@@ -80,11 +80,11 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 	ledger, limits := publish.Ledger{Store: archive.Behind(store.Reconciled(r), node)}, coordinator.Limits(node.Limits)
 	s := &Service{
 		node: node, replica: r,
-		desk:        coordinator.Desk{Ledger: ledger, Limits: limits, Now: time.Now, Random: rand.Uint64},
-		submissions: map[bool]*rpc.Lane{true: newSubmissionLane(), false: newSubmissionLane()},
+		desk:           coordinator.Desk{Ledger: ledger, Limits: limits, Now: time.Now, Random: rand.Uint64},
+		publishingLane: newSubmissionLane(), whatIfLane: newSubmissionLane(),
 		border: &border{
 			node: node, replica: r, ledger: ledger, method: method, limits: limits, log: log,
-			trusted: node.Credentials.Areas, began: make(chan struct{}),
+			began: make(chan struct{}),
 		},
 	}
 	s.room = controlroom.NewService(controlroom.Replica{
@@ -118,9 +118,13 @@ func (s *Service) LoadGrid(ctx context.Context, request *pb.LoadGridRequest) (*p
 }
 
 func (s *Service) SubmitRun(ctx context.Context, request *pb.SubmitRunRequest) (*pb.SubmitRunResponse, error) {
+	lane := s.publishingLane
+	if request.WhatIf {
+		lane = s.whatIfLane
+	}
 	var run *pb.Run
 	var err error
-	busy := s.submissions[request.WhatIf].Serve(ctx, func(func()) { run, err = s.desk.Submit(ctx, request) })
+	busy := lane.Serve(ctx, func(func()) { run, err = s.desk.Submit(ctx, request) })
 	return &pb.SubmitRunResponse{Run: run}, cmp.Or(busy, err)
 }
 
