@@ -160,6 +160,18 @@ def test_a_unit_is_off_during_its_outage(outage: Any, on: list[int]) -> None:
     assert ("outage" in rules(area, stays_on)) == (0 in on)
 
 
+@pytest.mark.parametrize(("most_mw", "on"), [(100, [0, 0, 1, 1, 1, 1]), (0, [0] * PERIODS)])
+def test_a_must_run_unit_that_cannot_run_does_not_stop_a_roll(most_mw: int, on: list[int]) -> None:
+    unit = SLOW | {"time_down_minimum": 3}
+    base = version(timed(0, unit), plan([20, 20, 20, 20, 20, 0]))  # an outage has just ended
+    revised = unit_document(20, 100, 10, **unit) | {"power_output_maximum": most_mw}
+    units = {"g": revised, "spare": unit_document(0, 100, 5)}
+    area = timed(PERIODS, base=base, demand=50, thermal_generators=units)
+    (made,), _ = solve(area)
+    assert made.thermal["g"].on.astype(int).tolist() == on
+    assert not rules(area, made)
+
+
 def test_a_distant_outage_is_no_excuse_to_trip() -> None:
     base = version(timed(0, SLOW), plan([50] * PERIODS))
     area = timed(0, SLOW, kept=1, base=base, outages={"g": {"from": 5}})

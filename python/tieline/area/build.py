@@ -8,7 +8,7 @@ An intraday run keeps the past even where today's data contradict it:
 - A unit whose range has moved further than it can ramp jumps to the nearer end of that range.
   So does a tie, if today's limits exclude even its last past flow.
 
-A run from period 0 has no such allowances, because its files state their own initial conditions.
+A run from period 0 has no such allowances if its files state their own initial conditions.
 
 In any run, a unit on outage in the first open period trips. One whose outage begins later shuts
 down in good order by then or, if its minimum time and ramps leave no way to, trips at once.
@@ -38,8 +38,8 @@ def build_problem(inputs: AreaInputs) -> AreaProblem:
 
     off, past = UnitPlan.off(inputs.brief.periods), inputs.past.thermal
     units = (
-        build_unit(name, generator_bus(name), generator, past.get(name, off), start, file.out(name))
-        for name, generator in file.thermal_generators.items()
+        build_unit(inputs, name, generator_bus(name), past.get(name, off))
+        for name in file.thermal_generators
     )
     renewables = (
         Renewable(

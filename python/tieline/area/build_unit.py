@@ -8,6 +8,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from tieline.area.inputs import AreaInputs
 from tieline.area.plan import UnitPlan
 from tieline.area.problem import InfeasibleAreaError, Startup, Unit
 from tieline.arrays import Bools, Floats, Ints
@@ -26,14 +27,13 @@ class _State:
     reserve_mw: float
 
 
-def build_unit(
-    name: str, bus: int, generator: ThermalGenerator, past: UnitPlan, from_period: int, out: Bools
-) -> Unit | None:
+def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit | None:
     """Return the unit over the periods from `from_period` on, or None if it is unavailable.
 
-    `past` spans the whole horizon, but only its periods before `from_period` count. Of `out`, which
-    marks the unit's outage, only the later ones do.
+    `past` spans the whole horizon, but only its periods before `from_period` count. Of the unit's
+    outage, only the later ones do.
     """
+    generator, from_period = inputs.file.thermal_generators[name], inputs.brief.from_period
     low, high = generator.power_output_minimum, generator.power_output_maximum
     periods = len(past.on) - from_period
     state = _state_at(generator, past, from_period)
@@ -42,7 +42,7 @@ def build_unit(
         if high == 0 and not idling:
             return None  # it tripped, which no minimum time or ramp can prevent
         state = _within_reach(generator, state)
-    out, past_on = out[from_period:], past.on[:from_period]
+    out, past_on = inputs.file.out(name)[from_period:], past.on[:from_period]
     if out.any() and state.on:
         state = _before_outage(generator, state, int(out.argmax()))
         past_on = np.append(past_on, state.on)  # a trip is a stop, after which starts are hot
@@ -54,7 +54,7 @@ def build_unit(
             must_be_on = _round_outage(generator, state, out) & ~must_be_off
     elif generator.must_run:
         # (11). In mid-horizon a unit that has only just become must-run first rests out its time.
-        must_be_on |= ~must_be_off if from_period > 0 else True
+        must_be_on |= ~must_be_off if inputs.follows_on else True
     if (must_be_on & must_be_off).any() or (must_be_on.any() and high < low):
         raise InfeasibleAreaError(f"unit {name} is obliged to run when it cannot")
     jump_mw = abs(_within_reach(generator, state).output_mw - state.output_mw)

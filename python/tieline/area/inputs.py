@@ -98,6 +98,11 @@ class AreaInputs:
         return validated(lambda _: file.open(self.brief, past), {}, f"areas/{self.name}.json")
 
     @property
+    def follows_on(self) -> bool:
+        """Whether the run begins where an earlier plan left off, and not where its file says."""
+        return self.brief.from_period > 0 or (self.initial is not None and self.initial.carried)
+
+    @property
     def past(self) -> Plan:
         """The base plan, or an empty one. Only its periods before `from_period` bind the run."""
         return self.base or Plan(self.name, {}, {}, {})

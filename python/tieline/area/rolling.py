@@ -102,6 +102,7 @@ def _carried(unit: ThermalGenerator, state: UnitState) -> ThermalGenerator:
     lowest = unit.power_output_minimum - unit.ramp_up_limit
     highest = unit.power_output_maximum + unit.ramp_down_limit
     conditions = {
+        "must_run": unit.must_run and unit.power_output_maximum > 0,
         "unit_on_t0": on,
         "time_up_t0": state.periods if on else 0,
         "time_down_t0": 0 if state.on else state.periods,

@@ -39,7 +39,7 @@ def check_units(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
     if start > 0:
         _allow_for_events(fleet, start)
     tripped = _tripped_by_outage(fleet, start)
-    _check_commitment(findings, fleet, start, tripped)
+    _check_commitment(findings, fleet, start, tripped, follows_on=inputs.follows_on)
     fleet.was_on[tripped, start], fleet.was_output_mw[tripped, start] = False, 0
     _check_output(findings, fleet)
     _check_ramps(findings, fleet)
@@ -110,7 +110,9 @@ def _tripped_by_outage(fleet: _Fleet, start: int) -> Bools:
     return tripped
 
 
-def _check_commitment(findings: Findings, fleet: _Fleet, start: int, tripped: Bools) -> None:
+def _check_commitment(
+    findings: Findings, fleet: _Fleet, start: int, tripped: Bools, *, follows_on: bool
+) -> None:
     on, was_on, items = fleet.on, fleet.was_on, fleet.items
     period, earlier_began = np.arange(on.shape[1]), _earlier_began(fleet)
     rest = fleet.column(lambda g: g.time_down_minimum)
@@ -121,7 +123,7 @@ def _check_commitment(findings: Findings, fleet: _Fleet, start: int, tripped: Bo
     findings.forbid("min_down", items, resting & on, "starts too soon after stopping")  # (5), (14)
     findings.forbid("outage", items, fleet.out & on, "runs during its outage")
 
-    excused = resting & (earlier_began < start) & (start > 0)  # the past left it no choice
+    excused = resting & (earlier_began < start) & follows_on  # the past left it no choice
     for row in np.flatnonzero(fleet.out.any(axis=1)):
         begins, running = fleet.out[row].argmax(), was_on[row, start] and not tripped[row]
         resumes = begins + rest[row]
