@@ -66,6 +66,10 @@ For an area that cannot go alone, a price on lost load would set the answer, and
 it. We give no gain, and a proven least shortfall instead. Shortfall in the relaxation is no proof,
 since it may only be cheaper than the alternative; the proof is a bound with every cost set to zero.
 
+A test of mine assumed that an area which can go alone from period 0 can do so from period 2. It failed
+now and then: after one of two valid day-ahead plans, the importer was 19.443 MW short in one period, and
+an exact search by HiGHS gave the same figure. The report was right and the test was wrong.
+
 On twelve areas of 20 to 40 units the reports' costs summed to 39,817,153.53, which an independent
 checker gave for the whole result too. The incomes summed to zero, and every area gained.
 

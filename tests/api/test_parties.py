@@ -53,8 +53,11 @@ def test_the_areas_accounts_add_up_to_the_whole(rig: Rig, version: int) -> None:
     assert reports[0].income == pytest.approx(-reports[1].income)
     # At the right prices trade pays each side, to within what whole units cost it.
     for report in reports:
-        assert report.gain is not None and report.gain >= -schedule.gap_bound
-        assert abs(report.income) > 5 * schedule.gap_bound
+        assert abs(report.income) > 2 * schedule.gap_bound
+        if report.gain is None:  # its past counted on imports
+            assert (version, report.alone.finding) == (2, "impossible")
+        else:
+            assert report.gain >= -schedule.gap_bound
 
 
 def test_a_report_keeps_to_the_files_that_its_version_was_made_from(

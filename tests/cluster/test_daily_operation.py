@@ -4,6 +4,7 @@ import json
 import time
 from collections.abc import Iterator
 from datetime import datetime
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -74,7 +75,9 @@ def test_the_horizon_rolls_once_every_area_has_a_forecast(rig: Rig, tmp_path: Pa
     assert not moved[:2].any(axis=None)
     report = client.report(area=NORTH)
     assert report.output[unit].iloc[2] == 0
-    assert report.gain is not None and report.gain >= -report.schedule.gap_bound
+    assert (
+        report.alone.finding == "impossible" or (report.gain or -inf) >= -report.schedule.gap_bound
+    )
 
     file = rig.study / f"areas/{NORTH}.json"
     write_json(file, json.loads(file.read_bytes()) | {"outages": out["outages"]})

@@ -17,6 +17,10 @@ from tests.cluster.rig import write_json
 from tests.docs.markdown import ROOT, blocks
 from tests.privacy.test_access import AT_COORDINATOR, AT_GATEWAY
 
+PAGES = [
+    page for folder in (".", "docs", "journal", "bench") for page in ROOT.glob(f"{folder}/*.md")
+]
+
 
 def documented_calls() -> dict[str, list[set[str]]]:
     """What docs/api.md says that each call takes, returns and is open to."""
@@ -63,3 +67,19 @@ def test_the_examples_of_the_formats_make_a_valid_study(tmp_path: Path) -> None:
     for name in json.loads(grid)["areas"]:
         write_json(tmp_path / f"areas/{name}.json", json.loads(area) | json.loads(f"{{{network}}}"))
     assert not load_study(tmp_path, "closed").grid.ties["link"].limit_mw.any()
+
+
+def anchors(page: Path) -> set[str]:
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.M)
+    return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
+
+
+def test_every_link_leads_somewhere() -> None:
+    broken = []
+    for page in PAGES:
+        prose = re.sub(r"```.*?```|`[^`\n]*`", "", page.read_text(), flags=re.S)
+        for path, anchor in re.findall(r"\]\((?!https?:)([^)#\s]*)#?([^)\s]*)\)", prose):
+            target = page.parent / path if path else page
+            if not target.exists() or (anchor and anchor not in anchors(target)):
+                broken.append(f"{page.name}: {path}#{anchor}")
+    assert broken == []
