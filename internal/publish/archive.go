@@ -97,8 +97,6 @@ func (e *extent) covers(key string) bool {
 	return key > numbered(kind, 0) && key <= numbered(kind, e.versions)
 }
 
-func numbered(kind string, number uint64) string { return fmt.Sprintf("%s/%012d", kind, number) }
-
 // MoveOne puts the oldest version on the shelf, unless it is among the last `keep`, and only then
 // deletes it from the store. It reports whether there was one to move. Any replica may call it.
 func (a Archive) MoveOne(ctx context.Context, keep uint64) (bool, error) {

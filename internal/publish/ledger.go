@@ -35,6 +35,9 @@ func proposalKey(run string) string   { return workPrefix(run) + "proposal" }
 func versionKey(number uint64) string { return numbered("version", number) }
 func basisKey(number uint64) string   { return numbered("basis", number) }
 
+// numbered makes keys that sort as their numbers do.
+func numbered(kind string, number uint64) string { return fmt.Sprintf("%s/%012d", kind, number) }
+
 // Ledger is the coordinator's side: the runs and the versions.
 type Ledger struct {
 	Store store.Store
@@ -88,6 +91,25 @@ func (l Ledger) record(ctx context.Context, id string) (*records.Run, error) {
 	return record, nil
 }
 
+// runsByID is Run for many, in one read. One that is not found stays nil.
+func (l Ledger) runsByID(ctx context.Context, ids []string) ([]*pb.Run, error) {
+	found, progress := make([]*records.Run, len(ids)), make([]*pb.Progress, len(ids))
+	var queries []store.Query
+	for i, id := range ids {
+		queries = append(queries, store.One(runPrefix+id, &found[i]), store.One(progressKey(id), &progress[i]))
+	}
+	if err := store.Read(ctx, l.Store, queries...); err != nil {
+		return nil, err
+	}
+	runs := make([]*pb.Run, len(ids))
+	for i, record := range found {
+		if runs[i] = record.GetRun(); runs[i] != nil {
+			runs[i].Progress = cmp.Or(progress[i], runs[i].Progress)
+		}
+	}
+	return runs, nil
+}
+
 // Runs reads the newest runs, newest first and without their flows and history.
 func (l Ledger) Runs(ctx context.Context, limit int) ([]*pb.Run, error) {
 	var found []*records.Run
@@ -107,7 +129,7 @@ func (l Ledger) Runs(ctx context.Context, limit int) ([]*pb.Run, error) {
 		return nil, err
 	}
 	for _, run := range runs {
-		summary(run)
+		strip(run)
 	}
 	slices.SortFunc(runs, func(a, b *pb.Run) int { return strings.Compare(b.Id, a.Id) })
 	return runs, nil

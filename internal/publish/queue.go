@@ -1,9 +1,9 @@
 package publish
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
@@ -28,20 +28,7 @@ func (l Ledger) Requests(ctx context.Context, ids []string) (requests []*pb.Subm
 }
 
 // Undecided reads those of the runs that have no outcome. Unlike Resume, it reads little of each.
-func (l Ledger) Undecided(ctx context.Context, ids []string) (runs []*pb.Run, err error) {
-	found, progress := make([]*records.Run, len(ids)), make([]*pb.Progress, len(ids))
-	var queries []store.Query
-	for i, id := range ids {
-		queries = append(queries, store.One(runPrefix+id, &found[i]), store.One(progressKey(id), &progress[i]))
-	}
-	if err := store.Read(ctx, l.Store, queries...); err != nil {
-		return nil, err
-	}
-	for i, record := range found {
-		if run := record.GetRun(); run != nil && run.Outcome == pb.Run_OUTCOME_UNSPECIFIED {
-			run.Progress = cmp.Or(progress[i], run.Progress)
-			runs = append(runs, run)
-		}
-	}
-	return runs, nil
+func (l Ledger) Undecided(ctx context.Context, ids []string) ([]*pb.Run, error) {
+	runs, err := l.runsByID(ctx, ids)
+	return slices.DeleteFunc(runs, func(run *pb.Run) bool { return run == nil || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED }), err
 }

@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -52,34 +51,21 @@ func (l Ledger) Overview(ctx context.Context) (*pb.GetOverviewResponse, error) {
 // summaries reads runs without their flows. Only one that may yet publish keeps its history. One
 // that is not found stays nil.
 func (l Ledger) summaries(ctx context.Context, ids []string) ([]*pb.Run, error) {
-	found, progress := make([]*records.Run, len(ids)), make([]*pb.Progress, len(ids))
-	var queries []store.Query
-	for i, id := range ids {
-		queries = append(queries, store.One(runPrefix+id, &found[i]), store.One(progressKey(id), &progress[i]))
-	}
-	if err := store.Read(ctx, l.Store, queries...); err != nil {
-		return nil, err
-	}
-	runs := make([]*pb.Run, len(ids))
-	for i, record := range found {
-		if record != nil {
-			runs[i] = summary(record.Run)
-			runs[i].Progress = cmp.Or(progress[i], runs[i].Progress)
-			if runs[i].Request.WhatIf {
-				summary(runs[i])
-			}
+	runs, err := l.runsByID(ctx, ids)
+	for _, run := range runs {
+		if run != nil && (run.Outcome != pb.Run_OUTCOME_UNSPECIFIED || run.Request.WhatIf) {
+			strip(run)
 		}
 	}
-	return runs, nil
+	return runs, err
 }
 
-// summary strips a run of its bulk, in place.
-func summary(run *pb.Run) *pb.Run {
+// strip takes the bulk out of a run.
+func strip(run *pb.Run) {
 	run.Flows = nil
 	if run.Progress != nil {
 		run.Progress.History = nil
 	}
-	return run
 }
 
 // Committed reads the runs that made the last versions below a number, newest first. 0 is above all.

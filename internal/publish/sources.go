@@ -14,7 +14,7 @@ import (
 
 const whatIfSourcesPrefix = "what-if-sources/"
 
-func sourcesKey(number uint64) string { return fmt.Sprintf("sources/%012d", number) }
+func sourcesKey(number uint64) string { return numbered("sources", number) }
 
 // InputsKey has an open run's own copy of the area's files.
 func InputsKey(run string) string { return Scratch(run) + "inputs" }
