@@ -32,7 +32,7 @@ func (r *Run) commitLaggards() bool {
 		if done(a) {
 			return nil
 		}
-		r.rescale(a, func(int) (float64, float64) { return loneStiffening, loneStiffening })
+		r.stiffenArea(a, loneStiffening)
 		task := r.commitTask(a)
 		task.CommitShare, task.Polish = 1, true
 		return task
@@ -58,7 +58,7 @@ func anchored(a *area) bool { return a.Anchored }
 func (r *Run) anchor(a *area) {
 	a.Anchored = true
 	a.Curve.ExportsMW = a.Latest.ExportsMW
-	r.rescale(a, func(int) (float64, float64) { return anchorStiffening, anchorStiffening })
+	r.stiffenArea(a, anchorStiffening)
 }
 
 // followTargets presumes that an anchored area can meet its new targets. Confirming will tell.

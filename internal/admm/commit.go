@@ -114,13 +114,6 @@ func (r *Run) commitTask(a *area) *pb.Task {
 	return task
 }
 
-// stiffen multiplies every weight of every area.
-func (r *Run) stiffen(factor float64) {
-	for _, a := range r.Areas {
-		r.rescale(a, func(int) (float64, float64) { return factor, factor })
-	}
-}
-
 // tempered keeps an answer's multipliers near the relaxation's. An area that a rounding has left
 // short quotes the price of shortfall, and that would have everyone else fix the wrong units.
 func (r *Run) tempered(a *area, answer point) point {

@@ -101,14 +101,6 @@ func (r *Run) abandonPass() {
 	}
 }
 
-func (r *Run) totalMismatchMW() float64 {
-	sum := 0.0
-	for _, mw := range r.mismatchesMW().flatten() {
-		sum += math.Abs(mw)
-	}
-	return sum
-}
-
 func (a *area) within(mw float64) bool {
 	for i, row := range a.Terms.ExportsMW {
 		for t := range row {

@@ -48,6 +48,21 @@ func (p penalty) scaled(opening float64, factors func(t int) (net, split float64
 	return q
 }
 
+func (r *Run) rescale(a *area, factors func(t int) (net, split float64)) {
+	a.Penalty = a.Penalty.scaled(openingWeight(r.TypicalPrice, a.CapacityMW), factors)
+}
+
+// stiffenArea multiplies every weight of one area.
+func (r *Run) stiffenArea(a *area, factor float64) {
+	r.rescale(a, func(int) (float64, float64) { return factor, factor })
+}
+
+func (r *Run) stiffen(factor float64) {
+	for _, a := range r.Areas {
+		r.stiffenArea(a, factor)
+	}
+}
+
 // noiseMW is the size of a move that says more of the breakpoints in a solver's piecewise-linear
 // penalty than of the area's costs.
 func noiseMW(capacityMW float64) float64 { return clamp(capacityMW/200, 0.05, 2) }

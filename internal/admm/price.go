@@ -127,14 +127,8 @@ func (r *Run) learn(a *area, asked, previous point) {
 // rebalance is residual balancing (He et al. 2000) on the two halves of the stopping test. It keeps
 // the run from stalling where answers move too little for a secant to be read from them.
 func (r *Run) rebalance(factor float64) {
-	for _, a := range r.Areas {
-		r.rescale(a, func(int) (float64, float64) { return factor, factor })
-	}
+	r.stiffen(factor)
 	r.clear()
-}
-
-func (r *Run) rescale(a *area, factors func(t int) (net, split float64)) {
-	a.Penalty = a.Penalty.scaled(openingWeight(r.TypicalPrice, a.CapacityMW), factors)
 }
 
 // bound has every area prove a lower bound at the same prices, and applies the stopping test.

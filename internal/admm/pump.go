@@ -42,7 +42,7 @@ func (r *Run) startPump() {
 		a.AnchoredCalls = 0
 	}
 	r.moveFlows(func(k, t int) float64 {
-		return r.furthestMW(k, t, func(a *area) bool { return a.Anchored && a.Confirmed })
+		return r.shiftToEndMW(k, t, func(a *area) bool { return a.Anchored && a.Confirmed })
 	})
 }
 
@@ -52,9 +52,9 @@ func (r *Run) pump() {
 	random := rand.New(rand.NewPCG(uint64(r.Round), 0))
 	r.moveFlows(func(k, t int) float64 {
 		if r.held(k) {
-			return r.furthestMW(k, t, anchored)
+			return r.shiftToEndMW(k, t, anchored)
 		}
-		return r.furthestMW(k, t, func(*area) bool { return true }) + r.jumpMW(k, t, math.Abs(mismatchesMW[k][t]), random)
+		return r.shiftToEndMW(k, t, func(*area) bool { return true }) + r.jumpMW(k, t, math.Abs(mismatchesMW[k][t]), random)
 	})
 }
 
@@ -87,8 +87,8 @@ func (r *Run) held(k int) bool {
 	return r.StageRounds <= r.Pump.HeldUntil && slices.ContainsFunc(r.Ties[k].Sides, func(s side) bool { return r.Areas[s.Area].Anchored })
 }
 
-// furthestMW is the shift that takes a flow to the end that is further from it, of those that count.
-func (r *Run) furthestMW(k, t int, counts func(*area) bool) float64 {
+// shiftToEndMW takes a flow to the end that is further from it, of those that count.
+func (r *Run) shiftToEndMW(k, t int, counts func(*area) bool) float64 {
 	shiftMW := 0.0
 	for _, s := range r.Ties[k].Sides {
 		a := r.Areas[s.Area]

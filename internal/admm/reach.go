@@ -33,15 +33,9 @@ func (r *Run) suspect() bool {
 	})
 }
 
-func (a *area) short() bool { return slices.Contains(a.Short, true) }
+func (a *area) shortIn(t int) bool { return len(a.Short) > 0 && a.Short[t] }
 
-func largest(m table) float64 {
-	size := 0.0
-	for _, value := range m.flatten() {
-		size = max(size, math.Abs(value))
-	}
-	return size
-}
+func (a *area) short() bool { return slices.Contains(a.Short, true) }
 
 // startScrutiny reports whether the run turns back to ask if even the relaxation can agree. Pricing
 // stops on money, so a lack of a few MW in a large system can pass unseen. That is worth finding out

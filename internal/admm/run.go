@@ -186,6 +186,17 @@ func (r *Run) every(holds func(*area) bool) bool {
 	return !slices.ContainsFunc(r.Areas, func(a *area) bool { return !holds(a) })
 }
 
+func (r *Run) anywhere(holds func(a *area, t int) bool) bool {
+	for _, a := range r.Areas {
+		for t := range r.Periods {
+			if holds(a, t) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Outcome returns the agreement or the failure, or neither while the run goes on.
 func (r *Run) Outcome() (*Agreement, *Failure) {
 	switch {

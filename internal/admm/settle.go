@@ -95,16 +95,3 @@ func (r *Run) strained(a *area, t int) bool {
 	}
 	return false
 }
-
-func (a *area) shortIn(t int) bool { return len(a.Short) > 0 && a.Short[t] }
-
-func (r *Run) anywhere(holds func(a *area, t int) bool) bool {
-	for _, a := range r.Areas {
-		for t := range r.Periods {
-			if holds(a, t) {
-				return true
-			}
-		}
-	}
-	return false
-}

@@ -131,6 +131,14 @@ func furthestMW(one, other point, t int) float64 {
 // mismatchMW is the widest disagreement between the latest answers at the two ends of a tie.
 func (r *Run) mismatchMW() float64 { return largest(r.mismatchesMW()) }
 
+func (r *Run) totalMismatchMW() float64 {
+	sum := 0.0
+	for _, mw := range r.mismatchesMW().flatten() {
+		sum += math.Abs(mw)
+	}
+	return sum
+}
+
 func (r *Run) mismatchesMW() table {
 	return r.sumByTie(func(a *area, i, t int) float64 {
 		if a.Latest.ExportsMW == nil {

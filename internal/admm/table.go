@@ -1,6 +1,9 @@
 package admm
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // A table has a row for each tie and a column for each period that the run may change.
 type table [][]float64
@@ -48,6 +51,14 @@ func (m table) dot(other table) float64 {
 		}
 	}
 	return sum
+}
+
+func largest(m table) float64 {
+	size := 0.0
+	for _, value := range m.flatten() {
+		size = max(size, math.Abs(value))
+	}
+	return size
 }
 
 func clamp(value, low, high float64) float64 { return min(max(value, low), high) }
