@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -17,7 +18,7 @@ const (
 	maxNameBytes = 200
 	maxPeriods   = 10_000
 	maxAreas     = 1000
-	// maxTies bounds the clearing's dense matrix: no process survives running out of memory.
+	// maxTies bounds what a run holds: no process survives running out of memory.
 	maxTies = 1000
 	// largestNumber is the study files' limit too. Sums and squares of such numbers stay finite.
 	largestNumber = 1e15
@@ -63,7 +64,7 @@ func checkTie(tie *pb.Tie, grid *pb.Grid) error {
 	case !slices.Contains(grid.Areas, tie.ToArea) || tie.ToArea == tie.FromArea:
 		return fmt.Errorf("to: %q is not another area", tie.ToArea)
 	case tie.Kind != pb.Tie_KIND_AC && tie.Kind != pb.Tie_KIND_HVDC:
-		return fmt.Errorf("kind: must be AC or HVDC")
+		return errors.New("kind: must be AC or HVDC")
 	case !finite(tie.GetFlowT0Mw()):
 		return fmt.Errorf("flow_t0_mw: must be a finite number no larger than %g", largestNumber)
 	}

@@ -172,6 +172,14 @@ func (l *Leader) tick(r *run) {
 	l.advance(r)
 }
 
+// arrival is an answer that the negotiation has yet to see.
+type arrival struct {
+	area   string
+	round  uint32
+	answer *pb.Answer
+	left   time.Duration
+}
+
 // receive takes an area's reply to its open order.
 func (l *Leader) receive(r *run, area string, report *pb.Report) {
 	order := r.orders[area].GetOrder()

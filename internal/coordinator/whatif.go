@@ -5,8 +5,6 @@ import (
 	"context"
 	"slices"
 	"time"
-
-	pb "tieline/internal/gen/tieline/v1"
 )
 
 // What-ifs get what publishing runs leave of the leader. They are taken up one at a time, their
@@ -20,14 +18,6 @@ const (
 	// have not, so that a few that never converge cannot hold every worker.
 	turnRounds = 150
 )
-
-// arrival is an answer that a what-if's negotiation has yet to see.
-type arrival struct {
-	area   string
-	round  uint32
-	answer *pb.Answer
-	left   time.Duration
-}
 
 func isWhatIf(r *run) bool { return r.Request.WhatIf }
 

@@ -39,7 +39,7 @@ func (l *Leader) Finish(worker string, request *pb.FinishJobRequest) error {
 		return err
 	}
 	if r != nil {
-		l.pool.Finish(r.claim, worker)
+		l.pool.Finish(r.pooled, worker)
 		l.finish(r, storable(request))
 	}
 	l.pool.Release(worker, request.Job)

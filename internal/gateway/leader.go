@@ -129,7 +129,7 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 	l.agenda = instruction
 	l.runs = slices.DeleteFunc(l.runs, func(r *run) bool {
 		if r.over = before(r.order, instruction) && !slices.Contains(agenda.OpenRuns, r.id); r.over {
-			l.pool.Close(r.claim)
+			l.pool.Close(r.pooled)
 		} else if r.reply == nil && r.order.Epoch == l.epoch {
 			receipt.OrdersInHand = append(receipt.OrdersInHand, r.order.Sequence)
 		}
@@ -157,7 +157,7 @@ func (l *Leader) takeOrder(instruction *pb.Instruction) {
 	order := instruction.GetOrder()
 	r := l.find(order.GetBrief().GetRun())
 	if r == nil {
-		r = &run{id: order.GetBrief().GetRun(), claim: l.pool.Open(order, l.agenda.GetAgenda())}
+		r = &run{id: order.GetBrief().GetRun(), pooled: l.pool.Open(order, l.agenda.GetAgenda())}
 		l.runs = append(l.runs, r)
 	}
 	switch {

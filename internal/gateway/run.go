@@ -23,16 +23,16 @@ const mostWhatIfErrands = 3
 type run struct {
 	id string
 	// order is the coordinator's latest, and reply the reply to it once there is one.
-	order *pb.Instruction
-	reply *pb.Report
-	claim *pool.Run
+	order  *pb.Instruction
+	reply  *pb.Report
+	pooled *pool.Run
 
 	// joined is set once the run's inputs are fixed and its results have been read.
 	joined bool
 	// results has the stored results, least recently used first. lastState is the newest one's.
 	results   []*records.Result
 	lastState namedState
-	// solving describes the job that the claim offers to the workers, if there is one.
+	// solving describes the job that the pool offers to the workers, if there is one.
 	solving *records.Result
 	// finished is a result that has yet to be stored.
 	finished *outcome
@@ -163,7 +163,7 @@ func (l *Leader) offer(r *run, wanted *records.Result, state []byte) {
 		r.results = append(slices.Delete(r.results, i, i+1), used)
 	}
 	r.solving = wanted
-	l.pool.Offer(r.claim, &pb.Job{Id: wanted.Job, Run: r.id, Inputs: inputsName(order.Brief), Task: order.GetTask(), State: state})
+	l.pool.Offer(r.pooled, &pb.Job{Id: wanted.Job, Run: r.id, Inputs: inputsName(order.Brief), Task: order.GetTask(), State: state})
 	l.pool.Dispatch()
 }
 
@@ -224,7 +224,7 @@ func (l *Leader) keep(r *run) {
 func (l *Leader) prepare(r *run) {
 	instruction := r.order
 	r.solving = nil
-	l.pool.Offer(r.claim, nil)
+	l.pool.Offer(r.pooled, nil)
 	l.errand(r, func(ctx context.Context) (func(), error) {
 		vote, err := l.vote(ctx, instruction.GetOrder().Brief, instruction.GetOrder().GetPrepare())
 		return func() { l.respond(r, instruction, &pb.Report{Body: &pb.Report_Vote{Vote: vote}}) }, err
