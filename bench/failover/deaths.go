@@ -1,10 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"os"
-	"regexp"
-	"strconv"
+	"slices"
 
 	"tieline/tests/faults/record"
 	"tieline/tests/faults/testbed"
@@ -21,23 +20,9 @@ func gatewayLeader(ctx context.Context, t *trial) *testbed.Node {
 	return t.Leader(ctx, busiestWorker(ctx, t).Area)
 }
 
-var loggedSolve = regexp.MustCompile(`of which (\S+) s solving`)
-
 // busiestWorker has spent the most time solving so far.
-func busiestWorker(_ context.Context, t *trial) (busiest *testbed.Node) {
-	most := -1.0
-	for _, worker := range t.Where((*testbed.Node).IsWorker) {
-		text, _ := os.ReadFile(worker.Log)
-		total := 0.0
-		for _, solve := range loggedSolve.FindAllSubmatch(text, -1) {
-			seconds, _ := strconv.ParseFloat(string(solve[1]), 64)
-			total += seconds
-		}
-		if total > most {
-			busiest, most = worker, total
-		}
-	}
-	return busiest
+func busiestWorker(_ context.Context, t *trial) *testbed.Node {
+	return slices.MaxFunc(t.Where((*testbed.Node).IsWorker), func(a, b *testbed.Node) int { return cmp.Compare(solvingS(a), solvingS(b)) })
 }
 
 // A death strikes a node.

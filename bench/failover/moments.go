@@ -1,10 +1,8 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
@@ -29,7 +27,7 @@ func committing(ctx context.Context, t *trial, choose func()) error {
 }
 
 // publishing is over before a client can see it, so it is read from the workers' logs: it begins
-// when every area has confirmed its plan.
+// when every area has confirmed its plan. If the pump then moves the flows, this strikes a little early.
 func publishing(ctx context.Context, t *trial, choose func()) error {
 	if err := committing(ctx, t, choose); err != nil {
 		return err
@@ -41,9 +39,4 @@ func publishing(ctx context.Context, t *trial, choose func()) error {
 		}
 	}
 	return ctx.Err()
-}
-
-func hasConfirmed(worker *testbed.Node) bool {
-	text, _ := os.ReadFile(worker.Log)
-	return bytes.Contains(text, []byte("KIND_CONFIRM done"))
 }
