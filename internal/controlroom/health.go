@@ -21,13 +21,14 @@ func (s *Service) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.Ge
 		return own, nil
 	}
 	health := &pb.GetHealthResponse{Node: s.Node.Name, Areas: own.Areas}
-	views := s.views(ctx, own)
+	members := s.Node.Group()
+	views := s.views(ctx, members, own)
 	for _, view := range views {
 		if view.GetEpoch() > health.Epoch {
 			health.Epoch, health.Areas = view.Epoch, view.Areas
 		}
 	}
-	for i, member := range s.Node.Group() {
+	for i, member := range members {
 		replica := &pb.GetHealthResponse_Replica{Name: member.Name, State: pb.GetHealthResponse_Replica_STATE_UNREACHABLE}
 		if view := views[i]; len(view.GetReplicas()) == 1 {
 			replica = view.Replicas[0]
@@ -43,7 +44,7 @@ func (s *Service) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.Ge
 // pages lists where the replicas that answer serve the page, this one first.
 func (s *Service) pages(ctx context.Context) (urls []string) {
 	own := s.ownView()
-	for _, view := range append([]*pb.GetHealthResponse{own}, s.views(ctx, own)...) {
+	for _, view := range append([]*pb.GetHealthResponse{own}, s.views(ctx, s.Node.Group(), own)...) {
 		for _, replica := range view.GetReplicas() {
 			if replica.PageUrl != "" && !slices.Contains(urls, replica.PageUrl) {
 				urls = append(urls, replica.PageUrl)
@@ -54,12 +55,12 @@ func (s *Service) pages(ctx context.Context) (urls []string) {
 }
 
 // views has each member's view of itself, or nil if it gives none in time.
-func (s *Service) views(ctx context.Context, own *pb.GetHealthResponse) []*pb.GetHealthResponse {
+func (s *Service) views(ctx context.Context, members []identity.Member, own *pb.GetHealthResponse) []*pb.GetHealthResponse {
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)
 	defer cancel()
-	views := make([]*pb.GetHealthResponse, len(s.Node.Group()))
+	views := make([]*pb.GetHealthResponse, len(members))
 	var asking sync.WaitGroup
-	for i, member := range s.Node.Group() {
+	for i, member := range members {
 		if peer := s.peers[member.Name]; peer != nil {
 			asking.Go(func() { views[i], _ = peer.GetHealth(ctx, &pb.GetHealthRequest{}) })
 		} else {
