@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from tieline.area.responder import Responder
-from tieline.solvers.choice import load_solver
+from tieline.area.solver_choice import load_solver
 from tieline.study import Result, Study
 from tieline.v1.border_pb2 import Task
 from tieline.v1.coordinator_pb2 import Progress

@@ -7,11 +7,10 @@ from pathlib import Path
 
 import numpy as np
 from tieline.area.build import study_problem
-from tieline.area.problem import AreaProblem
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.money import typical_price
-from tieline.solvers.penalty import prices_only
-from tieline.solvers.relaxation import FREE
+from tieline.solvers.problem import AreaProblem
+from tieline.solvers.relaxation import FREE, prices_only
 from tieline.study import load_study
 
 SHORTFALL_IN_TYPICAL_PRICES = 1000

@@ -1,8 +1,8 @@
 from pathlib import Path
 
 import pytest
-from tieline.adapter.conformance import Conformance
 from tieline.area.inputs import AreaInputs
+from tieline.area.own.conformance import Conformance
 from tieline.study import load_study
 
 from tests.adapter.example import EXAMPLE, example_study

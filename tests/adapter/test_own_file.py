@@ -3,9 +3,9 @@ from typing import Any
 
 import numpy as np
 import pytest
-from tieline.adapter.charges import amount_due, charges_for
-from tieline.area.problem import TieEnd
+from tieline.area.own.charges import amount_due, charges_for
 from tieline.central import solve_central
+from tieline.solvers.problem import TieEnd
 from tieline.solvers.relaxation import Terms
 from tieline.study import InputError, load_study
 

@@ -9,13 +9,13 @@ from typing import Any
 import numpy as np
 import pandas as pd
 import pytest
-from tieline.adapter.conformance import Conformance
-from tieline.adapter.model import OwnModel
 from tieline.adapter.pypsa import write_area
 from tieline.area.inputs import AreaInputs
+from tieline.area.own.conformance import Conformance
+from tieline.area.own.model import OwnModel
 from tieline.area.plan import Plan
 from tieline.area.validator import validate
-from tieline.solvers.penalty import prices_only
+from tieline.solvers.relaxation import prices_only
 from tieline.study import InputError, load_study
 
 from tests.adapter.example import EXAMPLE, example_study, patch_file

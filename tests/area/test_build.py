@@ -3,7 +3,7 @@ from typing import Any
 import pytest
 from tieline.area.build import build_problem
 from tieline.area.inputs import AreaInputs
-from tieline.area.problem import InfeasibleAreaError, Unit
+from tieline.solvers.problem import InfeasibleAreaError, Unit
 from tieline.study import InputError
 from tieline.v1 import border_pb2, worker_pb2
 

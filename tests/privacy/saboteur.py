@@ -5,9 +5,9 @@ import signal
 from dataclasses import replace
 from pathlib import Path
 
-from tieline.area.problem import AreaProblem
 from tieline.arrays import Floats
 from tieline.solvers.plain import PlainRelaxation
+from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import Fixings, Solution, Terms
 
 

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
-from tieline.area.problem import Line
 from tieline.solvers.builder import Builder
 from tieline.solvers.network import add_network
+from tieline.solvers.problem import Line
 from tieline.solvers.program import Program
 
 BUSES = 120

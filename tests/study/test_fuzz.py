@@ -12,7 +12,7 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from tieline.area.build import study_problem
-from tieline.area.problem import InfeasibleAreaError
+from tieline.solvers.problem import InfeasibleAreaError
 from tieline.study import InputError, load_study
 
 from tests.study.cases import documents, write

@@ -1,4 +1,4 @@
-"""An area that brings its own model and solver. docs/solvers.md is the guide."""
+"""What an operator writes its own solver against. docs/solvers.md is the guide."""
 
 from tieline.adapter.interface import Area, Charge, Dispatch, Request, Solution, Solver
 

@@ -9,18 +9,17 @@ from enum import StrEnum
 
 import numpy as np
 
-from tieline.adapter.model import NoSolutionError, OwnModel
 from tieline.area.assemble import assemble_plan
 from tieline.area.build import build_problem
 from tieline.area.dive import SHORT_MW, Diver
 from tieline.area.inputs import AreaInputs
-from tieline.area.problem import AreaProblem, without_costs
-from tieline.area.revision import polish, recommit_exactly
+from tieline.area.own.model import NoSolutionError, OwnModel
+from tieline.area.recommit import polish, recommit_exactly
 from tieline.area.validator import validate
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.money import typical_price
-from tieline.solvers.penalty import prices_only
-from tieline.solvers.relaxation import FREE, Solution
+from tieline.solvers.problem import AreaProblem, without_costs
+from tieline.solvers.relaxation import FREE, Solution, prices_only
 from tieline.v1.border_pb2 import Brief
 
 _SHORTFALL_IN_TYPICAL_PRICES = 1000

@@ -8,8 +8,8 @@ import numpy as np
 from tieline.area.inputs import AreaInputs
 from tieline.area.paperwork import paperwork
 from tieline.area.plan import Plan, UnitPlan
-from tieline.area.problem import AreaProblem
 from tieline.arrays import Floats
+from tieline.solvers.problem import AreaProblem
 from tieline.study.times import start_of
 
 DECIMALS = 7  # drops a solver's noise, and moves the sum of 10,000 units by under 0.001 MW

@@ -16,12 +16,19 @@ down in good order by then or, if its minimum time and ramps leave no way to, tr
 
 import numpy as np
 
-from tieline.area.build_unit import NOISE_MW, build_unit
+from tieline.area.build_unit import build_unit
 from tieline.area.inputs import AreaInputs
 from tieline.area.paperwork import paperwork
 from tieline.area.plan import UnitPlan
-from tieline.area.problem import AreaProblem, InfeasibleAreaError, Line, Renewable, TieEnd
 from tieline.arrays import Floats
+from tieline.solvers.problem import (
+    NOISE_MW,
+    AreaProblem,
+    InfeasibleAreaError,
+    Line,
+    Renewable,
+    TieEnd,
+)
 from tieline.study import Study
 from tieline.study.network import Network
 from tieline.v1 import border_pb2

@@ -10,11 +10,9 @@ import numpy as np
 
 from tieline.area.inputs import AreaInputs
 from tieline.area.plan import UnitPlan
-from tieline.area.problem import InfeasibleAreaError, Startup, Unit
 from tieline.arrays import Bools, Floats, Ints
+from tieline.solvers.problem import NOISE_MW, InfeasibleAreaError, Startup, Unit
 from tieline.study.area_file import CurvePoint, ThermalGenerator
-
-NOISE_MW = 1e-3  # how far a solver may have left an earlier plan beyond a limit
 
 
 @dataclass(frozen=True)

@@ -6,9 +6,9 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
-from tieline.area.problem import AreaProblem
 from tieline.area.stretch import Stretch, fractional, stretches
 from tieline.arrays import Bools
+from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import (
     OFF,
     ON,

@@ -6,20 +6,20 @@ from functools import cached_property
 
 import numpy as np
 
-from tieline.adapter.responder import OwnResponder
 from tieline.area.assemble import assemble_plan
 from tieline.area.build import build_problem
 from tieline.area.dive import SHORT_MW, Diver
 from tieline.area.inputs import AreaInputs
-from tieline.area.problem import AreaProblem, InfeasibleAreaError, without_costs
+from tieline.area.own.responder import OwnResponder
+from tieline.area.recommit import polish, recommit, recommit_exactly, to_release
 from tieline.area.replies import kept, round_up, solved
-from tieline.area.revision import polish, recommit, recommit_exactly, to_release
+from tieline.area.solver_choice import choose_solver
 from tieline.area.state import State
 from tieline.area.stretch import fractional
 from tieline.area.terms import TermsReader
 from tieline.area.validator import validate
 from tieline.arrays import Bools
-from tieline.solvers.choice import choose_solver
+from tieline.solvers.problem import AreaProblem, InfeasibleAreaError, without_costs
 from tieline.solvers.relaxation import FREE, Relaxation, Solution
 from tieline.study import InputError
 from tieline.v1.border_pb2 import Answer, Task

@@ -11,8 +11,8 @@ from typing import Self
 import numpy as np
 
 from tieline.area.paperwork import paperwork
-from tieline.area.problem import AreaProblem
 from tieline.arrays import Bools, Floats
+from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import FREE, Fixings
 
 

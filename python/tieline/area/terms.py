@@ -5,9 +5,9 @@ from typing import Self
 
 import numpy as np
 
-from tieline.area.problem import AreaProblem, TieEnd, Unit
 from tieline.arrays import Floats
 from tieline.solvers.money import typical_price
+from tieline.solvers.problem import AreaProblem, TieEnd, Unit
 from tieline.solvers.relaxation import Solution, Terms
 from tieline.v1.border_pb2 import Task
 

@@ -11,10 +11,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tieline.area.problem import AreaProblem
 from tieline.arrays import Floats, Ints
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.money import typical_price
+from tieline.solvers.problem import AreaProblem
 from tieline.solvers.program import InfeasibleError, TimeLimitError
 from tieline.solvers.relaxation import FREE, ImpossibleFixingsError, Terms
 

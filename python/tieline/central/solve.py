@@ -11,11 +11,11 @@ from tieline.area.assemble import assemble_plan
 from tieline.area.build import build_problem
 from tieline.area.inputs import AreaInputs
 from tieline.area.plan import Plan
-from tieline.area.problem import AreaProblem, InfeasibleAreaError
 from tieline.arrays import Bools, Floats
 from tieline.central.by_area import Relaxed, relax_by_area
 from tieline.solvers.plain.joint import JointModel, JointSolution
 from tieline.solvers.plain.search import Commitment, Effort
+from tieline.solvers.problem import AreaProblem, InfeasibleAreaError
 from tieline.solvers.program import InfeasibleError, TimeLimitError
 from tieline.solvers.relaxation import FREE, Fixings
 from tieline.study import InputError, Result, Study

@@ -21,8 +21,8 @@ def conform(
     as_json: options.Json = False,
 ) -> None:
     """Say what an area's own solver gets wrong. The exit status is 1 if there is anything."""
-    from tieline.adapter.conformance import Conformance
     from tieline.area.inputs import AreaInputs
+    from tieline.area.own.conformance import Conformance
     from tieline.study import load_study
 
     loaded = load_study(study, scenario, only=[area])

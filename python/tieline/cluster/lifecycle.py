@@ -77,7 +77,7 @@ def _checked_study(settings: Settings) -> loading.Revision:
 
 
 def _check_solver(name: str) -> None:
-    from tieline.solvers.choice import BUILT_IN, choose_solver  # slow to import
+    from tieline.area.solver_choice import BUILT_IN, choose_solver  # slow to import
 
     try:
         if name not in BUILT_IN:

@@ -3,10 +3,10 @@
 import logging
 from functools import cached_property
 
-from tieline.area.problem import AreaProblem
 from tieline.arrays import Floats
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.plain import PlainRelaxation
+from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import Fixings, ImpossibleFixingsError, Solution, Terms
 
 log = logging.getLogger(__name__)

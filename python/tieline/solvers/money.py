@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from tieline.area.problem import Unit
+from tieline.solvers.problem import Unit
 
 # HiGHS resolves costs to 1e-7. With a typical price at 100 it tells apart prices that differ by
 # a billionth, and still has room for penalties a million times the price.

@@ -10,9 +10,9 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from tieline.area.problem import Line
 from tieline.arrays import Ints
 from tieline.solvers.builder import Builder
+from tieline.solvers.problem import Line
 
 Path = dict[int, int]
 """Lines by index: 1 for one that is walked from `from_bus` to `to_bus`, -1 for the other way."""

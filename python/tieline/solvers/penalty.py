@@ -80,15 +80,3 @@ class _Deviation:
     ) -> None:
         program.set_row_bounds(self._rows, target_mw, target_mw)
         program.set_costs(self._segments, weights * self._midpoints_mw + pin_price)
-
-
-def prices_only(multipliers: Floats, shortfall_price: float) -> Terms:
-    """Return the terms under which `Relaxation.bound` is taken: no targets and no weights."""
-    return Terms(
-        targets_mw=np.zeros_like(multipliers),
-        multipliers=multipliers,
-        tie_weights=np.zeros_like(multipliers),
-        net_weights=np.zeros(multipliers.shape[1]),
-        pin_price=0,
-        shortfall_price=shortfall_price,
-    )

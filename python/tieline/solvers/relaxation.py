@@ -1,4 +1,4 @@
-"""The one interface behind which a solver sits, built in or an operator's own."""
+"""The one interface behind which every solver of an AreaProblem sits."""
 
 from dataclasses import dataclass
 from typing import Protocol
@@ -40,6 +40,18 @@ class Terms:
     @property
     def pin_prices(self) -> Floats:
         return np.broadcast_to(self.pin_price, self.targets_mw.shape)
+
+
+def prices_only(multipliers: Floats, shortfall_price: float) -> Terms:
+    """Return the terms under which `Relaxation.bound` is taken: no targets and no weights."""
+    return Terms(
+        targets_mw=np.zeros_like(multipliers),
+        multipliers=multipliers,
+        tie_weights=np.zeros_like(multipliers),
+        net_weights=np.zeros(multipliers.shape[1]),
+        pin_price=0,
+        shortfall_price=shortfall_price,
+    )
 
 
 @dataclass(frozen=True)

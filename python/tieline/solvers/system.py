@@ -4,24 +4,24 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from tieline.area.problem import AreaProblem, Renewable, TieEnd
 from tieline.arrays import Floats, Ints
 from tieline.solvers.builder import Builder
 from tieline.solvers.network import add_network
+from tieline.solvers.problem import AreaProblem, Renewable, TieEnd
 from tieline.solvers.program import Optimum
 
 
 class System:
     """The rows that units feed: their output goes into `balances`, their reserve into `reserves`.
 
-    balances  [bus, period]   supply - exports = bus_demand_mw     (2)
+    balances  [bus, period]   supply - exports = the bus's demand  (2)
     reserves  [period]        reserve >= problem.reserve_mw        (3)
     exports   [tie, period]   variables, within the ties' limits and ramps
     """
 
     def __init__(self, builder: Builder, problem: AreaProblem) -> None:
         self.problem = problem
-        self.bus_demand_mw = demand_mw = np.outer(problem.load_share, problem.demand_mw)
+        demand_mw = np.outer(problem.load_share, problem.demand_mw)
         self.balances = builder.rows(demand_mw.shape, demand_mw, demand_mw)
         self.reserves = builder.rows(problem.periods, lower=problem.reserve_mw)
         add_network(builder, problem.lines, self.balances)

@@ -29,7 +29,7 @@ def main(descriptor: int, solver: str, priority: Priority) -> None:
     # Imported here because they are slow, and because the worker imports this module too.
     from tieline.area.paperwork import paperwork
     from tieline.area.responder import Responder
-    from tieline.solvers.choice import load_solver
+    from tieline.area.solver_choice import load_solver
 
     # A worker whose solver cannot be loaded must never say that it is ready.
     load_solver(solver)

@@ -2,7 +2,7 @@
 
 import numpy as np
 from numpy.random import Generator
-from tieline.area.problem import AreaProblem, Line, Renewable, Startup, TieEnd, Unit
+from tieline.solvers.problem import AreaProblem, Line, Renewable, Startup, TieEnd, Unit
 from tieline.solvers.relaxation import Terms
 
 

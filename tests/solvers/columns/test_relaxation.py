@@ -7,11 +7,17 @@ import numpy as np
 import pytest
 from highspy import Highs
 from highspy import HighsModelStatus as Status
-from tieline.area.problem import AreaProblem, Renewable, Startup, TieEnd, Unit
 from tieline.solvers.columns import ColumnRelaxation
-from tieline.solvers.penalty import prices_only
 from tieline.solvers.plain import PlainRelaxation
-from tieline.solvers.relaxation import FREE, Fixings, ImpossibleFixingsError, Solution, Terms
+from tieline.solvers.problem import AreaProblem, Renewable, Startup, TieEnd, Unit
+from tieline.solvers.relaxation import (
+    FREE,
+    Fixings,
+    ImpossibleFixingsError,
+    Solution,
+    Terms,
+    prices_only,
+)
 
 from tests.solvers.columns.cases import random_area, random_terms, random_unit
 

@@ -8,7 +8,6 @@ import pytest
 from numpy.random import Generator
 from tieline.area.build import build_problem
 from tieline.area.inputs import AreaInputs
-from tieline.area.problem import AreaProblem, Unit
 from tieline.solvers.builder import Builder
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 from tieline.solvers.columns.start_cost import start_cost
@@ -16,6 +15,7 @@ from tieline.solvers.columns.unit_dp import cheapest_schedules
 from tieline.solvers.money import typical_price
 from tieline.solvers.plain.fleet import Fleet as PlainFleet
 from tieline.solvers.plain.search import Effort, search
+from tieline.solvers.problem import AreaProblem, Unit
 from tieline.solvers.program import InfeasibleError, Program
 from tieline.solvers.system import System
 from tieline.study import parse_area

@@ -15,12 +15,11 @@ from tieline.area.assemble import assemble_plan
 from tieline.area.build import build_problem
 from tieline.area.inputs import AreaInputs
 from tieline.area.plan import Plan, UnitPlan
-from tieline.area.problem import Unit
 from tieline.area.validator import validate
 from tieline.arrays import Bools, Floats
-from tieline.solvers.penalty import prices_only
 from tieline.solvers.plain import PlainRelaxation
-from tieline.solvers.relaxation import FREE, ImpossibleFixingsError
+from tieline.solvers.problem import Unit
+from tieline.solvers.relaxation import FREE, ImpossibleFixingsError, prices_only
 
 from tests.catalogue.handmade import unit_document
 from tests.solvers.plain.cases import area, awkward_generator, tie, two_areas

@@ -4,10 +4,17 @@ from pathlib import Path
 import numpy as np
 import pytest
 from tieline.area.build import study_problem
-from tieline.area.problem import AreaProblem
-from tieline.solvers.penalty import prices_only
 from tieline.solvers.plain import PlainRelaxation
-from tieline.solvers.relaxation import FREE, OFF, ON, Fixings, ImpossibleFixingsError, Terms
+from tieline.solvers.problem import AreaProblem
+from tieline.solvers.relaxation import (
+    FREE,
+    OFF,
+    ON,
+    Fixings,
+    ImpossibleFixingsError,
+    Terms,
+    prices_only,
+)
 
 from tests.catalogue.handmade import unit_document
 from tests.solvers.plain.cases import area, awkward_generator, tie, two_areas

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from tieline.area.problem import AreaProblem, Startup, Unit
 from tieline.solvers.columns.relaxation import ColumnRelaxation
+from tieline.solvers.problem import AreaProblem, Startup, Unit
 
 
 def fill_cache() -> None:

@@ -12,7 +12,6 @@ from dataclasses import replace
 
 import numpy as np
 
-from tieline.area.problem import AreaProblem
 from tieline.arrays import Floats, Ints
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.fleet import Prices
@@ -21,6 +20,7 @@ from tieline.solvers.columns.lines import WatchedLines
 from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.sources import Sources
 from tieline.solvers.columns.sparse import Block, Sparse
+from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import Terms
 
 

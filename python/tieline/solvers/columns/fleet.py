@@ -5,11 +5,10 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from tieline.area.build_unit import NOISE_MW
-from tieline.area.problem import Unit
 from tieline.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.compiled import compiled
 from tieline.solvers.columns.groups import sum_rows_by_index
+from tieline.solvers.problem import NOISE_MW, Unit
 
 
 class Fleet(NamedTuple):

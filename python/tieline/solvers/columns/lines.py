@@ -4,11 +4,11 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from tieline.area.problem import AreaProblem
 from tieline.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.groups import sum_by_index
 from tieline.solvers.columns.sparse import Block
+from tieline.solvers.problem import AreaProblem
 
 _OVERLOAD_IN_SHORTFALLS = 2  # as if the excess were spilt at one end and missing at the other
 _AT_ONCE = 3  # lines in each period; relieving the worst often relieves the others

@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tieline.area.problem import AreaProblem
 from tieline.arrays import Bools, Floats
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
@@ -17,7 +16,7 @@ from tieline.solvers.columns.predictor import Predictor
 from tieline.solvers.columns.start_cost import last_stop_decides, start_cost
 from tieline.solvers.columns.unit_dp import cheapest_schedules
 from tieline.solvers.money import money_unit, typical_price
-from tieline.solvers.penalty import prices_only
+from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import (
     FREE,
     OFF,
@@ -26,6 +25,7 @@ from tieline.solvers.relaxation import (
     ImpossibleFixingsError,
     Solution,
     Terms,
+    prices_only,
 )
 
 _MOST_PASSES = 200

@@ -5,12 +5,12 @@ from dataclasses import replace
 
 import numpy as np
 
-from tieline.area.problem import AreaProblem, Renewable, TieEnd
 from tieline.arrays import Floats
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.groups import sum_rows_by_index
 from tieline.solvers.columns.sparse import Block
 from tieline.solvers.penalty import FIRST_BREAKPOINT_MW
+from tieline.solvers.problem import AreaProblem, Renewable, TieEnd
 from tieline.solvers.relaxation import Terms
 
 

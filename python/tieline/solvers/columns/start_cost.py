@@ -4,8 +4,8 @@ from itertools import pairwise
 
 import numpy as np
 
-from tieline.area.problem import Unit
 from tieline.arrays import Bools
+from tieline.solvers.problem import Unit
 
 
 def last_stop_decides(unit: Unit) -> bool:

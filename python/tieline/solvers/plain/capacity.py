@@ -10,11 +10,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tieline.area.problem import Unit
 from tieline.arrays import Floats, Ints
 from tieline.solvers.builder import Builder
 from tieline.solvers.plain.headroom import headroom
 from tieline.solvers.plain.status import Status
+from tieline.solvers.problem import Unit
 
 
 @dataclass(frozen=True)

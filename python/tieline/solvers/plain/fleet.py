@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from tieline.area.problem import Unit
 from tieline.arrays import Floats
 from tieline.solvers.builder import Builder
 from tieline.solvers.plain.capacity import Output, add_output
@@ -10,6 +9,7 @@ from tieline.solvers.plain.ramps import add_ramps
 from tieline.solvers.plain.startup import add_start_discounts, undiscounted_start_costs
 from tieline.solvers.plain.status import Status, add_status, must_be_on
 from tieline.solvers.plain.switching import Switching
+from tieline.solvers.problem import Unit
 from tieline.solvers.system import System
 
 

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tieline.area.problem import Unit
+from tieline.solvers.problem import Unit
 
 # A limit missed by less than this is taken as met: it is the rounding of a figure in a file.
 ROUNDING_MW = 1e-3

@@ -7,13 +7,13 @@ from dataclasses import dataclass
 import highspy
 import numpy as np
 
-from tieline.area.problem import AreaProblem
 from tieline.arrays import Bools, Floats, Ints
 from tieline.solvers.builder import Builder
 from tieline.solvers.money import money_unit, typical_price
 from tieline.solvers.plain.fleet import Fleet
 from tieline.solvers.plain.search import Commitment, Effort, load_milp, search
 from tieline.solvers.plain.switching import Switching
+from tieline.solvers.problem import AreaProblem
 from tieline.solvers.program import Program
 from tieline.solvers.relaxation import Fixings
 from tieline.solvers.system import System

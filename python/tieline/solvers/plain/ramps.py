@@ -4,11 +4,11 @@ The rows are scaled by the unit's status, as in Damci-Kurt, Küçükyavuz, Rajan
 A polyhedral study of production ramping, 2016, doi:10.1007/s10107-015-0919-9.
 """
 
-from tieline.area.problem import Unit
 from tieline.solvers.builder import Builder
 from tieline.solvers.plain.capacity import Output
 from tieline.solvers.plain.headroom import headroom, initial_above_mw
 from tieline.solvers.plain.status import Status
+from tieline.solvers.problem import Unit
 
 
 def add_ramps(builder: Builder, unit: Unit, status: Status, output: Output) -> None:

@@ -5,19 +5,20 @@ from contextlib import contextmanager
 
 import numpy as np
 
-from tieline.area.problem import AreaProblem
 from tieline.arrays import Bools, Floats
 from tieline.solvers.builder import Builder
 from tieline.solvers.money import money_unit, typical_price
-from tieline.solvers.penalty import Penalty, prices_only
+from tieline.solvers.penalty import Penalty
 from tieline.solvers.plain.fleet import Fleet
 from tieline.solvers.plain.search import Commitment, Effort, search
+from tieline.solvers.problem import AreaProblem
 from tieline.solvers.program import InfeasibleError, Optimum, Program
 from tieline.solvers.relaxation import (
     Fixings,
     ImpossibleFixingsError,
     Solution,
     Terms,
+    prices_only,
 )
 from tieline.solvers.system import System
 

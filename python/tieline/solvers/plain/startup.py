@@ -7,10 +7,10 @@ costs in unit commitment, 2020, doi:10.1007/s12532-020-00174-5.
 
 import numpy as np
 
-from tieline.area.problem import Unit
 from tieline.arrays import Floats
 from tieline.solvers.builder import Builder
 from tieline.solvers.plain.status import Status
+from tieline.solvers.problem import Unit
 
 
 def undiscounted_start_costs(unit: Unit) -> Floats:

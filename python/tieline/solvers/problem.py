@@ -11,6 +11,8 @@ import numpy as np
 
 from tieline.arrays import Bools, Floats
 
+NOISE_MW = 1e-3  # how far a solver may have left an earlier plan beyond a limit
+
 
 class InfeasibleAreaError(Exception):
     """The area's data are well formed, but some unit or tie has no schedule at all."""

@@ -9,19 +9,17 @@ from dataclasses import replace
 
 import numpy as np
 
-from tieline.adapter import model
-from tieline.adapter.model import NoSolutionError, OwnModel
 from tieline.area.dive import SHORT_MW
 from tieline.area.inputs import AreaInputs
-from tieline.area.problem import InfeasibleAreaError
+from tieline.area.own.model import NoSolutionError, OwnAnswer, OwnModel
+from tieline.area.recommit import to_release
 from tieline.area.replies import kept, round_up, solved
-from tieline.area.revision import to_release
 from tieline.area.state import State
 from tieline.area.stretch import fractional
 from tieline.area.validator import validate
 from tieline.arrays import Floats
-from tieline.solvers.penalty import prices_only
-from tieline.solvers.relaxation import FREE, Fixings, Terms
+from tieline.solvers.problem import InfeasibleAreaError
+from tieline.solvers.relaxation import FREE, Fixings, Terms, prices_only
 from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
@@ -87,7 +85,7 @@ class OwnResponder:
             reply.answer.residual = round_up(after.residual())
         return reply
 
-    def _dive(self, terms: Terms, fixings: Fixings, share: float) -> tuple[Fixings, model.Answer]:
+    def _dive(self, terms: Terms, fixings: Fixings, share: float) -> tuple[Fixings, OwnAnswer]:
         """Decide the most doubtful share of what is fractional, as the best whole solution does."""
         relaxed = self._model.solve(terms, fixings)
         doubts = (np.minimum(relaxed.on, 1 - relaxed.on) * fractional(relaxed.on)).sum(axis=1)
@@ -98,7 +96,7 @@ class OwnResponder:
         fixings[chosen] = self._decide(terms, fixings)[chosen]
         return fixings, self._model.solve(terms, fixings)
 
-    def _polish(self, terms: Terms, fixings: Fixings) -> tuple[Fixings, model.Answer]:
+    def _polish(self, terms: Terms, fixings: Fixings) -> tuple[Fixings, OwnAnswer]:
         """Decide everything afresh. A search that ran out of time may do worse than the last."""
         tries = [self._unfixed(terms, whole=True)]
         if (fixings != FREE).any():
@@ -113,7 +111,7 @@ class OwnResponder:
             return self._unfixed(terms, whole=True).on.astype(np.int8)
         return self._model.solve(terms, fixings, whole=True).on.astype(np.int8)
 
-    def _nearest_plan(self, task: Task, terms: Terms, state: State) -> model.Answer:
+    def _nearest_plan(self, task: Task, terms: Terms, state: State) -> OwnAnswer:
         """Keep the commitment, unless another near the periods that it misses does better."""
         answer = self._model.solve(terms, state.on.astype(np.int8))
         missed = np.abs(answer.exports_mw - terms.targets_mw).sum(axis=0) > SHORT_MW
@@ -150,13 +148,13 @@ class OwnResponder:
         targets_mw = self._terms.table(task.targets_mw)
         return kept(self._inputs, task, state, targets_mw, self._inputs.past.to_json())
 
-    def _unfixed(self, terms: Terms, *, whole: bool = False) -> model.Answer:
+    def _unfixed(self, terms: Terms, *, whole: bool = False) -> OwnAnswer:
         try:
             return self._model.solve(terms, self._model.nothing_fixed(), whole=whole)
         except NoSolutionError:
             raise InfeasibleAreaError("its solver finds no plan at any flows") from None
 
-    def _offer(self, terms: Terms, state: State, answer: model.Answer) -> FinishJobRequest:
+    def _offer(self, terms: Terms, state: State, answer: OwnAnswer) -> FinishJobRequest:
         whole = not fractional(answer.on).any()
         state = replace(state, cost=answer.cost, exports_mw=answer.exports_mw)
         if whole:
@@ -169,7 +167,7 @@ class OwnResponder:
         )
 
 
-def _multipliers(terms: Terms, answer: model.Answer) -> Floats:
+def _multipliers(terms: Terms, answer: OwnAnswer) -> Floats:
     """Those at which the exports are the area's best answer: the slope of the terms there."""
     off_mw = answer.exports_mw - terms.targets_mw
     slopes = terms.tie_weights * off_mw + terms.net_weights * off_mw.sum(axis=0)

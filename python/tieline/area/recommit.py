@@ -6,10 +6,10 @@ from itertools import compress
 import numpy as np
 
 from tieline.area.dive import Diver, Node
-from tieline.area.problem import AreaProblem, Renewable
 from tieline.area.stretch import NOISE, Stretch, stretches, windows
 from tieline.arrays import Bools
 from tieline.solvers.plain import PlainRelaxation
+from tieline.solvers.problem import AreaProblem, Renewable
 from tieline.solvers.relaxation import FREE, OFF, ON, Solution, Terms
 
 # An area polishes for as many solves as its distance from its own relaxation is worth, that

@@ -6,11 +6,11 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import ArrayLike
 
-from tieline.adapter.charges import amount_due, breaches, charges_for
-from tieline.adapter.interface import Request
+from tieline.adapter import Request
 from tieline.area.assemble import DECIMALS
 from tieline.area.build import tie_end
 from tieline.area.inputs import AreaInputs
+from tieline.area.own.charges import amount_due, breaches, charges_for
 from tieline.area.plan import Plan
 from tieline.area.terms import TermsReader
 from tieline.arrays import Floats
@@ -31,7 +31,7 @@ class FaultySolutionError(Exception):
 
 
 @dataclass(frozen=True)
-class Answer:
+class OwnAnswer:
     """A solution, in tables."""
 
     exports_mw: Floats  # [tie, period]
@@ -56,7 +56,7 @@ class OwnModel:
     def nothing_fixed(self) -> Fixings:
         return np.full((len(self.solver.decisions), self.periods), FREE, np.int8)
 
-    def solve(self, terms: Terms, fixings: Fixings, *, whole: bool = False) -> Answer:
+    def solve(self, terms: Terms, fixings: Fixings, *, whole: bool = False) -> OwnAnswer:
         decisions, ties = list(self.solver.decisions), [tie.name for tie in self.ties]
         fixed = [
             (decisions[row], period, int(fixings[row, period]))
@@ -77,7 +77,7 @@ class OwnModel:
         for breach in breaches(charges, by_tie):
             raise FaultySolutionError(f"{breach}, so not every charge is obeyed")
         self._check_decisions(on, fixings, whole=whole)
-        return Answer(
+        return OwnAnswer(
             exports_mw=exports_mw,
             on=np.where(fixings != FREE, fixings, on.round() if whole else on),
             plan=dict(zip(solution.plan, series, strict=True)),
@@ -86,7 +86,7 @@ class OwnModel:
             gap=float(solution.gap),
         )
 
-    def plan(self, answer: Answer) -> Plan:
+    def plan(self, answer: OwnAnswer) -> Plan:
         """Join the base plan's past, bit for bit, to an answer."""
         name, brief, past = self.inputs.name, self.inputs.brief, self.inputs.past
         flows_mw = {

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from tieline.area import revision
+from tieline.area import recommit
 from tieline.area.dive import Diver
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.relaxation import FREE
@@ -11,7 +11,7 @@ from tests.solvers.columns.cases import random_area, random_terms
 
 
 def test_a_search_among_a_few_units_gains_and_never_loses(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(revision, "EXACT_UNITS", 3)
+    monkeypatch.setattr(recommit, "EXACT_UNITS", 3)
     gains = []
     for seed in range(20):
         rng = np.random.default_rng(seed)
@@ -23,7 +23,7 @@ def test_a_search_among_a_few_units_gains_and_never_loses(monkeypatch: pytest.Mo
         before = solver.solve(terms, stale.astype(np.int8))
         if problem.lines and before.shortfall_mw.any():
             continue  # the two models price that differently
-        on = revision.recommit_exactly(problem, terms, before, np.ones(problem.periods, bool), seed)
+        on = recommit.recommit_exactly(problem, terms, before, np.ones(problem.periods, bool), seed)
         assert (on != stale).any(axis=1).sum() <= 3
         after = solver.solve(terms, on.astype(np.int8))
         gains.append((before.objective - after.objective) / (1 + abs(before.objective)))

@@ -5,7 +5,7 @@ from pkgutil import resolve_name
 from typing import Any
 
 from tieline.adapter import Solver
-from tieline.area.problem import AreaProblem
+from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import Relaxation
 from tieline.study.own_file import SHIPPED
 

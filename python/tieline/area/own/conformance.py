@@ -13,13 +13,12 @@ from functools import cache
 
 import numpy as np
 
-from tieline.adapter.charges import amount_due, charges_for
-from tieline.adapter.model import Answer, FaultySolutionError, NoSolutionError, OwnModel
 from tieline.area.inputs import AreaInputs
+from tieline.area.own.charges import amount_due, charges_for
+from tieline.area.own.model import FaultySolutionError, NoSolutionError, OwnAnswer, OwnModel
 from tieline.area.validator import validate
 from tieline.arrays import Floats
-from tieline.solvers.penalty import prices_only
-from tieline.solvers.relaxation import FREE, Fixings, Terms
+from tieline.solvers.relaxation import FREE, Fixings, Terms, prices_only
 from tieline.study import InputError
 
 # Prices for exports, in typical prices: from one that no area refuses to one that none accepts.
@@ -47,10 +46,10 @@ class _Call:
     terms: Terms
     fixings: Fixings
     whole: bool
-    answer: Answer
+    answer: OwnAnswer
     seconds: float
 
-    def admits(self, answer: Answer) -> bool:
+    def admits(self, answer: OwnAnswer) -> bool:
         kept = (answer.on == self.fixings) | (self.fixings == FREE)
         return bool(kept.all() and not (self.whole and (answer.on % 1).any()))
 
@@ -238,7 +237,7 @@ class Conformance:
             for fault in validate(self._inputs, plan).violations:
                 yield f"Its plan from period {start} does not fit the past: {fault}. {advice}"
 
-    def _whole_answers(self) -> list[Answer]:
+    def _whole_answers(self) -> list[OwnAnswer]:
         return [c.answer for c in self._calls if c.whole or (c.fixings != FREE).all()]
 
     def _commitment(self, price: float) -> Fixings:
@@ -256,19 +255,19 @@ class Conformance:
         """Prices that pull each tie from one limit to the other as fast as it can go."""
         return self._terms(np.where(np.indices(self._shape).sum(axis=0) % 2, _SELLING, _BUYING))
 
-    def _solve_at(self, price: float, *, whole: bool = False) -> Answer:
+    def _solve_at(self, price: float, *, whole: bool = False) -> OwnAnswer:
         return self._solve(self._terms(price), whole=whole)
 
     def _solve(
         self, terms: Terms, fixings: Fixings | None = None, *, whole: bool = False
-    ) -> Answer:
+    ) -> OwnAnswer:
         fixings = self._model.nothing_fixed() if fixings is None else fixings.copy()
         started = time.monotonic()
         answer = self._model.solve(terms, fixings, whole=whole)
         self._calls.append(_Call(terms, fixings, whole, answer, time.monotonic() - started))
         return answer
 
-    def _noise(self, *answers: Answer) -> float:
+    def _noise(self, *answers: OwnAnswer) -> float:
         stake = sum(abs(a.cost) + abs(a.objective - a.cost) for a in answers)
         return _NOISE_SHARE * stake + _NEAR_MW * self._price
 

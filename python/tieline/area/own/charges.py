@@ -9,11 +9,11 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 import numpy as np
 from numpy.typing import ArrayLike
 
-from tieline.adapter.interface import Charge
-from tieline.area.problem import TieEnd
+from tieline.adapter import Charge
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.arrays import Floats
 from tieline.solvers.penalty import FIRST_BREAKPOINT_MW
+from tieline.solvers.problem import TieEnd
 from tieline.solvers.relaxation import Terms
 
 

@@ -1,0 +1,1 @@
+"""An area that brings its own solver: putting requests to it, and testing that it conforms."""
