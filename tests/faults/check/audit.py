@@ -54,7 +54,7 @@ def violations(folder: Path, read: Read, before: Read | None) -> Iterator[tuple[
     scenario, from_period, bound = read["scenario"], read["from_period"], read["gap_bound"]
     study, timed = revised(study_of(folder, scenario), read), "start" in read
     base = as_result(before) if before else None
-    if from_period and base is None:
+    if base is None and (from_period or (timed and read["base"])):
         yield "feasible", "the version before it was never read"
         return
     verdict = audit(study, as_result(read), from_period, base if from_period or timed else None)
