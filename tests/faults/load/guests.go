@@ -48,7 +48,8 @@ func (l *Load) keepRevoking(book *guestbook, random *rand.Rand) {
 }
 
 // Host gives a party one more guest, and returns once its revocation has been acknowledged.
-func (l *Load) Host(group string, random *rand.Rand) {
+// With pester the guest then calls one replica incessantly for a while, in the background.
+func (l *Load) Host(group string, random *rand.Rand) (pester func(*testbed.Node, time.Duration)) {
 	book := l.guestbooks[group]
 	l.hosting.RLock()
 	defer l.hosting.RUnlock()
@@ -56,7 +57,7 @@ func (l *Load) Host(group string, random *rand.Rand) {
 	folder, role := filepath.Join(l.cluster.Dir, "guests", name), people[len(people)-1]
 	if err := l.cluster.Enrol(book.group, folder, role, name); err != nil {
 		l.log.Add(record.Entry{Exit: &record.Exit{At: record.Now(), Node: name, Status: err.Error()}})
-		return
+		return func(*testbed.Node, time.Duration) {}
 	}
 	g := guest{name: name, client: l.cluster.Holder(book.group, folder, role)}
 	l.anyOf(l.cluster.Members(book.group), func(node *testbed.Node) record.Call { return l.arrive(&g, node) })
@@ -70,6 +71,16 @@ func (l *Load) Host(group string, random *rand.Rand) {
 		return err
 	}
 	for l.perform(record.Call{Op: record.Revoke, Holder: name}, patience, revoke).Code == record.ExitUnknown {
+	}
+	return func(node *testbed.Node, d time.Duration) {
+		for wait := time.Duration(0); wait < d; wait += 20 * time.Millisecond {
+			l.readers.Go(func() {
+				Sleep(l.ctx, wait)
+				if l.visit(g, node, record.VisitByCertificate); g.login != "" {
+					l.visit(g, node, record.VisitByLogin)
+				}
+			})
+		}
 	}
 }
 

@@ -21,6 +21,11 @@ var dayStories = []story{
 	{"rotation", (*Nemesis).rotation},
 }
 
+// maroon cuts a replica off from the command line too, which the network knows as no node.
+var maroon = injury{"partition, even from the administrator", func(b *blow) (func(), error) {
+	return b.between(append(b.others(), nil), testbed.Rule{Cut: true}), nil
+}}
+
 // missedSlots takes away the coordinator's majority for longer than two slots.
 func (n *Nemesis) missedSlots(random *rand.Rand, _ int) error {
 	s := strike{
@@ -30,20 +35,20 @@ func (n *Nemesis) missedSlots(random *rand.Rand, _ int) error {
 	return n.during(random, s, func() error { return n.wait(10 * time.Second) })
 }
 
-// unheardRevocation revokes a certificate in every party while one of its replicas is paused. That
-// one wakes to the holder's calls, and is then given a disk from before the revocation.
-func (n *Nemesis) unheardRevocation(random *rand.Rand, _ int) error {
+// unheardRevocation revokes a certificate in every party while one replica is paused or cut off.
+// That one comes back to a flood of the holder's calls, and is then given a disk from before the revocation.
+func (n *Nemesis) unheardRevocation(random *rand.Rand, telling int) error {
 	var strands errgroup.Group
-	for _, group := range n.cluster.Groups() {
-		random := fork(random)
+	for i, group := range n.cluster.Groups() {
+		random, loss := fork(random), []injury{maroon, pause}[(i+telling)%2]
 		victims := []*testbed.Node{load.Pick(random, n.cluster.Members(group))}
 		strands.Go(func() error {
 			if err := n.cluster.Snapshot(victims[0], recentCopy); err != nil {
 				return err
 			}
-			err := n.during(random, strike{injury: pause, victims: victims}, func() error {
-				n.load.Host(group, random)
-				return n.wait(4 * time.Second)
+			err := n.during(random, strike{injury: loss, victims: victims}, func() error {
+				n.load.Host(group, random)(victims[0], 6*time.Second)
+				return n.wait(3 * time.Second)
 			})
 			if err = errors.Join(err, n.load.AwaitServing(record.MustServeLatest, victims...)); err != nil {
 				return err
