@@ -124,6 +124,9 @@ func (p *page) read(w http.ResponseWriter, r *http.Request, s session) error {
 		}
 		p.reads.ServeHTTP(w, call)
 	})
+	if err == nil && s.unsure { // The read may have brought the news.
+		_, err = p.logins.holder(s.Login)
+	}
 	if err == nil {
 		a.send(w)
 	}

@@ -32,6 +32,8 @@ type session struct {
 	*records.Login
 	holder  identity.Identity
 	checked time.Time
+	// unsure says that the store did not answer then, so the replica may have missed a revocation.
+	unsure bool
 }
 
 func (s session) expired(now time.Time) bool { return !now.Before(s.Expires.AsTime()) }
@@ -56,6 +58,7 @@ func (l *logins) check(ctx context.Context, login string) (s session, err error)
 func (l *logins) recheck(ctx context.Context, key string, last *records.Login) (s session, err error) {
 	s.checked = l.now()
 	if s.Login, err = l.read(ctx, key, last); err == nil {
+		s.unsure = s.Login == last
 		s.holder, err = l.holder(s.Login)
 	}
 	l.mu.Lock()

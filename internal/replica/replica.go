@@ -36,6 +36,7 @@ type Replica struct {
 	files    sync.RWMutex
 	etcd     atomic.Pointer[etcd]
 	override atomic.Bool
+	heeded   atomic.Int64 // the revision of the stored trust file that a read last took up
 	calls    sync.RWMutex // keeps etcd from stopping under a read or write
 
 	waitingFor atomic.Pointer[error]

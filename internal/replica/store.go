@@ -34,6 +34,9 @@ func (r *Replica) Read(ctx context.Context, spans []store.Span) ([][]store.Entry
 		}
 		snapshot := e.server.KV().Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
 		defer snapshot.End()
+		if err := r.heedTrust(ctx, snapshot); err != nil {
+			return err
+		}
 		for i, span := range spans {
 			if found[i], err = r.readSpan(ctx, snapshot, span); err != nil {
 				return err

@@ -74,6 +74,20 @@ func (r *Replica) storedTrust(ctx context.Context) []byte {
 	return nil
 }
 
+// heedTrust takes up a snapshot's trust file before anything is read from it. A member that was cut
+// off during a revocation would otherwise answer the holder's waiting calls as it catches up.
+func (r *Replica) heedTrust(ctx context.Context, snapshot mvcc.ReadView) error {
+	found, err := r.readSpan(ctx, snapshot, store.Span{Key: trustKey, KeysOnly: true})
+	if len(found) == 0 || found[0].Revision == r.heeded.Load() {
+		return err
+	}
+	if found, err = r.readSpan(ctx, snapshot, store.Key(trustKey)); err == nil {
+		_ = r.node.Offer(found[0].Value) // keepTrust logs what is wrong with it.
+		r.heeded.Store(found[0].Revision)
+	}
+	return err
+}
+
 // ShareTrust returns nil once a majority of the group has stored the node's trust file.
 func (r *Replica) ShareTrust(ctx context.Context) error {
 	for {

@@ -104,3 +104,14 @@ func TestMembersDoNotFightOverATrustFilesLayout(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadTakesUpARevocationBeforeItReturns(t *testing.T) {
+	g := startGroup(t, 3)
+	leader, _, rest := g.roles()
+	for serial := uint64(2); serial < 30; serial++ {
+		g.publish(identity.Card{Serial: serial, Replicas: leader.Group()}, leader)
+		if _, err := get(t, rest[0], "version"); err == nil && rest[0].Credentials.Trust().Own.Serial < serial {
+			t.Fatalf("a member has answered without trust file %d", serial)
+		}
+	}
+}

@@ -116,12 +116,11 @@ func rolling(h *history, complain complain) {
 		if r == nil || r.Outcome != record.Committed {
 			continue
 		}
-		period := 2 * day.Length / time.Duration(h.Setup.Periods)
-		planned := r.Start.Add(time.Duration(r.FromPeriod) * period)
+		planned := h.plansFrom(r)
 		// Periods that no version has planned cannot be kept.
 		before := h.byVersion[r.Version-1]
 		if hasPast := before != nil && !before.Start.Add(2*day.Length).Before(slot.End); hasPast && planned.Before(slot.End) ||
-			planned.Sub(slot.End) >= period || slot.DayAhead && slot.End.Sub(r.Start) != day.Length/2 {
+			planned.Sub(slot.End) >= h.period() || slot.DayAhead && slot.End.Sub(r.Start) != day.Length/2 {
 			complain("%s, for the slot of %s, plans from period %d of %s", r, clock(slot.Start), r.FromPeriod, clock(r.Start))
 		}
 	}
@@ -133,10 +132,20 @@ func rolling(h *history, complain complain) {
 	}
 }
 
-// rolledPast reports whether a version with a later horizon than the run's had committed by its end.
+// rolledPast reports whether a version had committed that the run cannot follow: one with a later
+// horizon or, for a slot that opened with too little past to keep, one that gave it more.
 func (h *history) rolledPast(r *run) bool {
 	kept := h.byVersion[r.Latest]
-	return kept != nil && kept.Start.After(r.Start)
+	return kept != nil && (kept.Start.After(r.Start) ||
+		h.plansFrom(r).Before(r.request.Slot.End) && kept.known.Overlaps(r.known))
+}
+
+func (h *history) period() time.Duration {
+	return 2 * h.Setup.Day.Length / time.Duration(h.Setup.Periods)
+}
+
+func (h *history) plansFrom(r *run) time.Time {
+	return r.Start.Add(time.Duration(r.FromPeriod) * h.period())
 }
 
 // revisions: an area's files are numbered in order, none is lost, and a run has the one that was in

@@ -103,7 +103,7 @@ func survives(h *history, complain complain) {
 		case r.Refusal == "no agreement" && r.request.FromPeriod > 0:
 		// Across a roll even period 0 has a past.
 		case r.Refusal == "no agreement" && h.byVersion[1] != nil && r.Start.After(h.byVersion[1].Start):
-		case r.Refusal == "horizon moved" && h.rolledPast(r):
+		case r.Refusal == "horizon moved" && h.Setup.Day != nil && h.rolledPast(r):
 		default:
 			complain("%s was refused at %s (%s): %s", r, clock(r.Decided), r.Refusal, r.Reason)
 		}
