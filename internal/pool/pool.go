@@ -37,6 +37,8 @@ type Run struct {
 	deadlineUnixMs int64
 	// place is a what-if's position in the coordinator's agenda.
 	place int
+	// turn is how often a publishing run has had turnRounds.
+	turn uint32
 
 	// job is the one job that the run wants solved, or nil. Either has been so `since`.
 	job   *pb.Job
@@ -53,7 +55,7 @@ type Run struct {
 // byRank is the same in every area. If two areas could seat different runs, each run might wait for
 // ever in the area that had not seated it.
 func byRank(a, b *Run) int {
-	return cmp.Or(last(a.whatIf, b.whatIf), cmp.Compare(a.place, b.place),
+	return cmp.Or(last(a.whatIf, b.whatIf), cmp.Compare(a.place, b.place), cmp.Compare(a.turn, b.turn),
 		cmp.Compare(a.deadlineUnixMs, b.deadlineUnixMs), cmp.Compare(a.id, b.id))
 }
 
@@ -80,7 +82,18 @@ func (p *Pool) Open(order *pb.Order, agenda *pb.Agenda) *Run {
 	return r
 }
 
-// Rank puts the what-ifs in the agenda's order.
+// turnRounds is as many as a hard run needs. A publishing run that has had them may well have no
+// schedule to find, and goes behind those that have not: it would otherwise use up their deadlines too.
+const turnRounds = 300
+
+// Reached notes the round of a run's latest order. The next Rank acts on it.
+func (r *Run) Reached(round uint32) {
+	if !r.whatIf {
+		r.turn = max(r.turn, round/turnRounds)
+	}
+}
+
+// Rank sorts the runs, and the what-ifs into the agenda's order.
 func (p *Pool) Rank(agenda *pb.Agenda) {
 	for _, r := range p.runs {
 		if !r.whatIf {

@@ -140,6 +140,18 @@ func TestWhatIfsThatNeverConvergeGiveUpTheirSeats(t *testing.T) {
 	s.wantWithin(15*time.Second, s.submit(whatIf(time.Hour)))
 }
 
+func TestAPublishingRunThatNeverConvergesDoesNotStarveTheNext(t *testing.T) {
+	s := newPools(t, 0, 1, 10*ms)
+	rounds := 1_000_000
+	s.method.New = func(problem admm.Problem) coordinator.Negotiation { return toy.Method(rounds).New(problem) }
+	s.limit(coordinator.Limits{})
+	s.submit(dayAhead(time.Minute))
+	s.runFor(time.Second)
+
+	rounds = 50
+	s.wantWithin(30*time.Second, s.submit(dayAhead(time.Minute)))
+}
+
 func TestEachWhatIfStartsColdOnceInEachArea(t *testing.T) {
 	s := newPools(t, 20, 2, 100*ms)
 	s.hire(s.south, 100*ms) // Pools that differ in size must still agree on which runs to serve.
