@@ -112,7 +112,8 @@ def peak_memory_mb(cluster: Path) -> dict[str, float]:
 
     def peak_mb(process: psutil.Process) -> float:
         status = Path(f"/proc/{process.pid}/status").read_text()
-        return int(status.partition("VmHWM:")[2].split()[0]) * 1024 / 1e6
+        peak = status.partition("VmHWM:")[2].split()
+        return int(peak[0]) * 1024 / 1e6 if peak else 0.0  # A solver that has just been stopped.
 
     peaks: dict[str, float] = {}
     for node in json.loads((cluster / "cluster.json").read_text())["nodes"]:

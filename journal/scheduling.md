@@ -56,9 +56,10 @@ separate the two. No priority cures either, so the what-ifs must leave.
 |---|---|---|
 | go on at idle priority (66ddb94) | 1.43 | |
 | keep to a quarter of the processors (628c119) | 1.03 | 1.32, with the clients on those cores too |
-| **keep to what those workers leave of half** (c653f09) | not yet measured | not yet measured |
+| **keep to what those workers leave of half** (c653f09) | 1.09 | 1.01, 1.13 |
 
-A fixed quarter is too much when the run needs every core, and too little when it waits for one slow
+The last row has the clients on other cores than the eight, so it is not a clean comparison there. On 32
+cores the two rules are within the noise of single trials. We chose by argument: a fixed quarter is too much when the run needs every core, and too little when it waits for one slow
 area. The gateways cannot decide this, since they do not know which workers share a machine, nor may
 they speak to another area. Empty files can.
 

@@ -145,6 +145,12 @@ def test_a_solver_that_crashes_in_mid_job_is_replaced(rig: Rig) -> None:
     assert (result.job, result.answer.status) == ("long", Answer.STATUS_BAD_INPUT)
 
 
+def test_a_solver_that_dies_while_idle_is_replaced_before_it_is_needed(rig: Rig) -> None:
+    doomed = rig.solver()
+    doomed.kill()
+    eventually(lambda: [child for child in rig.worker.children() if child != doomed])
+
+
 def test_the_solver_yields_to_its_worker_and_dies_with_it(rig: Rig) -> None:
     solver = rig.solver()
     assert solver.nice() > rig.worker.nice()

@@ -56,7 +56,7 @@ class Lane:
 
     def make_ready(self) -> None:
         """Waits until the lane can start a call without delay."""
-        if self._process is None or self.busy():
+        if self.busy() or self._process is None or self._process.has_ended():
             self._thread.submit(self._ready_process).result()
 
     def start(self, job: pb.Job, keep_warm: Collection[str]) -> Call:
@@ -109,7 +109,7 @@ class Lane:
         return Solved(pb.FinishJobRequest(answer=failed, failure=failure), solving_s=0.0)
 
     def _ready_process(self) -> SolverProcess:
-        if self._process is None:
+        if self._process is None or self._process.has_ended():
             self._process = SolverProcess(self._solver, self.priority)
             try:
                 self._process.wait_until_ready()

@@ -76,6 +76,9 @@ class SolverProcess:
             raise self._crashed() from None
         return Solved(*self._receive())
 
+    def has_ended(self) -> bool:
+        return self._process.poll() is not None
+
     def signal(self, number: int) -> None:
         """Signals the process, and any program that its solver has started."""
         with suppress(ProcessLookupError):
