@@ -163,7 +163,7 @@ func (l *Leader) takeOrder(instruction *pb.Instruction) {
 	switch {
 	case before(r.order, instruction):
 		r.order, r.reply = instruction, nil
-		r.claim.Reached(order.GetRound())
+		r.pooled.Reached(order.GetRound())
 		l.advance(r)
 	case r.reply != nil && !before(instruction, r.order):
 		l.Send(r.reply) // The same order again, so the reply was lost.
