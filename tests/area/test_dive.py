@@ -6,10 +6,10 @@ import numpy as np
 from tieline.area.build import build_problem
 from tieline.area.dive import Diver
 from tieline.area.inputs import AreaInputs
-from tieline.area.state import State
 from tieline.area.terms import TermsReader
 from tieline.generate import Fleet, Networks, Settings
 from tieline.solvers.columns import ColumnRelaxation
+from tieline.solvers.relaxation import FREE
 from tieline.study import load_study
 from tieline.v1.border_pb2 import Task
 
@@ -24,7 +24,7 @@ def test_a_large_fleet_is_rounded_in_few_solves_and_at_little_cost(tmp_path: Pat
     opening = Task(targets_mw=np.zeros(len(problem.ties) * problem.periods).tolist())
     diver = Diver(ColumnRelaxation(problem), problem, TermsReader.of(problem).read(opening), seed=0)
 
-    root = diver.solve(State.fresh(problem).fixings)
+    root = diver.solve(np.full((len(problem.units), problem.periods), FREE, np.int8))
     node = diver.advance(root, share=1)
 
     assert not root.whole

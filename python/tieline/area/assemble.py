@@ -1,6 +1,6 @@
 """From a solver's arrays over the open periods to a plan for the whole horizon."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from typing import Protocol
 
 import numpy as np
@@ -11,6 +11,7 @@ from tieline.area.plan import Plan, UnitPlan
 from tieline.arrays import Floats
 from tieline.solvers.problem import AreaProblem
 from tieline.study.times import start_of
+from tieline.v1.border_pb2 import Brief
 
 DECIMALS = 7  # drops a solver's noise, and moves the sum of 10,000 units by under 0.001 MW
 
@@ -37,32 +38,40 @@ def assemble_plan(inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch) 
     A generator or tie that today's data lack stays in the plan only if it did something in the
     past, so that a plan names nothing beyond its own study unless it has to.
     """
-    start, periods, past = inputs.brief.from_period, inputs.brief.periods, inputs.past
 
-    def join(
-        names: Iterable[str], before: Mapping[str, Floats], after: Iterable[tuple[str, Floats]]
-    ) -> dict[str, Floats]:
-        retired = [name for name, series in before.items() if series[:start].any()]
-        joined = {name: np.zeros(periods) for name in (*names, *retired)}
-        for name in joined.keys() & before.keys():
-            joined[name][:start] = before[name][:start]
-        for name, series in after:
-            joined[name][start:] = series.round(DECIMALS) + 0.0  # the sum turns -0.0 into 0.0
-        return joined
-
-    flows = (
-        (tie.name, exports if tie.from_area == inputs.name else -exports)
-        for tie, exports in zip(inputs.brief.ties, dispatch.exports_mw, strict=True)
-    )
-    renewables = zip([farm.name for farm in problem.renewables], dispatch.renewable_mw, strict=True)
+    farms = [farm.name for farm in problem.renewables]
+    renewables = dict(zip(farms, dispatch.renewable_mw, strict=True))
     return Plan(
         area=inputs.name,
-        flows_mw=join([tie.name for tie in inputs.brief.ties], past.flows_mw, flows),
+        flows_mw=join_flows(inputs, dispatch.exports_mw),
         thermal=_join_units(inputs, problem, dispatch),
-        renewable_mw=join(inputs.file.renewable_generators, past.renewable_mw, renewables),
+        renewable_mw=join_series(inputs.brief, inputs.past.renewable_mw, renewables),
         start=start_of(inputs.brief),
         initial=inputs.initial,
     )
+
+
+def join_flows(inputs: AreaInputs, exports_mw: Floats) -> dict[str, Floats]:
+    """The flows over the whole horizon, given the exports [tie, open period]."""
+    flows_mw = {
+        tie.name: mw if tie.from_area == inputs.name else -mw
+        for tie, mw in zip(inputs.brief.ties, exports_mw, strict=True)
+    }
+    return join_series(inputs.brief, inputs.past.flows_mw, flows_mw)
+
+
+def join_series(
+    brief: Brief, past: Mapping[str, Floats], ahead: Mapping[str, Floats]
+) -> dict[str, Floats]:
+    """`ahead` covers the open periods. What only one of the two has is zero in the other."""
+    start = brief.from_period
+    retired = [name for name, series in past.items() if series[:start].any()]
+    joined = {name: np.zeros(brief.periods) for name in (*ahead, *retired)}
+    for name in joined.keys() & past.keys():
+        joined[name][:start] = past[name][:start]
+    for name, series in ahead.items():
+        joined[name][start:] = series.round(DECIMALS) + 0.0  # the sum turns -0.0 into 0.0
+    return joined
 
 
 def _join_units(

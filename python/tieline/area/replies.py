@@ -3,9 +3,13 @@
 from dataclasses import replace
 from decimal import ROUND_CEILING, Context
 
+import numpy as np
+
 from tieline.area.inputs import AreaInputs
+from tieline.area.plan import Plan
 from tieline.area.standing import standing_plan
 from tieline.area.state import State
+from tieline.area.validator import validate
 from tieline.arrays import Floats
 from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest
@@ -14,6 +18,27 @@ from tieline.v1.worker_pb2 import FinishJobRequest
 def solved(state: State, answer: Answer) -> FinishJobRequest:
     answer.status = Answer.STATUS_SOLVED
     return FinishJobRequest(answer=answer, state=state.to_bytes())
+
+
+def confirmed(
+    inputs: AreaInputs,
+    plan: Plan,
+    state: State,
+    offer: FinishJobRequest,
+    otherwise: Answer.Status.ValueType,
+) -> FinishJobRequest:
+    """Add the plan to the offer of its exports, if the validator accepts it."""
+    verdict = validate(inputs, plan)
+    if verdict.violations or verdict.cost is None:
+        offer.answer.status = otherwise
+        offer.failure = "\n".join(map(str, verdict.violations))
+        return offer
+    # The validator's cost, not the solver's: the bound must hold for the plan as published.
+    exports_mw = np.reshape(offer.answer.exports_mw, state.exports_mw.shape)
+    state = replace(state, cost=verdict.cost, exports_mw=exports_mw)
+    offer.answer.residual = round_up(state.residual())
+    offer.plan_json = plan.to_json()
+    return offer
 
 
 def kept(

@@ -1,36 +1,20 @@
-"""An area's side of a run: one solver call for each task."""
+"""An area's side of a run: one answer for each job, whatever goes wrong."""
 
 import traceback
-from dataclasses import replace
 from functools import cached_property
 
-import numpy as np
-
-from tieline.area.assemble import assemble_plan
-from tieline.area.build import build_problem
-from tieline.area.dive import SHORT_MW, Diver
 from tieline.area.inputs import AreaInputs
-from tieline.area.own.responder import OwnResponder
-from tieline.area.recommit import polish, recommit, recommit_exactly, to_release
-from tieline.area.replies import kept, round_up, solved
-from tieline.area.solver_choice import choose_solver
-from tieline.area.state import State
-from tieline.area.stretch import fractional
-from tieline.area.terms import TermsReader
-from tieline.area.validator import validate
-from tieline.arrays import Bools
-from tieline.solvers.problem import AreaProblem, InfeasibleAreaError, without_costs
-from tieline.solvers.relaxation import FREE, Relaxation, Solution
+from tieline.area.own.tasks import OwnTasks
+from tieline.area.pglib_tasks import PglibTasks
+from tieline.area.tasks import Tasks
+from tieline.solvers.problem import InfeasibleAreaError
 from tieline.study import InputError
-from tieline.v1.border_pb2 import Answer, Task
+from tieline.v1.border_pb2 import Answer
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
-
-# A large fleet searches thoroughly for a way to meet its targets only from this variation on.
-LARGE_FLEETS_PATIENCE = 4
 
 
 class Responder:
-    """Answers the tasks of one run. It keeps only warm starts: the State travels with each job."""
+    """Answers the jobs of one run. The first reads the files, so their faults are answers too."""
 
     def __init__(self, inputs: GetInputsResponse, solver: str = "default") -> None:
         self._message = inputs
@@ -39,15 +23,14 @@ class Responder:
     def answer(self, job: Job) -> FinishJobRequest:
         """Do the job. An error becomes a bare status; its text goes only to the gateway."""
         try:
-            reply = self._own.answer(job) if self._inputs.own else self._dispatch(job)
+            reply = self._tasks.do(job)
         except InputError as error:
             reply = _failure(Answer.STATUS_BAD_INPUT, str(error))
         except InfeasibleAreaError as error:
             reply = _failure(Answer.STATUS_INFEASIBLE, str(error))
         except Exception:  # an operator's own solver may raise anything
             reply = _failure(Answer.STATUS_SOLVER_FAILED, traceback.format_exc())
-            for warm in ("_solver", "_own"):  # its warm state may be what failed
-                vars(self).pop(warm, None)
+            vars(self).pop("_tasks", None)  # its warm state may be what failed
         reply.job = job.id
         return reply
 
@@ -56,132 +39,10 @@ class Responder:
         return AreaInputs.from_message(self._message, self._solver_name)
 
     @cached_property
-    def _problem(self) -> AreaProblem:
-        return build_problem(self._inputs)
-
-    @cached_property
-    def _terms(self) -> TermsReader:
-        return TermsReader.of(self._problem)
-
-    @cached_property
-    def _solver(self) -> Relaxation:
-        return choose_solver(self._solver_name)(self._problem)
-
-    @cached_property
-    def _base_on(self) -> Bools | None:
-        """The base version's commitment over the open periods. A unit that it lacks is off."""
-        if self._inputs.base is None:
-            return None
-        plans, on = self._inputs.base.thermal, State.fresh(self._problem).on
-        for row, unit in enumerate(self._problem.units):
-            if unit.name in plans:
-                on[row] = plans[unit.name].on[self._inputs.brief.from_period :]
-        return on
-
-    @cached_property
-    def _own(self) -> OwnResponder:
-        return OwnResponder(self._inputs)
-
-    def _dispatch(self, job: Job) -> FinishJobRequest:
-        state = State.from_bytes(job.state) if job.state else State.fresh(self._problem)
-        calls = {
-            Task.KIND_PRICE: self._price,
-            Task.KIND_BOUND: self._bound,
-            Task.KIND_REACH: self._reach,
-            Task.KIND_COMMIT: self._commit,
-            Task.KIND_SETTLE: self._settle,
-            Task.KIND_CONFIRM: self._confirm,
-            Task.KIND_KEEP: self._keep,
-        }
-        return calls[job.task.kind](job.task, state)
-
-    def _price(self, task: Task, state: State) -> FinishJobRequest:
-        state = replace(state, fixings=np.full_like(state.fixings, FREE))
-        return self._offer(task, state, self._solver.solve(self._terms.read(task), state.fixings))
-
-    def _bound(self, task: Task, state: State) -> FinishJobRequest:
-        state = self._bounded(task, state)
-        return solved(state, Answer(residual=round_up(state.residual())))
-
-    def _bounded(self, task: Task, state: State) -> State:
-        multipliers = self._terms.table(task.multipliers)
-        bound = self._solver.bound(multipliers, self._terms.shortfall_price(task))
-        return replace(state, bound=bound, bound_multipliers=multipliers)
-
-    def _reach(self, task: Task, state: State) -> FinishJobRequest:
-        direction = self._terms.table(task.multipliers)
-        # A MW of shortfall counts for more than any MW of export, so it is a last resort.
-        least = choose_solver(self._solver_name)(without_costs(self._problem)).bound(direction, 100)
-        excess_mw = least - float(np.vdot(direction, self._terms.table(task.targets_mw)))
-        return solved(state, Answer(excess_mw=excess_mw))
-
-    def _commit(self, task: Task, state: State) -> FinishJobRequest:
-        terms, guide = self._terms.read(task), None if task.variation else self._base_on
-        diver = Diver(self._solver, self._problem, terms, task.variation, guide)
-        fixings = np.full_like(state.fixings, FREE) if task.afresh else state.fixings
-        node = diver.advance(diver.solve(fixings), task.commit_share)
-        if task.polish and not diver.large:
-            node = polish(diver, node)
-        reply = self._offer(task, replace(state, fixings=node.fixings), node.solution)
-        if node.whole:
-            reply.answer.residual = round_up(self._after(task, state, node.solution).residual())
-        return reply
-
-    def _nearest_plan(self, task: Task, state: State) -> Solution:
-        terms = self._terms.pinned(task)
-        diver = Diver(self._solver, self._problem, terms, task.variation)
-        node = diver.solve(state.on.astype(np.int8))
-        if not (missed := diver.misses(node)).any():
-            return node.solution
-        released = to_release(missed, task.variation)
-        thorough = not diver.large or task.variation >= LARGE_FLEETS_PATIENCE
-        node = recommit(diver, node, released, thorough=thorough)
-        if node.short or (task.polish and thorough):
-            on = recommit_exactly(self._problem, terms, node.solution, released, task.variation)
-            return self._solver.solve(terms, on.astype(np.int8))
-        return node.solution
-
-    def _settle(self, task: Task, state: State) -> FinishJobRequest:
-        solution = self._solver.solve(self._terms.read(task), state.on.astype(np.int8))
-        return self._offer(task, state, solution)
-
-    def _confirm(self, task: Task, state: State) -> FinishJobRequest:
-        solution = self._nearest_plan(task, state)
-        plan = assemble_plan(self._inputs, self._problem, solution)
-        verdict = validate(self._inputs, plan)
-        reply = self._offer(task, state, solution)
-        if verdict.violations or verdict.cost is None:
-            reply.answer.status = Answer.STATUS_NOT_CONFIRMED
-            reply.failure = "\n".join(map(str, verdict.violations))
-        else:
-            # The validator's cost, not the solver's: the bound must hold for the plan as published.
-            confirmed = replace(state, cost=verdict.cost, exports_mw=solution.exports_mw)
-            reply.answer.residual = round_up(confirmed.residual())
-            reply.plan_json = plan.to_json()
-        return reply
-
-    def _keep(self, task: Task, state: State) -> FinishJobRequest:
-        if state.bound == -np.inf:
-            state = self._bounded(task, state)
-        targets_mw = self._terms.table(task.targets_mw)
-        return kept(self._inputs, task, state, targets_mw, self._message.base_plan_json)
-
-    def _offer(self, task: Task, state: State, solution: Solution) -> FinishJobRequest:
-        """Report a solution's exports and prices, and remember it."""
-        short = solution.shortfall_mw > SHORT_MW
-        answer = Answer(
-            exports_mw=solution.exports_mw.ravel().tolist(),
-            multipliers=self._terms.multipliers_for(task, solution).ravel().tolist(),
-            whole=not fractional(solution.on).any(),
-            short=short.tolist() if short.any() else [],
-        )
-        return solved(self._after(task, state, solution), answer)
-
-    def _after(self, task: Task, state: State, solution: Solution) -> State:
-        shortfall_cost = self._terms.shortfall_price(task) * float(solution.shortfall_mw.sum())
-        on = state.on if fractional(solution.on).any() else solution.on > 0.5
-        cost = solution.cost + shortfall_cost
-        return replace(state, on=on, cost=cost, exports_mw=solution.exports_mw)
+    def _tasks(self) -> Tasks:
+        if self._inputs.own:
+            return OwnTasks(self._inputs)
+        return PglibTasks(self._inputs, self._solver_name, self._message.base_plan_json)
 
 
 def _failure(status: Answer.Status.ValueType, text: str) -> FinishJobRequest:

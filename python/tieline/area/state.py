@@ -12,7 +12,6 @@ import numpy as np
 
 from tieline.area.paperwork import paperwork
 from tieline.arrays import Bools, Floats
-from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import FREE, Fixings
 
 
@@ -26,10 +25,6 @@ class State:
     exports_mw: Floats  # of the latest answer
     bound: float  # proven, on cost + sum(bound_multipliers * exports)
     bound_multipliers: Floats
-
-    @classmethod
-    def fresh(cls, problem: AreaProblem) -> Self:
-        return cls.blank(len(problem.units), len(problem.ties), problem.periods)
 
     @classmethod
     def blank(cls, units: int, ties: int, periods: int) -> Self:

@@ -163,9 +163,8 @@ class Conformance:
         self._solve(self._terms(_BUYING), self._commitment(_BUYING))
         used = self._solve(self._terms(3.0))
         fresh = OwnModel(self._inputs).solve(self._terms(3.0), self._model.nothing_fixed())
-        if (apart := abs(used.objective - fresh.objective)) > used.gap + fresh.gap + self._noise(
-            used
-        ):
+        apart = abs(used.objective - fresh.objective)
+        if apart > used.gap + fresh.gap + self._noise(used):
             yield (
                 f"Its optimum differs by {apart:,.2f} from a new solver's for the same request. "
                 "Something of an earlier one, such as its fixings, is still in the model."
@@ -180,9 +179,8 @@ class Conformance:
             due = amount_due(charges_for(self._model.ties, call.terms), by_tie)
             savings = call.answer.objective - due - [answer.cost for answer in answers]
             for other, saving in zip(answers, savings, strict=True):
-                if call.admits(other) and saving > call.answer.gap + self._noise(
-                    call.answer, other
-                ):
+                allowed = call.answer.gap + self._noise(call.answer, other)
+                if call.admits(other) and saving > allowed:
                     yield (
                         f"Its gap is false: it claimed {call.answer.gap:,.2f} for a solution that "
                         f"another of its own beats by {saving:,.2f}. No gap_bound could be trusted."

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from tieline.adapter import Request
-from tieline.area.assemble import DECIMALS
+from tieline.area.assemble import join_flows, join_series
 from tieline.area.build import tie_end
 from tieline.area.inputs import AreaInputs
 from tieline.area.own.charges import amount_due, breaches, charges_for
@@ -70,10 +70,8 @@ class OwnModel:
             raise FaultySolutionError("cost and gap must be finite, and gap not negative")
         exports_mw = self._table("exports_mw", solution.exports_mw, ties)
         series = self._table("plan", solution.plan, list(solution.plan))
-        by_tie, on = (
-            dict(zip(ties, exports_mw, strict=True)),
-            self._table("plan", solution.plan, decisions),
-        )
+        on = self._table("plan", solution.plan, decisions)
+        by_tie = dict(zip(ties, exports_mw, strict=True))
         for breach in breaches(charges, by_tie):
             raise FaultySolutionError(f"{breach}, so not every charge is obeyed")
         self._check_decisions(on, fixings, whole=whole)
@@ -88,25 +86,17 @@ class OwnModel:
 
     def plan(self, answer: OwnAnswer) -> Plan:
         """Join the base plan's past, bit for bit, to an answer."""
-        name, brief, past = self.inputs.name, self.inputs.brief, self.inputs.past
-        flows_mw = {
-            tie.name: exports_mw if tie.from_area == name else -exports_mw
-            for tie, exports_mw in zip(brief.ties, answer.exports_mw, strict=True)
-        }
+        inputs = self.inputs
         series = answer.plan | dict(zip(self.solver.decisions, answer.on.round(), strict=True))
-        flows_mw, series = self._join(past.flows_mw, flows_mw), self._join(past.series, series)
-        return Plan(name, flows_mw, {}, {}, series, start_of(brief), self.inputs.initial)
-
-    def _join(self, before: Mapping[str, Floats], after: dict[str, Floats]) -> dict[str, Floats]:
-        """What only one of the two has is zero in the other."""
-        start = self.inputs.brief.from_period
-        retired = [name for name, series in before.items() if series[:start].any()]
-        joined = {name: np.zeros(start + self.periods) for name in (*after, *retired)}
-        for name in joined.keys() & before.keys():
-            joined[name][:start] = before[name][:start]
-        for name, series in after.items():
-            joined[name][start:] = series.round(DECIMALS) + 0.0
-        return joined
+        return Plan(
+            area=inputs.name,
+            flows_mw=join_flows(inputs, answer.exports_mw),
+            thermal={},
+            renewable_mw={},
+            series=join_series(inputs.brief, inputs.past.series, series),
+            start=start_of(inputs.brief),
+            initial=inputs.initial,
+        )
 
     def _check_decisions(self, on: Floats, fixings: Fixings, *, whole: bool) -> None:
         for rule, allowed in {

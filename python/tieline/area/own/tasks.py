@@ -13,38 +13,28 @@ from tieline.area.dive import SHORT_MW
 from tieline.area.inputs import AreaInputs
 from tieline.area.own.model import NoSolutionError, OwnAnswer, OwnModel
 from tieline.area.recommit import to_release
-from tieline.area.replies import kept, round_up, solved
+from tieline.area.replies import confirmed, kept, round_up, solved
 from tieline.area.state import State
 from tieline.area.stretch import fractional
-from tieline.area.validator import validate
+from tieline.area.tasks import Tasks
 from tieline.arrays import Floats
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import FREE, Fixings, Terms, prices_only
 from tieline.v1.border_pb2 import Answer, Task
-from tieline.v1.worker_pb2 import FinishJobRequest, Job
+from tieline.v1.worker_pb2 import FinishJobRequest
 
 
-class OwnResponder:
-    """Answers the tasks of one run for an area that brings its own solver."""
+class OwnTasks(Tasks):
+    """The solver decides the commitments itself, with its own branch and bound."""
 
     def __init__(self, inputs: AreaInputs) -> None:
         self._inputs = inputs
         self._model = OwnModel(inputs)
         self._terms = self._model.terms
 
-    def answer(self, job: Job) -> FinishJobRequest:
-        shape = len(self._model.solver.decisions), len(self._model.ties), self._model.periods
-        state = State.from_bytes(job.state) if job.state else State.blank(*shape)
-        calls = {
-            Task.KIND_PRICE: self._price,
-            Task.KIND_BOUND: self._bound,
-            Task.KIND_REACH: self._reach,
-            Task.KIND_COMMIT: self._commit,
-            Task.KIND_SETTLE: self._settle,
-            Task.KIND_CONFIRM: self._confirm,
-            Task.KIND_KEEP: self._keep,
-        }
-        return calls[job.task.kind](job.task, state)
+    def _blank_state(self) -> State:
+        model = self._model
+        return State.blank(len(model.solver.decisions), len(model.ties), model.periods)
 
     def _price(self, task: Task, state: State) -> FinishJobRequest:
         terms, state = self._terms.read(task), replace(state, fixings=self._model.nothing_fixed())
@@ -128,17 +118,9 @@ class OwnResponder:
     def _confirm(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.pinned(task)
         answer = self._nearest_plan(task, terms, state)
-        plan, reply = self._model.plan(answer), self._offer(terms, state, answer)
-        verdict = validate(self._inputs, plan)
-        if verdict.violations or verdict.cost is None:
-            # The solver called it feasible, so other targets would not help.
-            reply.answer.status = Answer.STATUS_SOLVER_FAILED
-            reply.failure = "\n".join(map(str, verdict.violations))
-        else:
-            confirmed = replace(state, cost=verdict.cost, exports_mw=answer.exports_mw)
-            reply.answer.residual = round_up(confirmed.residual())
-            reply.plan_json = plan.to_json()
-        return reply
+        plan, offer = self._model.plan(answer), self._offer(terms, state, answer)
+        # The solver called it feasible, so if it is not, other targets would not help.
+        return confirmed(self._inputs, plan, state, offer, Answer.STATUS_SOLVER_FAILED)
 
     def _keep(self, task: Task, state: State) -> FinishJobRequest:
         if state.bound == -np.inf:
