@@ -184,6 +184,20 @@ def test_a_pre_empted_call_loses_nothing(rig: Rig) -> None:
     assert gateway.inputs_read == ["w", "run"]
 
 
+def test_a_floor_does_not_pass_while_its_call_is_pre_empted(rig: Rig) -> None:
+    gateway = rig.gateway
+    gateway.give("warm", "w", background=True)
+    gateway.finished.get(timeout=PATIENCE_S)
+    started = time.monotonic()
+    gateway.unwanted.add("what-if")
+    gateway.give("what-if", "w", background=True)
+    gateway.do("urgent", keep="w")
+    gateway.unwanted.clear()
+    gateway.give("what-if", "w", background=True)
+    gateway.finished.get(timeout=PATIENCE_S)
+    assert time.monotonic() - started >= 2 * FLOOR_S
+
+
 def test_a_background_solver_is_paused_while_beacons_take_half_the_machine(
     rig: Rig, tmp_path: Path
 ) -> None:

@@ -3,10 +3,9 @@
 import logging
 import signal
 import threading
-import time
 from collections.abc import Collection
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import chain, repeat
 
 from tieline.v1 import worker_pb2 as pb
@@ -31,7 +30,7 @@ class Call:
     job: pb.Job
     solved: Future[Solved]
     abandoned: threading.Event
-    started: float = field(default_factory=time.monotonic)
+    served_s: float = 0.0  # before it was last pre-empted
 
 
 class Lane:

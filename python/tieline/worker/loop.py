@@ -85,7 +85,8 @@ class Worker:
         with Lease(self._gateway, job.id, RECALLABLE_AFTER_S[lane.priority]) as lease:
             either: list[Future[Any]] = [call.solved, lease.lost]
             wait(either, return_when=FIRST_COMPLETED)
-            padding_s = max(0.0, call.started + self._config.solve_floor_s - time.monotonic())
+            served_s = call.served_s + time.monotonic() - started
+            padding_s = max(0.0, self._config.solve_floor_s - served_s)
             if not wait([lease.lost], padding_s).done:
                 lane.abandon()  # The same job again is meant to be solved again.
                 result, solving_s = call.solved.result()
@@ -93,7 +94,9 @@ class Worker:
                 result.job = job.id
                 self._gateway.call(lambda stub: stub.FinishJob, result, PATIENCE_S)
                 fate = "done"
-        _report(job, fate, time.monotonic() - started, solving_s)
+        took_s = time.monotonic() - started
+        call.served_s += took_s
+        _report(job, fate, took_s, solving_s)
 
     def _share_machine(self) -> NoReturn:
         """Pauses our background solver while the other works, and else gives it what is spare."""
