@@ -35,7 +35,7 @@ would break "earlier periods stay exactly as they were".
 | 3755 | The newcomer took part in the first run and so thought itself a founder. The coordinator was restored to before that, and committed without it. It answered 0 after 1 had been seen. | An area that is asked to help a restore, and has no version, stops counting itself a founder. |
 
 The founder's shortcut behind the last one exists only because an older story, rightly, has an area answer alone
-at version 0 after a what-if. I had first dropped that ability as unavoidable.
+at version 0 after a what-if. We had first dropped that ability as unavoidable.
 
 Two failures were the new test's own: it gave up loading the area's file at the first store error, and it audited
 the newcomer in the middle of an outage that it had injected itself, since no run had to wait for that area.

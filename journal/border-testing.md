@@ -118,7 +118,7 @@ Many mutated messages are not valid protobuf and are skipped; they are counted h
 The first run of `FuzzAnswers` made only 744 inputs in 50 s, because Go spends up to a
 minute shrinking each input that reaches new code. `make fuzz` limits that.
 
-A wrong guess: I expected the marginal price always to be in the coordinator's files.
+A wrong guess: we expected the marginal price always to be in the coordinator's files.
 Checkpoints are 250 ms apart and these runs can be shorter, so it only usually is. The
 proof that the search can read the store now uses a tie's limit.
 

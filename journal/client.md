@@ -78,7 +78,7 @@ checker gave for the whole result too. The incomes summed to zero, and every are
 We looked for something that we had not written to hold it against. `entsoe-apy` has bindings
 generated from ENTSO-E's schemas, and a system operator's public repository has the schema itself.
 
-I assumed that bindings which parse a document have validated it. Of seven planted mistakes they took
+We assumed that bindings which parse a document have validated it. Of seven planted mistakes they took
 four: a revision of 1234, seconds in an interval, a 17-character party and position 0. They record the
 schema's facets and enforce none, so the test now walks those itself. The schema accepted the
 documents at the first try. It is not ours to ship, so that test runs only when it is given a copy.
@@ -86,7 +86,7 @@ documents at the first try. It is not ours to ship, so that test runs only when 
 
 The schema decided two things. A revision number has three digits, and we make 96 versions a day, so
 the version goes in the document's `mRID`. An area's name may have 200 bytes and a party's code 16, so
-placeholders are shortened with a digest. I considered making them well-formed EICs, and decided that
+placeholders are shortened with a digest. We considered making them well-formed EICs, and decided that
 a placeholder had better not look real.
 
 ## Found by looking

@@ -1,7 +1,7 @@
 # Fault testing from outside
 
 The simulator drives the protocols, but not etcd, the disks, the connections or the workers. So a
-second check runs real processes. It was written from the brief, the documents and the API alone, so
+second check runs real processes. It was written from the promises, the documents and the API alone, so
 that it would not share the implementation's assumptions: [tests/faults](../tests/faults/README.md).
 
 ## Decisions

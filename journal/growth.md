@@ -21,7 +21,7 @@ torus, which fills in more than a real map does.
 | **Sparse active set, mismatch once a round (bf785af)** | 0.9 | 1.2 | 4.0 | 10 | 30 |
 
 **The wrong guess.** The floor under the split weight bounds the condition number at about 600, so an
-iterative method is linear in theory, and relaxation is twenty lines. I expected 200 sweeps. It took
+iterative method is linear in theory, and relaxation is twenty lines. We expected 200 sweeps. It took
 2,600 to 4,700, more with every increase in over-relaxation from 1.5 to 1.8, and at its limit of 5,000
 it still failed the optimality test when weights lay far apart. Flows round a loop are held only by
 the small split weights, and one tie at a time can hardly move them.

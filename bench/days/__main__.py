@@ -44,7 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--fault-every", type=int, default=4, help="runs; 0 for no faults")
     parser.add_argument("--central", type=int, default=0, help="price so many runs centrally")
-    parser.add_argument("--referee", type=Path, help="a second checker, run as PATH STUDY RESULT")
+    parser.add_argument("--checker", type=Path, help="a second checker, run as PATH STUDY RESULT")
     parser.add_argument("--keep", type=Path, help="keep the cluster and each miss in a new folder")
     return parser.parse_args()
 
@@ -104,7 +104,7 @@ def operate(arguments: argparse.Namespace, scratch: Path) -> tuple[Record, Actor
         Coordinator(cluster.endpoint()) as coordinator,
     ):
         actors = Actors(world, cluster, arguments.slot)
-        judge = Judge(world, cluster.access(), scratch, arguments.referee)
+        judge = Judge(world, cluster.access(), scratch, arguments.checker)
         observer = Observer(actors, coordinator, judge, scratch)
         observer.judge(coordinator.follow(coordinator.submit(timedelta(minutes=15))))
         coordinator.set_timetable(timetable_of(slot))

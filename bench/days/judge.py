@@ -41,8 +41,8 @@ def spliced(before: Any, kept: int, after: Any) -> Any:
 class Judge:
     """Remembers the recent versions' stories, and lists all that is wrong with an answer."""
 
-    def __init__(self, world: World, access: Access, scratch: Path, referee: Path | None) -> None:
-        self._world, self._access, self._scratch, self._referee = world, access, scratch, referee
+    def __init__(self, world: World, access: Access, scratch: Path, checker: Path | None) -> None:
+        self._world, self._access, self._scratch, self._checker = world, access, scratch, checker
         self._stories: dict[int, Story] = {}
 
     def check(self, run: Run) -> tuple[list[str], dict[str, GetInputsResponse]]:
@@ -97,10 +97,10 @@ class Judge:
             write_json(study / f"areas/{area}.json", file)
         result = Result(None, story.flows, {a: encoded(plan) for a, plan in story.plans.items()})
         faults = [str(violation) for violation in audit(load_study(study), result).violations]
-        if self._referee:
+        if self._checker:
             write_result(folder, result)
-            done = subprocess.run([self._referee, study, folder], capture_output=True, text=True)
-            faults += [f"the referee: {done.stdout}{done.stderr}"] if done.returncode else []
+            done = subprocess.run([self._checker, study, folder], capture_output=True, text=True)
+            faults += [f"the second checker: {done.stdout}{done.stderr}"] if done.returncode else []
         return faults
 
     def _ignored_outages(self, run: Run, file: Document, plan: Document) -> list[str]:

@@ -20,7 +20,7 @@ import (
 	"tieline/internal/store"
 )
 
-// The brief's five promises, and those that the design adds.
+// The five promises of docs/guarantees.md, and those that the protocols add.
 const (
 	allOrNone     = "a version commits for all areas or none, and survives"
 	consistent    = "every version is consistent and confirmed"

@@ -14,7 +14,7 @@ import (
 	"tieline/internal/store"
 )
 
-// The brief: "an area replica dies after sending its flows but before persisting its multipliers".
+// An area's replica dies after sending its flows, but before it has stored its multipliers.
 // An area has no multipliers to lose, and its state was stored before its flows left.
 func TestAReplicaDiesAfterSendingItsFlows(t *testing.T) {
 	s := newStory(t, 10)
@@ -39,7 +39,7 @@ func TestAReplicaDiesAfterSendingItsFlows(t *testing.T) {
 	s.wantSolves(s.south, 11) // Ten rounds and the confirmation: none twice.
 }
 
-// The brief: "a paused coordinator wakes up and issues round 87 twice".
+// A paused leader wakes up after it has been replaced, and issues a round for the second time.
 func TestAPausedCoordinatorWakesAndIssuesRound87Again(t *testing.T) {
 	s := newStory(t, 300)
 	run := s.submit(dayAhead(time.Minute))

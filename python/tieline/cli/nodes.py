@@ -22,7 +22,7 @@ def up(
         Option(metavar="[AREA=]SECONDS", help="Make every solver call take at least this long."),
     ] = None,
     solver: Annotated[
-        str, Option(metavar="NAME", help="columns, plain or MODULE:CLASS.")
+        str, Option(metavar="NAME", help="default, columns, plain or MODULE:CLASS.")
     ] = "default",
     as_json: options.Json = False,
 ) -> None:
