@@ -58,7 +58,7 @@ worked: other flows under a fresh digest, a version with no key and so no check,
 version that never was, a true one made void, a tie with other ends. A claim to have
 version 2^64 - 1 made it add 32 void versions a term, without end.
 
-My first run showed only 6, because the liar's name sorted after an honest area's.
+Our first run showed only 6, because the liar's name sorted after an honest area's.
 
 | Option | Verdict |
 |---|---|

@@ -36,7 +36,7 @@ checks which modules a start imports, which unlike a time cannot fail by chance.
 | A background job in the gateway's pool | A new kind of job, with storage and failover of its own, for figures that nobody may read. |
 | The reader's process, on request | Kept. The daemon never sees a cost. The reader waits those seconds. |
 
-My first idea was to price the plan by the gateway's current file. Forecasts change every quarter of
+Our first idea was to price the plan by the gateway's current file. Forecasts change every quarter of
 an hour, so that would compare one forecast's plan with another's cost of going alone, and say nothing
 of it. A run already has its own copy of the files. The write that installs a version now moves that
 copy, about 100 kB for 800 units, and the last 200 are kept. From the decision to reading the version

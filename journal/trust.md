@@ -30,7 +30,7 @@ trusted at the coordinator until a person there admits the new card. The command
 
 ## etcd's own connections
 
-My first guess was that checking the peer *port* was enough, since we own its listener. It is not: a member
+Our first guess was that checking the peer *port* was enough, since we own its listener. It is not: a member
 *dials* its peers and raft's messages come back on that stream. etcd builds those diallers from a
 `TLSInfo`, which reads the authorities once, checks its CRL only when listening, and has no callback.
 
