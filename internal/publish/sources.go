@@ -32,9 +32,12 @@ func (s *sources) of(run string) []store.Query {
 	return []store.Query{store.One(InputsKey(run), &s.inputs), store.One(briefKey(run), &s.brief)}
 }
 
-// record returns nil if the area has lost them in a restore, or had no part in the run.
+// mostSourcesBytes leaves room for the plan in the one write that installs both, which must not fail.
+const mostSourcesBytes = store.MaxChangeBytes * 3 / 8
+
+// record returns nil if the area has lost them in a restore, had no part in the run, or cannot keep so much.
 func (s *sources) record() []byte {
-	if s.inputs == nil || s.brief == nil {
+	if s.inputs == nil || s.brief == nil || len(s.inputs.AreaGzip)+len(s.inputs.PatchGzip) > mostSourcesBytes {
 		return nil
 	}
 	s.inputs.Brief = s.brief
@@ -57,7 +60,7 @@ func (a Area) Sources(ctx context.Context, number uint64, whatIfRun string) (inp
 		key = whatIfSourcesPrefix + whatIfRun
 	}
 	if err = store.Read(ctx, a.Store, store.One(key, &inputs)); err == nil && inputs == nil {
-		err = fmt.Errorf("the files behind this plan (those of the last %d are kept): %w", RunsKept, ErrNotFound)
+		err = fmt.Errorf("the files behind this plan (those of the last %d are kept, unless they are very large): %w", RunsKept, ErrNotFound)
 	}
 	return inputs, err
 }
