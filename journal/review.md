@@ -74,3 +74,38 @@ without a gap, and every replica then gave the latest version.
 Once each, on groups of three: the coordinator, a gateway, and both together restored from old backups;
 every process, and then every gateway, paused for 25 s past a run's deadline; and every replica killed under
 twelve what-ifs. The numbers ran on, neither late run published, and the what-ifs all ended as evaluated.
+
+## A second review: daily operation, the pool and the parties
+
+Another reader who had written none of it went through all that changed after 3f7c263. Each test named
+here failed before its fix.
+
+| Defect | How it showed | Fix | Test |
+|---|---|---|---|
+| A publishing run with no whole schedule to find held an area's only worker until its deadline | On a cluster, a feasible run submitted 3 s after it got 10 rounds in 38 s, and was refused. It now commits in 19 s. | After 300 rounds a run goes behind the others (8e42b1e) | `TestAPublishingRunThatNeverConvergesDoesNotStarveTheNext` |
+| A roll from period 0 was refused while a must-run unit rested after an outage | 28 of 600 random chains of rolls and outages ended in "no schedule at any flows", and now none does | Carried initial conditions excuse it, as a kept past does (b78a95b) | `test_a_must_run_unit_that_cannot_run_does_not_stop_a_roll` |
+| A `solver` key in a file or a patch made a worker import any installed module | A planted module ran | A worker takes only its own `solver`, and `pypsa` (1a2c16e) | `test_no_loaded_file_makes_a_worker_import_a_module` |
+| The monitoring ports took any number of connections from anybody | Each held a file of the node's | 32 at a replica, 16 at a worker (ad19e5e) | `test_strangers_cannot_use_up_a_nodes_files` |
+| Replicas whose trust files differed by a newline overwrote each other's in the store | Each write prompts the others to write again | They compare what is signed (6263586) | `TestMembersDoNotFightOverATrustFilesLayout` |
+| Go read `"Trust"` as `"trust"`, and Python did not | A replica allowed a file in which the part that workers read was unsigned | The envelope's keys are exact (6263586) | `TestASignatureCoversThePartThatOthersRead` |
+| A version's plan and its sources could exceed one write | With a file and a patch near their limit, the area could never install it | Sources over 6 MiB are not kept | `TestTheLargestFilesAndPlanCanBeInstalled` |
+| A pre-empted call's `--solve-floor` ran on | Two calls of 0.3 s took one worker 0.33 s, which flatters what-ifs in a benchmark | Only the time served counts (720ab83) | `test_a_floor_does_not_pass_while_its_call_is_pre_empted` |
+
+Why 300 rounds, and not the what-ifs' 150? With a slow area an honest run can need more than 150, and
+putting it back then would lose a run that earliest-deadline-first saves. The price is that at 2 s a
+round, a hopeless run still takes 600 s from the next. A second worker avoids that.
+
+### Shown, and left
+
+823 rehearsals of random studies, with 1 to 5 areas of 0 to 14 lumpy units, were held against a central
+search. No plan was invalid and no `gap_bound` false. But:
+
+- **With one area at 40 s a call and the rest at 2 s, 7 of 61 feasible day-ahead runs were refused** at 900 s.
+  In the five that were traced, pricing took 17 or more of the slow area's 22 calls. Without a slow area none was refused,
+  and twelve generated studies of 8 to 25 units an area needed 5 to 7 calls.
+- 123 of the 816 schedules cost over 0.5% more than the central one. Among so few units one commitment is that much.
+- A solver process that is frozen, while its worker lives, looks like a long call. An area with one worker waits
+  until the deadline, and with two for up to 10 s.
+
+The command-line contract held on real clusters: exit statuses, keys, `--node`, emptied and swapped disks, killed and
+paused workers, unchanged pglib-uc files, one period, one area, and odd names.
