@@ -125,7 +125,7 @@ class _Stage:
                 )
         agreement = standing["Agreement"] or {}
         return Rehearsal(
-            result=self._result(agreement) if agreement else None,
+            result=self._result(study, agreement) if agreement else None,
             reason=None if agreement else (standing["Failure"] or {"Reason": "deadline"})["Reason"],
             gap_bound=agreement.get("GapBound"),
             warm_start=agreement.get("WarmStart"),
@@ -180,10 +180,10 @@ class _Stage:
         answer = _encode(self._states[state].answer.SerializeToString())
         return {"Area": area, "Round": number, "Answer": answer}
 
-    def _result(self, agreement: dict[str, Any]) -> Result:
+    def _result(self, study: Study, agreement: dict[str, Any]) -> Result:
         flows_mw = {flow["tie"]: flow["mw"] for flow in agreement["Flows"] or []}
         plans = {area: self._states[state].plan_json for area, state in agreement["States"].items()}
-        return Result(None, flows_mw, plans)
+        return Result(None, flows_mw, plans, study.grid.start)
 
 
 def _encode(data: bytes) -> str:

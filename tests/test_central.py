@@ -115,3 +115,15 @@ def test_the_validator_agrees_on_a_generated_study(
 
     problems = {name: study_problem(study, name) for name in study.areas}
     assert relax_by_area(problems, 60).bound == pytest.approx(relax_central(study).bound, rel=1e-2)
+
+
+def test_the_result_of_a_study_with_times_passes_its_own_check(tmp_path: Path) -> None:
+    """The forecast begins an hour before the horizon, so a result without a time fits nothing."""
+    forecast = {"start": "2030-01-01T00:00Z", "time_periods": 3}
+    write_json(tmp_path / "areas/a.json", area([10, 20, 30], unit_document(0, 100, 10), **forecast))
+    grid = {"start": "2030-01-01T01:00Z", "periods": 2, "areas": ["a"], "ties": {}}
+    write_json(tmp_path / "grid.json", grid)
+    result = solve_central(study := load_study(tmp_path)).result
+    assert result is not None
+    found = audit(study, result)
+    assert (found.valid, found.cost) == (True, pytest.approx((20 + 30) * 10))

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from tieline.area.audit import Audit, audit
-from tieline.study import Result, Study, load_study
+from tieline.study import InputError, Result, Study, load_study
 
 from tests.catalogue import TINY
 
@@ -56,3 +56,10 @@ def test_an_intraday_result_keeps_the_past(study: Study) -> None:
     for result in (moved, importing(0.1)):
         assert audit(study, result, 1, WITNESS).valid
         assert rules(audit(study, result, 2, WITNESS)) == {"past"}
+
+
+def test_a_base_may_lack_an_area_only_if_no_past_is_kept(study: Study) -> None:
+    before_the_south = replace(WITNESS, plan_json={"north": WITNESS.plan_json["north"]})
+    assert audit(study, WITNESS, 0, before_the_south).valid
+    with pytest.raises(InputError, match=r"dispatch/south\.json: is missing from the base"):
+        audit(study, WITNESS, 1, before_the_south)

@@ -49,7 +49,7 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
         rule = "missing" if area in study.areas else "unknown"
         findings.violations.append(Violation(rule, area, None, f"its plan is {rule}"))
     for area in (area for area in study.areas if area in result.plan_json):
-        before = Plan.from_json(area, periods, base.plan_json[area]) if base else None
+        before = _base_plan(base, area, periods, from_period) if base else None
         inputs = AreaInputs.from_study(study, area, from_period, before)
         try:
             plan = Plan.from_json(area, periods, result.plan_json[area])
@@ -67,6 +67,15 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
     mismatch_mw, unsent_mw = _check_agreement(findings, study, schedule, plans)
     phantom_mwh = (phantom_mw + unsent_mw) * study.grid.period_minutes / 60
     return Audit(tuple(findings.violations), costs, mismatch_mw, phantom_mwh)
+
+
+def _base_plan(base: Result, area: str, periods: int, from_period: int) -> Plan | None:
+    """A new area has none. It joins with a run from period 0, which keeps no past."""
+    if area in base.plan_json:
+        return Plan.from_json(area, periods, base.plan_json[area])
+    if from_period > 0:
+        raise InputError(f"dispatch/{area}.json", "", "is missing from the base version")
+    return None
 
 
 def _check_schedule(

@@ -8,7 +8,7 @@ from enum import StrEnum
 import numpy as np
 
 from tieline.area.assemble import assemble_plan
-from tieline.area.build import build_problem
+from tieline.area.build import study_problem
 from tieline.area.inputs import AreaInputs
 from tieline.area.plan import Plan
 from tieline.arrays import Bools, Floats
@@ -157,7 +157,7 @@ def _why_infeasible(model: JointModel, time_limit_s: float) -> Outcome:
 
 
 def _problems(study: Study) -> dict[str, AreaProblem]:
-    return {area: build_problem(AreaInputs.from_study(study, area)) for area in study.areas}
+    return {area: study_problem(study, area) for area in study.areas}
 
 
 def _commitment_of(result: Result, problems: dict[str, AreaProblem]) -> Bools:
@@ -180,4 +180,5 @@ def _result(study: Study, problems: dict[str, AreaProblem], solution: JointSolut
         for area, problem in problems.items()
     }
     flows_mw = {name: plans[tie.from_area].flows_mw[name] for name, tie in study.grid.ties.items()}
-    return Result(None, flows_mw, {area: plan.to_json() for area, plan in plans.items()})
+    plan_json = {area: plan.to_json() for area, plan in plans.items()}
+    return Result(None, flows_mw, plan_json, study.grid.start)
