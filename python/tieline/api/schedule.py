@@ -106,10 +106,8 @@ class Schedule:
     @property
     def net_exports(self) -> DataFrame:
         """MW by area."""
-        flows, exports = (
-            self.flows,
-            self.table({a: [0.0] * self.periods for a in self.areas}, "area"),
-        )
+        flows = self.flows
+        exports = self.table({area: [0.0] * self.periods for area in self.areas}, "area")
         for name, tie in self.ties.items():
             for area, sign in ((tie.from_area, 1), (tie.to_area, -1)):
                 if area in exports:

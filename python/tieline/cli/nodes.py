@@ -75,8 +75,8 @@ def load(
         cluster = Cluster.open(folder)
         if study and str(study.resolve()) != cluster.settings.study:
             raise BadRequestError(f"{study}: this cluster's study is {cluster.settings.study}")
-        if revision := loading.changed_study(cluster):
-            loading.load_revision(cluster, revision)
+        if checked := loading.changed_study(cluster):
+            loading.load_checked(cluster, checked)
         loading.load_scenarios(cluster)
         study, parts = Path(cluster.settings.study), ["grid", *cluster.areas]
     elif study:

@@ -1,4 +1,4 @@
-"""Tieline's Python API: the coordinator and the gateways, through any failover.
+"""Calls to the coordinator and the gateways, through any failover. `tieline.api` builds on them.
 
 with Coordinator(endpoint) as coordinator:
     run = coordinator.follow(coordinator.submit(timedelta(minutes=15)))

@@ -76,12 +76,12 @@ def _found_areas(cluster: Cluster, areas: list[str], solvers: dict[str, str]) ->
         coordination.admit(party.card)
     for party in parties.values():
         party.admit(coordination.card)
+
+    def enrol(area: str) -> None:
+        _enrol(cluster, parties[area], area, solvers.get(area, ""))
+
     with ThreadPoolExecutor() as pool:
-        list(
-            pool.map(
-                lambda area: _enrol(cluster, parties[area], area, solvers.get(area, "")), areas
-            )
-        )
+        list(pool.map(enrol, areas))
 
 
 def _found_party(cluster: Cluster, area: str | None) -> Party:

@@ -27,26 +27,26 @@ STARTS = 3
 
 def up(folder: Path, settings: Settings) -> Cluster:
     """Founds the cluster or starts its nodes that are down, and returns when it can take a run."""
-    is_new = not (folder / "settings.json").exists()
+    is_new = not Cluster.is_in(folder)
     # Bad input must be found before anything is made.
-    revision = _checked_study(settings) if is_new else None
+    checked = _checked_study(settings) if is_new else None
     folder.mkdir(parents=True, exist_ok=True)
     with files.locked(folder / ".nodes.lock"):
-        if revision and not (folder / "settings.json").exists():
+        if checked and not Cluster.is_in(folder):
             from tieline.cluster.founding import found  # slow to import
 
-            cluster = found(folder, settings, revision.study.grid.areas, revision.study.own_solvers)
+            cluster = found(folder, settings, checked.study.grid.areas, checked.study.own_solvers)
         else:
             cluster = _reopen(folder, settings)
-            revision = loading.changed_study(cluster)
-            if revision and (added := revision.areas_new_to(cluster)):
+            checked = loading.changed_study(cluster)
+            if checked and (added := checked.areas_new_to(cluster)):
                 from tieline.cluster.founding import extend
 
-                cluster = extend(cluster, added, revision.study.own_solvers)
+                cluster = extend(cluster, added, checked.study.own_solvers)
         launch = _Launch(cluster)
-        if revision:
+        if checked:
             launch.wait_out(Survey.leaderless)
-            loading.load_revision(cluster, revision)
+            loading.load_checked(cluster, checked)
         if launch.wait_out(Survey.obstacles):
             loading.load_scenarios(cluster)
     return cluster
@@ -64,16 +64,16 @@ def running(folder: Path, settings: Settings) -> Iterator[Cluster]:
     try:
         yield up(folder, settings)
     finally:
-        if (folder / "settings.json").exists():
+        if Cluster.is_in(folder):
             down(Cluster.open(folder))
 
 
-def _checked_study(settings: Settings) -> loading.Revision:
+def _checked_study(settings: Settings) -> loading.CheckedStudy:
     _check_solver(settings.solver)
-    revision = loading.Revision.read(Path(settings.study))
-    for area in settings.solve_floor_s.keys() - {"", *revision.study.grid.areas}:
+    checked = loading.CheckedStudy.read(Path(settings.study))
+    for area in settings.solve_floor_s.keys() - {"", *checked.study.grid.areas}:
         raise BadRequestError(f"--solve-floor: {area!r} is not among the areas of grid.json")
-    return revision
+    return checked
 
 
 def _check_solver(name: str) -> None:

@@ -43,14 +43,14 @@ class _Loaded:
 
 
 @dataclass(frozen=True)
-class Revision:
-    """A checked study, and the digest that its files had just before they were read."""
+class CheckedStudy:
+    """A study, and the digest that its files had just before they were read."""
 
     digest: str
     study: Study
 
     @classmethod
-    def read(cls, folder: Path, scenario: str | None = None) -> Revision:
+    def read(cls, folder: Path, scenario: str | None = None) -> CheckedStudy:
         from tieline.study import load_study
 
         return cls(_digest(folder, scenario), load_study(folder, scenario))
@@ -59,33 +59,33 @@ class Revision:
         return [area for area in self.study.grid.areas if area not in cluster.areas]
 
 
-def changed_study(cluster: Cluster) -> Revision | None:
+def changed_study(cluster: Cluster) -> CheckedStudy | None:
     """The study, unless it is loaded and its files are unchanged or gone."""
     folder, loaded = Path(cluster.settings.study), _Loaded.read(cluster)
     if loaded.study and (not (folder / "grid.json").exists() or _digest(folder) == loaded.study):
         return None
-    revision = Revision.read(folder)
-    for area in set(cluster.areas) - set(revision.study.grid.areas):
+    checked = CheckedStudy.read(folder)
+    for area in set(cluster.areas) - set(checked.study.grid.areas):
         raise BadRequestError(f"{folder / 'grid.json'}: areas: lacks this cluster's {area}")
-    return revision
+    return checked
 
 
-def load_revision(cluster: Cluster, revision: Revision) -> None:
+def load_checked(cluster: Cluster, checked: CheckedStudy) -> None:
     """Loads the study's own files. Each scenario is then due to be loaded again."""
-    for area in revision.areas_new_to(cluster):
+    for area in checked.areas_new_to(cluster):
         raise BadRequestError(f"grid.json: areas: {area} is new: run `tieline up` to start it")
-    ties = list(revision.study.grid.ties)
+    ties = list(checked.study.grid.ties)
     with files.locked(cluster.folder / ".load.lock"):
         # The grid goes first, because the coordinator may refuse it. But no run may meet a new tie
         # before the areas at its ends know of it.
         loaded = _Loaded.read(cluster)
         if areas_first := loaded.study and not set(ties) <= set(loaded.ties):
-            _load_areas(cluster, revision.study.area_json)
+            _load_areas(cluster, checked.study.area_json)
         with Coordinator(cluster.endpoint()) as coordinator:
-            coordinator.load_grid(revision.study.grid.message())
+            coordinator.load_grid(checked.study.grid.message())
         if not areas_first:
-            _load_areas(cluster, revision.study.area_json)
-        _Loaded(revision.digest, ties=ties).write(cluster)
+            _load_areas(cluster, checked.study.area_json)
+        _Loaded(checked.digest, ties=ties).write(cluster)
 
 
 def load_scenarios(cluster: Cluster) -> None:
@@ -107,7 +107,7 @@ def load_scenario(cluster: Cluster, name: str) -> None:
     with files.locked(cluster.folder / ".load.lock"):
         if _is_loaded(cluster, name):
             return
-        revision, loaded = Revision.read(folder, name), _Loaded.read(cluster)
+        checked, loaded = CheckedStudy.read(folder, name), _Loaded.read(cluster)
         if _digest(folder) != loaded.study:
             raise BadRequestError(
                 f"{folder}: has changed, so scenario {name} would patch other files than the "
@@ -117,10 +117,10 @@ def load_scenario(cluster: Cluster, name: str) -> None:
         loaded.scenarios.pop(name, None)
         loaded.write(cluster)
         # The grid goes last, because it is what makes a scenario known.
-        _load_areas(cluster, revision.study.patch_json, name)
+        _load_areas(cluster, checked.study.patch_json, name)
         with Coordinator(cluster.endpoint()) as coordinator:
-            coordinator.load_grid(revision.study.grid.message(), name)
-        loaded.scenarios[name] = revision.digest
+            coordinator.load_grid(checked.study.grid.message(), name)
+        loaded.scenarios[name] = checked.digest
         loaded.write(cluster)
 
 
