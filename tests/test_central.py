@@ -126,4 +126,5 @@ def test_the_result_of_a_study_with_times_passes_its_own_check(tmp_path: Path) -
     result = solve_central(study := load_study(tmp_path)).result
     assert result is not None
     found = audit(study, result)
-    assert (found.valid, found.cost) == (True, pytest.approx((20 + 30) * 10))
+    assert found.valid
+    assert found.cost == pytest.approx((20 + 30) * 10)
