@@ -10,6 +10,8 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from datetime import datetime
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -29,6 +31,8 @@ LEAST_WAIT_S = 0.25  # a shorter pause between rounds is the service's, whoever 
 class Job(NamedTuple):
     """One solver call, as its worker logged it."""
 
+    run: str
+    kind: str
     taken_s: float
     handed_in_s: float
     solving_s: float
@@ -41,11 +45,7 @@ class Job(NamedTuple):
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--study", type=Path, help="time this study instead of generating one")
-    for name in GENERATE_OPTIONS:
-        parser.add_argument(f"--{name}", help="as for `tieline generate`")
-    for name in UP_OPTIONS:
-        parser.add_argument(f"--{name}", help="as for `tieline up`")
-    parser.add_argument("--solve-floor", action="append", default=[], metavar="[AREA=]SECONDS")
+    add_shared_options(parser)
     parser.add_argument("--deadline", default="900s")
     parser.add_argument(
         "--more-runs", type=int, default=0, metavar="N", help="run again, before memory is read"
@@ -66,6 +66,20 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
+def add_shared_options(parser: argparse.ArgumentParser) -> None:
+    """Those that are passed on to `tieline generate` and `tieline up`."""
+    for name in GENERATE_OPTIONS:
+        parser.add_argument(f"--{name}", help="as for `tieline generate`")
+    for name in UP_OPTIONS:
+        parser.add_argument(f"--{name}", help="as for `tieline up`")
+    parser.add_argument("--solve-floor", action="append", default=[], metavar="[AREA=]SECONDS")
+
+
+def up_options(arguments: argparse.Namespace) -> list[str]:
+    floors = [f"--solve-floor={floor}" for floor in arguments.solve_floor]
+    return [*given(arguments, UP_OPTIONS), *floors]
+
+
 def given(arguments: argparse.Namespace, names: tuple[str, ...]) -> list[str]:
     values = {name: getattr(arguments, name.replace("-", "_")) for name in names}
     return [f"--{name}={value}" for name, value in values.items() if value]
@@ -80,14 +94,25 @@ def tieline(*words: object, may_end_with: int = 0) -> str:
     return done.stdout
 
 
-def logged_jobs(cluster: Path, run: str) -> list[Job]:
-    jobs = []
+@contextmanager
+def running(study: Path, cluster: Path, *options: str) -> Iterator[None]:
+    """A cluster that is stopped afterwards, even if it did not come up."""
+    try:
+        tieline("up", study, "--dir", cluster, *options)
+        yield
+    finally:
+        if cluster.exists():
+            tieline("down", "--dir", cluster)
+
+
+def logged_jobs(cluster: Path) -> Iterator[Job]:
+    """Those that the workers have handed in."""
     for log in cluster.glob("nodes/*/node.log"):
         for line in log.read_text().splitlines():
-            if '"fate":"done"' in line and (job := json.loads(line))["run"] == run:
+            if '"fate":"done"' in line:
+                job = json.loads(line)
                 end_s = datetime.fromisoformat(job["time"]).timestamp()
-                jobs.append(Job(end_s - job["took_s"], end_s, job["solving_s"]))
-    return jobs
+                yield Job(job["run"], job["kind"], end_s - job["took_s"], end_s, job["solving_s"])
 
 
 def critical_path_s(jobs: list[Job]) -> tuple[float, float]:
@@ -148,9 +173,7 @@ def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
     if study is None:
         study = folder / "study"
         tieline("generate", study, *given(arguments, GENERATE_OPTIONS))
-    floors = [f"--solve-floor={floor}" for floor in arguments.solve_floor]
-    try:
-        tieline("up", study, "--dir", cluster, *given(arguments, UP_OPTIONS), *floors)
+    with running(study, cluster, *up_options(arguments)):
         options = "--dir", cluster, "--deadline", arguments.deadline, "--json"
         started, used_s = time.monotonic(), coordinator_processor_s(cluster)
         run = json.loads(tieline("run", *options, "--out", result, may_end_with=REFUSED))
@@ -164,13 +187,11 @@ def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
         for _ in range(arguments.more_runs):
             tieline("run", *options)
         memory = peak_memory_mb(cluster)
-    finally:
-        if cluster.exists():
-            tieline("down", "--dir", cluster)
     verdict = {"valid": None, "cost": None}
     if run["outcome"] == "committed":
         verdict = json.loads(tieline("check", study, result, "--json", may_end_with=INVALID))
-    solving_s, waiting_s = critical_path_s(logged_jobs(cluster, run["run"]))
+    jobs = [job for job in logged_jobs(cluster) if job.run == run["run"]]
+    solving_s, waiting_s = critical_path_s(jobs)
     service_percent = 100 * (1 - (solving_s + waiting_s) / run["seconds"])
     return {
         "outcome": run["outcome"],

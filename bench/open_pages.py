@@ -16,7 +16,7 @@ from tieline.client import Access, ControlRoom
 from tieline.cluster import Cluster
 from tieline.v1.control_room_pb2 import GetHealthResponse
 
-from bench.main_job import coordinator_processor_s, tieline
+from bench.main_job import coordinator_processor_s, running, tieline
 
 SETTLING_S = 3.0
 
@@ -82,8 +82,7 @@ def trial(study: Path, pages: int) -> dict[str, float]:
     ours, theirs = context.Pipe()
     with TemporaryDirectory(prefix="tieline-bench-") as scratch:
         cluster = Path(scratch)
-        try:
-            tieline("up", study, "--dir", cluster)
+        with running(study, cluster):
             arguments = links_to_leader(cluster), pages, theirs
             context.Process(target=browse, args=arguments, daemon=True).start()
             theirs.close()
@@ -93,8 +92,6 @@ def trial(study: Path, pages: int) -> dict[str, float]:
             cores = (coordinator_processor_s(cluster) - used_s) / (time.monotonic() - started)
             ours.send("stop")
             waits_s = sorted(ours.recv()) or [0.0]
-        finally:
-            tieline("down", "--dir", cluster)
     return {
         "pages": pages,
         "seconds": run["seconds"],

@@ -14,11 +14,11 @@ import shutil
 import signal
 import sys
 import time
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
-from datetime import datetime, timedelta
+from datetime import timedelta
 from pathlib import Path
 from statistics import median, quantiles
 from tempfile import TemporaryDirectory
@@ -30,7 +30,17 @@ from tieline.study import load_study
 from tieline.v1.coordinator_pb2 import Run
 
 from bench.flood import flooding
-from bench.main_job import GENERATE_OPTIONS, UP_OPTIONS, given, peak_memory_mb, tieline
+from bench.main_job import (
+    GENERATE_OPTIONS,
+    Job,
+    add_shared_options,
+    given,
+    logged_jobs,
+    peak_memory_mb,
+    running,
+    tieline,
+    up_options,
+)
 from bench.traffic import Traffic, add_scenarios, load_scenarios
 
 Figures = dict[str, Any]
@@ -45,11 +55,7 @@ def parse_arguments() -> argparse.Namespace:
     add("figures", nargs="+", choices=FIGURES)
     add("--dir", type=Path, help="use this running service, as for `tieline run`, with --study")
     add("--study", type=Path, help="a generated study, instead of generating one")
-    for name in GENERATE_OPTIONS:
-        add(f"--{name}", help="as for `tieline generate`")
-    for name in UP_OPTIONS:
-        add(f"--{name}", help="as for `tieline up`")
-    add("--solve-floor", action="append", default=[], metavar="[AREA=]SECONDS")
+    add_shared_options(parser)
     add(
         "--cores",
         type=int,
@@ -99,26 +105,18 @@ class Bench:
     @contextmanager
     def _cluster(self) -> Iterator[Path]:
         cluster = self.folder / "cluster"
-        floors = [f"--solve-floor={floor}" for floor in self.arguments.solve_floor]
-        try:
-            # The clients stand for other machines, so they get the cores that are left, if any.
-            os.sched_setaffinity(0, its_cores := CORES[: self.arguments.cores])
-            tieline("up", self.study, "--dir", cluster, *given(self.arguments, UP_OPTIONS), *floors)
+        # The clients stand for other machines, so they get the cores that are left, if any.
+        os.sched_setaffinity(0, its_cores := CORES[: self.arguments.cores])
+        with running(self.study, cluster, *up_options(self.arguments)):
             os.sched_setaffinity(0, CORES[len(its_cores) :] or CORES)
             yield cluster
             for role, mb in peak_memory_mb(cluster).items():
                 self.memory_mb[role] = round(max(mb, self.memory_mb.get(role, 0)))
-        finally:
-            if cluster.exists():
-                tieline("down", "--dir", cluster)
-                shutil.rmtree(cluster)
+        shutil.rmtree(cluster)
 
-    def jobs(self, since: float) -> list[dict[str, Any]]:
-        """Those that the workers have logged as done. Only our own cluster has logs to read."""
-        logs = self.folder.glob("cluster/nodes/*/node.log")
-        lines = (line for log in logs for line in log.read_text().splitlines())
-        jobs = (json.loads(line) for line in lines if '"fate":"done"' in line)
-        return [job for job in jobs if datetime.fromisoformat(job["time"]).timestamp() > since]
+    def jobs(self, since: float) -> list[Job]:
+        """Only our own cluster has logs to read."""
+        return [job for job in logged_jobs(self.folder / "cluster") if job.handed_in_s > since]
 
     def cores(self, areas: int) -> int:
         """Those that the workers can use."""
@@ -153,7 +151,7 @@ def deadline(bench: Bench) -> Figures:
         "beside_s": beside_s,
         "alone_rounds": [run.progress.round for run in alone.values()],
         "beside_rounds": [run.progress.round for run in beside.values()],
-        "what_if_solves_meanwhile": sum(job["run"] not in publishing for job in meanwhile),
+        "what_if_solves_meanwhile": sum(job.run not in publishing for job in meanwhile),
         "ratio": round(sum(beside_s) / sum(alone_s), 3),
     }
 
@@ -187,13 +185,13 @@ def batch(bench: Bench, traffic: Traffic) -> Figures:
     return figures | {"seconds": round(seconds, 1), "runs_an_hour": round(per_hour)} | per_core
 
 
-def worker_seconds(jobs: list[dict[str, Any]]) -> dict[str, int]:
+def worker_seconds(jobs: list[Job]) -> dict[str, int]:
     """By kind of call. `paperwork` is what the calls took besides solving."""
-    seconds: Counter[str] = Counter()
+    seconds: dict[str, float] = defaultdict(float)
     for job in jobs:
-        seconds[job["kind"]] += job["solving_s"]
-        seconds["paperwork"] += job["took_s"] - job["solving_s"]
-    return {kind: round(total) for kind, total in seconds.most_common()}
+        seconds[job.kind] += job.solving_s
+        seconds["paperwork"] += job.handed_in_s - job.solved_s
+    return {kind: round(total) for kind, total in sorted(seconds.items(), key=lambda s: -s[1])}
 
 
 def flood(bench: Bench) -> Figures:
