@@ -53,16 +53,15 @@ class ColumnRelaxation:
     """The Relaxation in which a unit may mix its feasible schedules: their convex hull.
 
     A solve ends when its objective is proven to be within `tolerance` of the optimum, relative to
-    the money at stake. The attribute may be changed between calls. Of the last few solves with
-    the same terms, each starts from the one with the nearest fixings, so undoing a probe is free.
+    the money at stake. Of the last few solves with the same terms, each starts from the one with
+    the nearest fixings, so undoing a probe is free.
 
     Shortfall differs from the plain model's in one way: imbalance is shared among the loads, and
     a line may be overloaded instead, each MW of which counts as two of shortfall.
     """
 
     def __init__(self, problem: AreaProblem, tolerance: float = 1e-7) -> None:
-        self.tolerance = tolerance
-        self.passes = 0  # of the master, in all calls so far
+        self._tolerance = tolerance
         self._units, self._fleet = problem.units, Fleet.of(problem.units, problem.periods)
         self._own_masks = Masks.of(problem.units, problem.periods)
         self._own_price = typical_price(problem.units)
@@ -166,7 +165,6 @@ class ColumnRelaxation:
         coupling, master = self._coupling, self._master
         bound, best_duals = -np.inf, coupling.vertex.duals
         for passes in count(1):
-            self.passes += 1
             master.solve(coupling, masks, money_unit(self._price))
             mixture = master.mixture
             is_valid = not self._problem.lines or not coupling.watch_overloads(
@@ -202,7 +200,7 @@ class ColumnRelaxation:
         coupling = self._coupling
         cost, exports_mw = self._master.mixture.cost.sum(), coupling.exports_mw()
         at_stake = abs(cost) + np.abs(terms.multipliers * exports_mw).sum() + self._price
-        allowed = self.tolerance * at_stake
+        allowed = self._tolerance * at_stake
         # However loose the tolerance, a shortfall or a missed pin must be proven unavoidable.
         for miss_mw, miss_price in (
             (coupling.shortfall_mw().sum(), terms.shortfall_price),
