@@ -28,3 +28,34 @@ always the first. The published figures are older than that change.
 - `Testimony.version` is the longest function. Its cases are one argument about a restore, and read best together.
 - Both servers have a `session` and a `lead`. They share little but the shape.
 - The page's JavaScript has no unused export, and the protos' field numbers are in stored records.
+
+## Python
+
+vulture found one unused attribute, and reading found a counter. Here too the trouble was where things lived.
+To show that no answer changed, we recorded 971 jobs of rehearsed runs (every kind of task, with the
+built-in solver and with an own one) and replayed them afterwards. Each reply was the same byte for byte.
+
+| Found | Now |
+|---|---|
+| `solvers` and `area` imported each other | The problem is `solvers/problem.py`, and choosing a solver is the area's business |
+| `adapter` was both the interface below `study` and a responder above `area` | The upper half is `area/own/` |
+| Two responders, each with its own table of tasks, confirmation and joining of the past | One `Responder`; `PglibTasks` and `OwnTasks` hold only what differs |
+| "Revision" for a file at a gateway, for a checked study and for a second commitment; two classes named `Answer` | `CheckedStudy`, `recommit.py`, `OwnAnswer` |
+| Three benchmarks that each started and stopped a cluster, two of which parsed its logs | `running` and `logged_jobs` in `main_job.py` |
+
+**Two bugs**, each where an early feature met a later one. `tieline central` wrote its result without the
+study's `start`, so `tieline check` refused it as bad input if the forecast was longer than the horizon.
+And `check --base` ended in a traceback if the base was from before an area was added.
+
+**A replaced test.** `test_carries_on_when_highs_gives_up` failed HiGHS one to three times, to reach each
+of three retries. Its successor stops our simplex and fails HiGHS up to twice, which again reaches all three,
+with the same study and tolerance. It failed for four of five faults planted in `last_resort.py`, among
+them a missing last retry. The fifth, a lost origin, fails 56 cases of `test_dual_simplex.py`.
+
+**Left as it is.**
+- `api` beside `client`. One is the documented interface; the other is the calls under it, which workers use too.
+- `exports` names `api`'s `Schedule`, for types only. `adapter/pypsa` imports the folders above `adapter`, but is only ever loaded by name, and its path is documented.
+- `files.write` syncs and `study.documents.write_whole` does not. Keys need that; results can be fetched again.
+- The validator repeats rules of `build.py` on purpose, and `cli` reads times itself so as not to import NumPy.
+- The sparse matrices, heap and factorisation in `solvers/columns`: compiled code cannot call SciPy's. See [the simplex](simplex.md).
+- `main_job.py` imports nothing of ours, so that it can time the baseline commit.
