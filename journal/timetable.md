@@ -76,3 +76,10 @@ We expected more. With the auction, the integer stage hid any gain. With the pum
 on every seed, and its proven gap is a little wider. An intraday run's warm start covers only its open periods, so
 tomorrow's morning had nothing to go by: each version now keeps the earlier periods' prices too. That also makes a run
 over the whole horizon warm after an intraday one. Commitments are not carried, since no solver of ours starts from a plan.
+
+## What 300 runs showed
+
+Three times 300 slots ([the figures](../docs/performance.md#300-consecutive-runs)) found no fault in the timetable, the
+carrying or the archive. Every miss was the negotiation's, on small areas: two exact searches that outlasted an 8 s slot, and
+schedules up to 2.1% dearer than the central one. Counting refusals alone would have passed the second run. Solving centrally the
+versions with the widest proven gaps is what failed it.
