@@ -1,0 +1,41 @@
+# From one machine to many
+
+**Problem.** The target is 1,000 nodes, and a run of that size can be had once at most. So each step
+was scripted (`bench/spread.py`, `bench/at_scale.py`) and tried on loopback, on 25 machines and on 50.
+The figures are in [docs/performance.md](../docs/performance.md#at-scale).
+
+## A rehearsal with the real traffic
+
+With one worker on each of 50 machines, an area has three, and only a few what-ifs move at once: the
+coordinator would see a fraction of its load. Forty what-ifs and a deadline run keep 41 workers of an
+area busy, however many there are. So the rehearsal put 42 workers an area on its 36 worker machines.
+Beyond that, a larger cluster adds only idle workers that ask for a job once a second.
+
+## What we feared, and what happened
+
+| With 80 workers an area | Seen on 50 machines |
+|---|---|
+| Each would fetch every run's inputs. | 505 fetches for 41 runs × 12 areas, through two failovers: a run stays with its worker. |
+| Each fresh machine must compile the solver, for its own processor. | 12 to 22 s, once, before the worker says that it is ready. A cache for a generic processor would save that and might slow every solve, so we built none. |
+| A new leader would be swamped by 41 runs. | It took office 1.5 s after the kill. Of 28,653 solver calls, 5 were dropped. |
+| The coordinator's memory would follow its checkpoints, [as it had with 60 areas](growth.md). | 325 MB. What-ifs share one slow stream of checkpoints. The price is that their progress, as a client sees it, was up to a minute old. |
+
+## Loss needs real packets
+
+The test network's packets were 60,000 bytes, so a whole order would have been one packet, and 1% loss
+nearly harmless. We set the routes between the coordinator and the gateways to 1,500 bytes and to CUBIC.
+A round then cost 0.22 s more, of which the round trip is 0.08 s. We take the rest to be loss, since a round
+waits for the unluckiest of 24 messages, but did not measure latency without it.
+
+## Three runs that hung
+
+Three of the runs that measured distance stopped after their last round, with nothing in any log. I
+suspected the new priority queues, and could not make it happen on one machine. The logs of the
+*start* had the answer. The script restarted each machine from an empty store at the same moment, with the
+same certificates, and some were a second late. A new gateway replica met its group's old leader, and copied
+its state, as a replica with a lost disk must. That area then held version 1 while the new coordinator had
+none, and rightly would not prepare a plan on version 0.
+
+The fault was the script's, and nothing wrong was published. But an operator who founds a coordinator anew
+beside old gateways, instead of restoring it, will see the same: runs that wait for an area in the publish
+stage until their deadline, and no log line that says why.
