@@ -98,9 +98,78 @@ The documents had also come to promise more than the list had. *Bounded* and *st
 Both new checks can fail. The record of run 2 has no bounds and is older than warm starts, and it breaks
 them 240 and 3 times.
 
+## A day of operation
+
+A third reader, who had written none of the system, listed the promises again once it had a timetable,
+revisions, an archive, limits and parties.
+
+**A second kind of run, not a heavier first one.** Adding the new clients to `make faults` would have changed
+the workload that the runs above passed, and a study with times has no central solve to hold a bound against.
+So `make faults` is as it was, and `make faults-day` is new. `make test` has only the latter's doctored records:
+a slot of 4 s is a limit on speed.
+
+The machine's load average was 25 to 130. The second validator knows no times, so it saw runs 11 and 12 only.
+
+| Run | Commit | Seed | Time | Faults | Versions | Calls | Verdict |
+|---|---|---|---|---|---|---|---|
+| 11 | 4397163 | 11 | 13 min | 500 | 292 | 101,250 | **All kept.** |
+| day, first trial | before 39dc10c | 21 | 2 min | 13 | 27 | 22,829 | *resumes* broken 6 times: finding 5. *revoked* too, as the harness did not send the page JSON. |
+| day, laid out by `spread.py` on one machine | a7f2b48 | 5 | 1 min | 0 | 16 | 10,814 | *rolling* broken once: finding 6. |
+| day 1 | 39dc10c | 22 | 10 min | 301 | 179 | 116,796 | *rolling* broken once: finding 6. |
+| day, `unheard-revocation` only | 826c87e | 23 | 2 min | 17 | 30 | 21,120 | *revoked* broken twice: finding 7. *survives* once, by the refusal that finding 6 added. |
+| the same, after the fix | e893473 | 23 | 2 min | 17 | 35 | 20,840 | All kept. |
+| 12 | e893473 | 12 | 14 min | 500 | 251 | 109,707 | **All kept.** |
+| day 2 | e893473 | 24 | 10 min | 301 | 135 | 116,096 | **All kept.** |
+
+Day 2 had 19 horizons, 145 slots (5 missed, 29 refused), 1,044 revisions, 141 revocations, two rotations and
+23 what-ifs turned away. At 4397163 the simulator passed 236,300 schedules of its five kinds.
+
+What-ifs are the thin part. They get idle time only, and the machine had little: 14 and 9 were evaluated
+in runs 11 and 12, and 5 in day 2, where a roll overtook most.
+
+5. **The documents were wrong.** They said that an overtaken day-ahead run only prepares again. In a study with
+   times it negotiates again, and must, as it carries the units' state from the latest version. A what-if
+   does too, if it also loses its leader.
+6. **A slot planned the past.** The first slot opens with no version, and so plans from period 0. When a run by
+   hand committed first, the slot went on from period 0, and changed periods that had been published and had begun.
+   It is now refused (5a286fb). Moving its first period on would have been kinder, but a stored request never changes.
+7. **A revoked login was served, 10 s later.** A replica that had missed the revocation caught up, and answered the
+   reads that were waiting before its watch on the trust file fired. Day 1 missed this: it sent such a replica a
+   handful of calls, and its partitions let the administrator through. It took a call every 20 ms. A read now takes
+   up the stored trust file before it returns, and the page checks a doubtful login again after its read (e893473).
+   `TestAReadTakesUpARevocationBeforeItReturns` fails without the first.
+
+Not fixed: `tieline party revoke` takes 10 s or more while one replica is silent.
+
+### Changes to the tests since 3f7c263
+
+No limit, timing, workload or seed of `tests/faults` or `tests/cluster/test_faults.py` had changed. The patch
+`starts-over` no longer applied, which stopped `make planted`.
+
+| Change | As strict? |
+|---|---|
+| `TestAgreementOnWrongPricesIsNotConvergence` allowed 10 MW for 5 (b79feb6) | No. It is now 5.01. Pricing stops at the same flows as before, 5.3 MW out, but settling then gets to 5.002 and not 4.73. |
+| `TestNoAgreementIsProved` dropped its shortfall of 5 MW for ones of 50 and 1 (b79feb6) | It has all three now. |
+| Two checks of the warm start's short way went (b79feb6) | So did the short way. |
+| The simulator lets an area be absent from a version, and its workers take seats and recalls | Yes. A founder, or an area that has joined, may still never be absent. |
+| A moved replica no longer restarts its group; the peer port's test does not verify the server | Yes. The procedure changed, and the second is about whom the server admits. |
+| Operators may read runs; a node listens on two more ports; the recording waits for *confirm* | The promises changed, and the tests still name every caller and port. |
+| The search of the coordinator's store takes its price from the wire (915a9ae) | Yes. It is a control, and still needs a price and a checkpoint. |
+
+### The third reader's own changes
+
+These still need somebody else's check.
+
+| Change | Why |
+|---|---|
+| *resumes* lets an overtaken run with times price again. Its counts must still not fall. | Finding 5. Nothing changes for a study without times. |
+| *survives* allows `horizon moved` after a roll, or for a slot that was given a past; and `no agreement` across a roll. | These are documented, and the second is finding 6's fix. |
+| *prompt* and *linearizable* look at reads of versions, not at all calls without a key. | Those were the same calls. Now there are others. |
+| A disk that is rolled back takes its trust file with it. | Stricter. |
+
 ## Planted bugs
 
-`make planted` builds each of the first six into the daemon, and caught them all again at efa45fd. The
+`make planted` builds each of the first six into the daemon, and caught them all again at efa45fd and 5a286fb. The
 last needs a real power cut, and was tried only with run 4.
 
 | Bug | Story | Caught as |
@@ -112,6 +181,10 @@ last needs a real power cut, and was tried only with run 4.
 | A new leader ignores the checkpoint. | the opening | resumes |
 | The deadline is not checked. | `no-workers` | deadline |
 | Nothing is synced to disk. | a power cut on all machines | linearizable, durable: three versions were lost |
+
+Six more are for a day of operation, and each was caught as the promise that it breaks: missed slots are not
+recorded; a slot plans from when it opens; a new gateway leader takes up the newest file; the archive drops
+plans; a turned-away run is stored; a revocation leaves connections open.
 
 The gateway that guesses was **missed** at first. It is wrong only between a decision and the news of
 it, and a partition stops the run before that. `late-news` stretches the moment to 200 ms.
