@@ -29,7 +29,7 @@ waits for the unluckiest of 24 messages, but did not measure latency without it.
 
 ## Three runs that hung
 
-Three of the runs that measured distance stopped after their last round, with nothing in any log. I
+Three of the runs that measured distance stopped after their last round, with nothing in any log. We
 suspected the new priority queues, and could not make it happen on one machine. The logs of the
 *start* had the answer. The script restarted each machine from an empty store at the same moment, with the
 same certificates, and some were a second late. A new gateway replica met its group's old leader, and copied
