@@ -3,6 +3,7 @@
 import json
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from math import inf
 from pathlib import Path
@@ -10,6 +11,7 @@ from typing import Any
 
 import pytest
 from tieline import Client
+from tieline.client import BadRequestError, Gateway
 from tieline.study import read_result
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS, Rig, tieline, write_json
@@ -95,6 +97,20 @@ def test_a_bad_revision_changes_nothing(rig: Rig, tmp_path: Path) -> None:
     rig("outage", "no-such-unit", "--from", 1, "--area", NORTH).assert_bad_input("no-such-unit")
     rig("timetable", "--every", "15m").assert_bad_input("periods", "24h")
     assert rig("outage", "--area", NORTH, "--json").json() == before
+
+
+def test_of_those_who_revise_at_once_all_but_one_are_told(rig: Rig) -> None:
+    with (
+        Gateway(Client(rig.folder).access.endpoint(NORTH)) as gateway,
+        ThreadPoolExecutor() as pool,
+    ):
+        held = gateway.area()
+        files = [held.json + b" " * n for n in range(1, 5)]
+        tries = [pool.submit(gateway.load_area, file, replaces=held.revision) for file in files]
+        told = [isinstance(attempt.exception(), BadRequestError) for attempt in tries]
+        after = gateway.area()
+    assert told.count(False) == 1
+    assert (after.revision, after.json) == (held.revision + 1, files[told.index(False)])
 
 
 def test_the_timetable_starts_runs_and_lists_them(tmp_path: Path) -> None:
