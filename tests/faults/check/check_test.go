@@ -189,11 +189,15 @@ var doctorings = []doctoring{
 	{"a bound changes", func(s *story) { s.again(2, span(30, 31)).Run.GapBound++ }, []string{"one outcome"}},
 	{"an outcome is withdrawn", func(s *story) { s.again(2, span(30, 31)).Run.Decision = record.Decision{} }, []string{"one outcome"}},
 	{"a run never ends", func(s *story) { s.run(patient, 30, record.Decision{}) }, []string{"one outcome"}},
+	{"a run is turned away far from the limits", func(s *story) {
+		s.add(record.Call{Span: span(30, 31), Op: record.Submit, Request: patient, Code: record.TurnedAway})
+	}, []string{"one outcome"}},
 	{"a hopeless run commits", func(s *story) { s.hurry(time.Millisecond) }, []string{"deadline"}},
 	{"a run commits long after its deadline", func(s *story) { s.hurry(time.Second / 2) }, []string{"deadline"}},
 	{"a run commits after an outage outlasted it", func(s *story) { s.hurry(time.Second); s.fault(span(19, 22), "n", "north") }, []string{"deadline"}},
 	{"a version commits without an area", func(s *story) { s.fault(span(19, 24), "n", "north") }, []string{"no quorum, no word"}},
 	{"a minority accepts a run", func(s *story) { s.fault(span(19, 21), "c", record.Coordinator) }, []string{"no quorum, no word"}},
+	{"a minority serves a version", func(s *story) { s.fault(span(23.5, 26), "n", "north") }, []string{"no quorum, no word"}},
 	{"a fault fails a run", func(s *story) { s.run(patient, 30, refused("area failed", 2)) }, []string{"survives"}},
 	{"a run is cancelled unasked", func(s *story) { s.run(patient, 30, refused("cancelled", 2)) }, []string{"survives"}},
 	{"a run counts its rounds afresh", func(s *story) { s.again(1, span(21.5, 21.6)).Run.Round = 1 }, []string{"resumes"}},
@@ -203,6 +207,11 @@ var doctorings = []doctoring{
 	{"a run gets its warm start back", func(s *story) { s.report("2", 21.2, "price", 25, false) }, []string{"resumes"}},
 	{"a run forgets a solve", func(s *story) { s.again(1, span(21.5, 21.6)).Run.Solves-- }, []string{"resumes"}},
 	{"an overtaken run counts afresh", func(s *story) { s.overlap(); s.report("2", 21.2, "price", 1, true) }, []string{"resumes"}},
+	{"a run prices again before it is overtaken", func(s *story) {
+		s.overlap()
+		s.report("2", 12.2, "commit", 10, true)
+		s.report("2", 12.4, "price", 15, true)
+	}, []string{"resumes"}},
 	{"a run that gave up its warm start unseen prices again", func(s *story) {
 		s.report("2", 21.4, "commit", 30, false)
 		s.report("2", 21.6, "price", 35, false)

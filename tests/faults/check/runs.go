@@ -19,7 +19,8 @@ const (
 // oneOutcome: a key names one run, which has one deadline, and one outcome that never changes.
 func oneOutcome(h *history, complain complain) {
 	for _, r := range h.runs {
-		if r.Outcome == "" && !r.turnedAway() {
+		// Only a day of operation reaches the limits, and admission judges what it turns away.
+		if r.Outcome == "" && (h.Setup.Day == nil || !r.turnedAway()) {
 			complain("%s has no outcome", r)
 		}
 		for _, call := range r.calls {
@@ -75,8 +76,14 @@ func (h *history) hitsCoordinator(f record.Fault) bool {
 }
 
 // noQuorumNoWord: a group that cannot write acknowledges nothing, and nothing commits without it.
+// One without a majority serves nothing either.
 func noQuorumNoWord(h *history, complain complain) {
 	for _, fault := range h.Faults {
+		for _, group := range fault.Disables {
+			if h.takesMajority(fault, group) {
+				h.checkSilent(fault, group, complain)
+			}
+		}
 		for _, r := range h.runs {
 			if len(fault.Disables) == 0 || !r.known.Start.After(fault.Start) {
 				continue
@@ -87,6 +94,28 @@ func noQuorumNoWord(h *history, complain complain) {
 					complain("%s succeeded during the %s of %v", describe(call), fault.Kind, fault.Nodes)
 				}
 			}
+		}
+	}
+}
+
+// takesMajority reports whether the fault leaves no majority of the group that can read together.
+func (h *history) takesMajority(f record.Fault, group string) bool {
+	lead := 0
+	for node, itsGroup := range h.Setup.Groups {
+		if itsGroup == group && slices.Contains(f.Nodes, node) {
+			lead++
+		} else if itsGroup == group {
+			lead--
+		}
+	}
+	return lead >= 0 && f.Kind != "full disk" && f.Kind != "partition at the border"
+}
+
+func (h *history) checkSilent(f record.Fault, group string, complain complain) {
+	for _, call := range h.Calls {
+		served := call.Code == "" || call.Code == record.NotFound
+		if served && call.Op.ReadsVersion() && h.group(call) == group && f.Contains(call.Span) {
+			complain("%s was served during the %s of %v", describe(call), f.Kind, f.Nodes)
 		}
 	}
 }
@@ -115,7 +144,7 @@ func resumes(h *history, complain complain) {
 	for _, r := range h.runs {
 		// A run with a past has another problem to solve once its base has moved, but it counts on.
 		// In a study with times every run has one: the units' state before period 0.
-		mayStartOver := (r.request.FromPeriod > 0 || !r.Start.IsZero()) && h.overtaken(r)
+		hasPast := r.request.FromPeriod > 0 || !r.Start.IsZero()
 		var furthest record.Call
 		for _, call := range r.calls {
 			if call.Run.ID == "" || call.Op == record.Command {
@@ -123,7 +152,8 @@ func resumes(h *history, complain complain) {
 			}
 			before, after := furthest.Run.Progress, call.Run.Progress
 			countsBack := after.Round < before.Round || after.Solves < before.Solves
-			if call.Start.After(furthest.End) && (countsBack || !mayStartOver && startedOver(before, after)) {
+			lostWork := startedOver(before, after) && (!hasPast || !h.overtaken(r, call.End))
+			if call.Start.After(furthest.End) && (countsBack || lostWork) {
 				complain("%s shows %+v, after %s showed %+v", describe(call), after, describe(furthest), before)
 				break
 			}
@@ -143,9 +173,10 @@ func startedOver(before, after record.Progress) bool {
 	return before.PastPricing() && !after.PastPricing()
 }
 
-// overtaken reports whether another run may have committed while this one was open.
-func (h *history) overtaken(r *run) bool {
+// overtaken reports whether another run may have committed while this one was open, by some time.
+func (h *history) overtaken(r *run, by time.Time) bool {
 	return slices.ContainsFunc(h.runs, func(other *run) bool {
-		return other != r && other.Outcome == record.Committed && other.known.Overlaps(r.known)
+		return other != r && other.Outcome == record.Committed && other.known.Overlaps(r.known) &&
+			other.Decided.Add(-skew).Before(by)
 	})
 }
