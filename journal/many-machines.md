@@ -2,6 +2,7 @@
 
 **Problem.** The target is 1,000 nodes, and a run of that size can be had once at most. So each step
 was scripted (`bench/spread.py`, `bench/at_scale.py`) and tried on loopback, on 25 machines and on 50.
+Then 1,000 machines could not be started, so the 999 nodes ran on 232.
 The figures are in [docs/performance.md](../docs/performance.md#at-scale).
 
 ## A rehearsal with the real traffic
@@ -9,7 +10,8 @@ The figures are in [docs/performance.md](../docs/performance.md#at-scale).
 With one worker on each of 50 machines, an area has three, and only a few what-ifs move at once: the
 coordinator would see a fraction of its load. Forty what-ifs and a deadline run keep 41 workers of an
 area busy, however many there are. So the rehearsal put 42 workers an area on its 36 worker machines.
-Beyond that, a larger cluster adds only idle workers that ask for a job once a second.
+Beyond that, a larger cluster adds only idle workers that ask for a job once a second. That held:
+with 960 workers only 513 ever had a job, and the coordinator's load did not rise.
 
 ## What we feared, and what happened
 
