@@ -66,6 +66,12 @@ def test_metrics_go_only_to_the_nodes_own_organisation(cluster: Cluster) -> None
         assert served == [node.area], node.name
 
 
+def test_the_monitor_port_has_no_back_door(cluster: Cluster) -> None:
+    for node in cluster.nodes:
+        for path in ("/", "/debug/pprof/heap", "/debug/vars", "/tieline.v1.GatewayService/GetPlan"):
+            assert get(node, path, token_of(cluster, node.area))[0] == 404, (node.name, path)
+
+
 def test_the_coordinator_measures_nothing_inside_an_area(cluster: Cluster) -> None:
     about_north = totals(cluster, "coordinator-0", area=NORTH)
     assert about_north == {"tieline_area_attending": 1}
