@@ -158,7 +158,7 @@ No limit, timing, workload or seed of `tests/faults` or `tests/cluster/test_faul
 
 ### The third reader's own changes
 
-These still need somebody else's check.
+[The fourth reader](#the-fourth-readers-review) checked them.
 
 | Change | Why |
 |---|---|
@@ -166,6 +166,53 @@ These still need somebody else's check.
 | *survives* allows `horizon moved` after a roll, or for a slot that was given a past; and `no agreement` across a roll. | These are documented, and the second is finding 6's fix. |
 | *prompt* and *linearizable* look at reads of versions, not at all calls without a key. | Those were the same calls. Now there are others. |
 | A disk that is rolled back takes its trust file with it. | Stricter. |
+
+## The release check
+
+A fourth reader, who had written neither the system nor its tests, listed the promises once more from the brief and the
+documents. That added one check and thirteen rows under *not checked here*. Two of those had no test at all: that the later
+of two people who revise a file is told, which now has one, and that a slot gets in beyond `publishing_runs`, which has not.
+Nothing times the reply to a write either.
+
+`cmd`, `internal`, `proto` and `python` are the same at 6e61d77 and fbec9ac. These are all the runs that were made.
+
+| Run | Commit | Seed | Time | Faults | Versions | Calls | Verdict |
+|---|---|---|---|---|---|---|---|
+| day, laid out by `spread.py` on one machine | 6e61d77 | 5 | 1 min | 0 | 12 | 9,124 | All kept. |
+| 13 | 6e61d77 | 13 | 13 min | 500 | 274 | 101,586 | **All kept.** |
+| day 3 | 6e61d77 | 25 | 9 min | 301 | 186 | 111,326 | **All kept.** |
+| 14 | fbec9ac | 14 | 12 min | 500 | 303 | 93,010 | **All kept.** The second validator rejected ten: finding 8. |
+| day 4 | fbec9ac | 26 | 9 min | 301 | 160 | 110,506 | **All kept.** |
+| 15, separate machines | fbec9ac | 6 | 9 min | 16 | 201 | 68,376 | **All kept.** |
+| day 5, separate machines | fbec9ac | 7 | 9 min | 16 | 132 | 108,434 | **All kept.** |
+
+Run 15 and day 5 each had seven virtual machines, and the faults of run 4. The destroyed machine was away for three minutes,
+and its successor's two replicas caught up within 1.3 s of starting. Day 5 had 18 horizons, 134 slots (4 missed, 30 refused),
+878 revisions and 119 revocations, but no archive, logins or rotation. Only three what-ifs were evaluated in the two, against 80 in
+the four full runs on one machine. The planted bugs were not tried again, though their patches apply.
+
+The second validator passed all 286 results of run 13 and all 202 of run 15. The simulator passed 139,000 schedules of its five kinds.
+
+8. **The second validator cannot judge every intraday version.** It holds the whole horizon against one scenario, and rejected
+   10 of the 327 results of run 14 for one tie's ramp, and for nothing else. Each was intraday, and kept a past that was planned
+   under `tie-outage`, which lifts that ramp. A separate calculation found every excess in a kept period, equal to the version
+   before, and none from the first open period on. [Today's data are not held against the past](../docs/formats.md), so nothing was changed.
+
+### The fourth reader's review
+
+| Change | As strict as the promise? |
+|---|---|
+| *resumes* lets an overtaken run with times price again | Nearly. It excused a run for its whole life, even before the other had committed. It now does so only from then. It still excuses a what-if that kept its leader, which a client cannot see. |
+| *survives* allows `horizon moved`, and `no agreement` across a roll | Yes. The documents had left out two of the cases, and now name them. No run in this section was refused for no agreement. |
+| *prompt* and *linearizable* look at reads of versions; a disk takes its trust file with it | Yes. |
+| *one outcome* excuses a run that was always turned away (not listed above) | No. It did so in `make faults` too, where *admission* does not run. It now does so only in a day. |
+| *honest errors* leaves out guests (not listed above) | Yes. *Revoked* judges them. |
+| `TestAgreementOnWrongPricesIsNotConvergence` allows 5.01 MW for 5 | It is looser than it was, and fails at 5. But 5.01 MW there wastes under 0.03% of the value traded, where the method promises 0.1%. Without the test on residuals the flow is 194 MW out, and it fails. |
+| `test_nothing_else_listens` allows the monitor's and the page's ports | Yes, for ports: each node must still have exactly those listed for it. But only the API's port was searched for back doors. The monitor's now is too, and `tests/page` tries the page's without a login. |
+
+The fourth reader's own changes (4f1ad37) only add complaints: the two above, and that a group without a majority serves no version.
+Each has a doctored record. Runs 13 and day 3 were judged both with and without them, and the records of runs 6, 12 and day 2 still pass.
+Nobody else has checked these changes.
 
 ## Planted bugs
 
