@@ -212,7 +212,8 @@ The second validator passed all 286 results of run 13 and all 202 of run 15. The
 
 The fourth reader's own changes (4f1ad37) only add complaints: the two above, and that a group without a majority serves no version.
 Each has a doctored record. Runs 13 and day 3 were judged both with and without them, and the records of runs 6, 12 and day 2 still pass.
-Nobody else has checked these changes.
+A fifth reader found all three stricter, but that the doctored record for *resumes* also failed the old check, for another
+reason. It was corrected as they proposed, and now fails only the new one.
 
 ## Planted bugs
 

@@ -211,6 +211,8 @@ var doctorings = []doctoring{
 		s.overlap()
 		s.report("2", 12.2, "commit", 10, true)
 		s.report("2", 12.4, "price", 15, true)
+		// The later submission reports round 0, which would be a complaint of its own.
+		s.Calls = slices.DeleteFunc(s.Calls, func(c record.Call) bool { return c.Op == record.Submit && c.Start.Equal(at(20)) })
 	}, []string{"resumes"}},
 	{"a run that gave up its warm start unseen prices again", func(s *story) {
 		s.report("2", 21.4, "commit", 30, false)
