@@ -45,8 +45,9 @@ func (r *Run) confirm() {
 	if r.every(idle) {
 		r.askToConfirm(anchored)
 	}
-	if r.every(idle) {
-		r.leaveConfirming() // every plan is at its targets
+	if r.every(idle) { // every plan is at its targets
+		r.keepIfBetter()
+		r.leaveConfirming()
 	}
 }
 
@@ -85,7 +86,6 @@ func (r *Run) agreed() bool {
 // leaveConfirming settles once more if the pump had work to do and that may have been costly: it
 // moves flows to where they fit, not to where they are cheapest.
 func (r *Run) leaveConfirming() {
-	r.keepIfBetter()
 	if r.StageRounds > 1 && !r.Settling.Again && !r.narrow(r.Agreement.GapBound) && !r.every(anchored) {
 		r.settleAgain()
 	} else {

@@ -61,7 +61,7 @@ func (r *Run) pump() {
 func (r *Run) countMisses(mismatchesMW table) {
 	p, open := &r.Pump, 0
 	for t := range p.Misses {
-		missed := !r.every(func(a *area) bool { return !a.shortIn(t) })
+		missed := slices.ContainsFunc(r.Areas, func(a *area) bool { return a.shortIn(t) })
 		for k := range r.Ties {
 			if mw := mismatchesMW[k][t]; math.Abs(mw) > exactMW {
 				missed = true

@@ -127,6 +127,4 @@ class PglibTasks(Tasks):
 
     def _after(self, task: Task, state: State, solution: Solution) -> State:
         shortfall_cost = self._terms.shortfall_price(task) * float(solution.shortfall_mw.sum())
-        on = state.on if fractional(solution.on).any() else solution.on > 0.5
-        cost = solution.cost + shortfall_cost
-        return replace(state, on=on, cost=cost, exports_mw=solution.exports_mw)
+        return state.after(solution.cost + shortfall_cost, solution.exports_mw, solution.on)

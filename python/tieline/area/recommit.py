@@ -10,7 +10,7 @@ from tieline.area.stretch import NOISE, Stretch, stretches, windows
 from tieline.arrays import Bools
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import AreaProblem, Renewable
-from tieline.solvers.relaxation import FREE, OFF, ON, Solution, Terms
+from tieline.solvers.relaxation import FREE, OFF, ON, Fixings, Solution, Terms
 
 # An area polishes for as many solves as its distance from its own relaxation is worth, that
 # distance being a share of its cost. Nearer than the last share, it has nothing to regret.
@@ -63,12 +63,17 @@ def to_release(missed: Bools, variation: int) -> Bools:
     return np.asarray(np.convolve(missed, np.ones(2 * margin + 1))[margin:-margin] > 0)
 
 
+def fixed_except(on: Bools | Fixings, released: Bools | slice) -> Fixings:
+    """A whole commitment as fixings, but for the released periods."""
+    fixings = on.astype(np.int8)
+    fixings[:, released] = FREE
+    return fixings
+
+
 def recommit(diver: Diver, best: Node, released: Bools, *, thorough: bool) -> Node:
     """Dive in all released periods at once. If that leaves much to gain, search each window of
     them in turn, and then alone each period that is still off."""
-    fixings = best.fixings.copy()
-    fixings[:, released] = FREE
-    root = diver.solve(fixings)
+    root = diver.solve(fixed_except(best.fixings, released))
     best = diver.search(root, best.objective - best.negligible, solves=0) or best
     if root.is_near(best, GOOD_DIVE_SHARE) or not (thorough or best.short):
         return best
@@ -80,8 +85,7 @@ def recommit(diver: Diver, best: Node, released: Bools, *, thorough: bool) -> No
 
 
 def _search_window(diver: Diver, best: Node, window: slice) -> Node:
-    fixings = best.solution.on.round().astype(np.int8)
-    fixings[:, window] = FREE
+    fixings = fixed_except(best.solution.on > 0.5, window)
     cutoff = best.objective - best.negligible
     return diver.search(diver.solve(fixings), cutoff, WINDOW_SOLVES) or best
 
@@ -92,8 +96,7 @@ def recommit_exactly(
     """Leave the released periods to HiGHS, whose cuts solve puzzles that no dive will."""
     on = plan.on > 0.5
     chosen = np.random.default_rng(seed).permutation(len(on)) < EXACT_UNITS
-    fixings = on[chosen].astype(np.int8)
-    fixings[:, released] = FREE
+    fixings = fixed_except(on[chosen], released)
     model = PlainRelaxation(_holding(problem, plan, ~chosen))
     found = model.commit(terms, fixings, EXACT_SEARCH_S, gap=1e-4, start=on[chosen])
     if found.on is not None:

@@ -5,12 +5,13 @@ The gateway stores it, so that any worker can take the next call. It never leave
 
 import io
 import zlib
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, replace
 from typing import Self
 
 import numpy as np
 
 from tieline.area.paperwork import paperwork
+from tieline.area.stretch import fractional
 from tieline.arrays import Bools, Floats
 from tieline.solvers.relaxation import FREE, Fixings
 
@@ -52,11 +53,10 @@ class State:
             np.save(buffer, getattr(self, field.name))
         return zlib.compress(buffer.getvalue(), level=1)
 
-    def released(self, periods: Bools) -> Fixings:
-        """The latest whole commitment as fixings, but for the chosen periods."""
-        fixings = self.on.astype(np.int8)
-        fixings[:, periods] = FREE
-        return fixings
+    def after(self, cost: float, exports_mw: Floats, on: Floats) -> Self:
+        """Remember an answer, and its commitment too if that is whole."""
+        whole_on = self.on if fractional(on).any() else on > 0.5
+        return replace(self, cost=cost, exports_mw=exports_mw, on=whole_on)
 
     def value(self) -> float:
         """The latest answer's cost, less what its exports earn at the bound's multipliers."""

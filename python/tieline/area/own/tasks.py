@@ -12,7 +12,7 @@ import numpy as np
 from tieline.area.dive import SHORT_MW
 from tieline.area.inputs import AreaInputs
 from tieline.area.own.model import NoSolutionError, OwnAnswer, OwnModel
-from tieline.area.recommit import to_release
+from tieline.area.recommit import fixed_except, to_release
 from tieline.area.replies import confirmed, kept, round_up, solved
 from tieline.area.state import State
 from tieline.area.stretch import fractional
@@ -71,7 +71,7 @@ class OwnTasks(Tasks):
             fixings, answer = self._dive(terms, fixings, task.commit_share)
         reply = self._offer(terms, replace(state, fixings=fixings), answer)
         if reply.answer.whole:
-            after = replace(state, cost=answer.cost, exports_mw=answer.exports_mw)
+            after = state.after(answer.cost, answer.exports_mw, answer.on)
             reply.answer.residual = round_up(after.residual())
         return reply
 
@@ -107,7 +107,7 @@ class OwnTasks(Tasks):
         missed = np.abs(answer.exports_mw - terms.targets_mw).sum(axis=0) > SHORT_MW
         if not missed.any():
             return answer
-        fixings = state.released(to_release(missed, task.variation))
+        fixings = fixed_except(state.on, to_release(missed, task.variation))
         other = self._model.solve(terms, self._decide(terms, fixings))
         return min(answer, other, key=lambda candidate: candidate.objective)
 
@@ -138,9 +138,7 @@ class OwnTasks(Tasks):
 
     def _offer(self, terms: Terms, state: State, answer: OwnAnswer) -> FinishJobRequest:
         whole = not fractional(answer.on).any()
-        state = replace(state, cost=answer.cost, exports_mw=answer.exports_mw)
-        if whole:
-            state = replace(state, on=answer.on > 0.5)
+        state = state.after(answer.cost, answer.exports_mw, answer.on)
         multipliers = _multipliers(terms, answer)
         exports_mw = answer.exports_mw.ravel().tolist()
         return solved(
