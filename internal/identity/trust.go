@@ -63,7 +63,8 @@ func ParseTrust(document []byte) (*Trust, error) {
 		if card == nil {
 			return nil, errors.New("trust: a card is missing")
 		}
-		if err := card.parseAuthorities(); err != nil {
+		// A partner's bad authority shuts out that partner, and must not spoil the file for the rest.
+		if err := card.parseAuthorities(); err != nil && card == t.Own {
 			return nil, fmt.Errorf("the authorities of %q: %w", card.Area, err)
 		}
 	}

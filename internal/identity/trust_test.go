@@ -18,3 +18,10 @@ func TestASignatureCoversThePartThatOthersRead(t *testing.T) {
 		t.Error("a file with an unsigned part was allowed")
 	}
 }
+
+func TestAPartnersUnreadableAuthorityDoesNotSpoilTheFile(t *testing.T) {
+	trust, err := identity.ParseTrust([]byte(`{"trust": {"own": {}, "partners": [{"area": "south", "authorities": ["?"]}]}}`))
+	if err != nil || trust.Card("south") == nil {
+		t.Errorf("the file was refused: %v", err)
+	}
+}

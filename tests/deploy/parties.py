@@ -79,7 +79,8 @@ class Organisation:
         """Nothing else ever passes from one organisation to another."""
         card = other.folder / "card.json"
         assert b"PRIVATE" not in card.read_bytes()
-        self.party("admit", card, "--fingerprint", Party(other.folder).card.fingerprint)
+        sender = ["--area", other.area] if other.area else []
+        self.party("admit", card, "--fingerprint", Party(other.folder).card.fingerprint, *sender)
 
     def enrol(self, name: str, role: str = "") -> None:
         """The first time or again."""

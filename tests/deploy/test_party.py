@@ -9,7 +9,8 @@ import pytest
 from tieline.client import Access, BadRequestError
 from tieline.client.trust import Trust
 from tieline.party import enrolment, exchange
-from tieline.party.party import Party, read_card
+from tieline.party.cards import read_card, read_signatures
+from tieline.party.party import Party
 from tieline.v1.trust_pb2 import ExchangeTrustRequest, ExchangeTrustResponse
 from tieline.v1.trust_pb2_grpc import TrustServiceServicer, add_TrustServiceServicer_to_server
 
@@ -57,13 +58,13 @@ def test_bad_input_changes_nothing(north: Party, tmp_path: Path, words: str) -> 
 
 def test_a_card_needs_its_fingerprint_and_cannot_go_back(north: Party, coordination: Party) -> None:
     admit = ["party", "admit", coordination.folder, north.folder / "card.json", "--fingerprint"]
-    old = north.card
+    old, signatures = north.card, read_signatures(north.folder / "card.json")
     north.revoke("operator")
     with pytest.raises(BadRequestError, match="--fingerprint"):
         tieline(*admit, old.fingerprint)
     tieline(*admit, north.card.fingerprint)
     with pytest.raises(BadRequestError, match="admitted already"):
-        coordination.admit(old)
+        coordination.admit(old, signatures)
     assert b"a.example" not in (north.folder / "card.json").read_bytes()
 
 

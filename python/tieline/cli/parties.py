@@ -15,7 +15,7 @@ from tieline import files
 from tieline.cli import options
 from tieline.cli.exits import Status, tell
 from tieline.client import BadRequestError
-from tieline.client.trust import Trust
+from tieline.client.trust import Card, Trust
 from tieline.party import exchange
 
 # These are slow to import, so the functions that need them import them themselves.
@@ -62,16 +62,20 @@ def admit(
     folder: Own,
     card: Annotated[Path, Argument(metavar="CARD", help="The other party's card.json.")],
     fingerprint: Annotated[str, Option(help="The card's, as its owner has read it out to you.")],
+    area: Annotated[
+        str, Option(help="The area that has sent the card. It is required to add a new area.")
+    ] = "",
     as_json: options.Json = False,
 ) -> None:
-    """Trust another party, or take a later card of one that is trusted."""
-    from tieline.party.party import read_card
+    """Trust another party, or take a later card that its trusted authority has signed."""
+    from tieline.party.cards import read_card, read_signatures
 
     sent = read_card(card)
     if fingerprint.lower().replace("-", "") != sent.fingerprint.replace("-", ""):
         raise BadRequestError(f"--fingerprint: is not that of {card}. Ask for both again")
     with _changing(folder) as party:
-        party.admit(sent)
+        _check_sender(party, sent, area)
+        party.admit(sent, read_signatures(card))
     _publish(party, as_json, f"Admitted {sent.title}.")
 
 
@@ -262,6 +266,21 @@ def _settings(pairs: list[str]) -> dict[str, object]:
         return {field: json.loads(text) for field, _, text in (p.partition("=") for p in pairs)}
     except ValueError as error:
         raise BadRequestError(f"--set: must be FIELD=JSON: {error}") from None
+
+
+def _check_sender(party: Party, card: Card, area: str) -> None:
+    """A fingerprint shows that a card is unaltered, and not that it bears its sender's name.
+
+    Before any replica is enrolled the name may be left out. Nothing runs yet, and a card under a
+    false name comes to light when that name's owner sends its own.
+    """
+    if area and area != card.area:
+        raise BadRequestError(f"--area: is {area}, but the card names {card.title}")
+    if card.area and not area and not party.trust.partner(card.area) and party.has_replicas():
+        raise BadRequestError(
+            f"--area: is required, because the card names {card.title}, which is not admitted. "
+            "Give the name of the area that sent it"
+        )
 
 
 def _check_renewed(party: Party, names: list[str]) -> None:

@@ -96,9 +96,12 @@ class Authority:
         builder = _builder(*names, successor.key.public_key(), _AUTHORITY_DAYS)
         return _as_authority(builder).sign(self.key, hashes.SHA256())
 
+    def signature(self, message: bytes) -> bytes:
+        return self.key.sign(message, _ECDSA)
+
     def sign(self, own: Card, partners: tuple[Card, ...]) -> Trust:
         cards = {"own": asdict(own), "partners": [asdict(card) for card in partners]}
-        signature = base64.b64encode(self.key.sign(compact(cards), _ECDSA)).decode()
+        signature = base64.b64encode(self.signature(compact(cards))).decode()
         document = json.dumps({"trust": cards, "signature": signature}, indent=2) + "\n"
         return Trust(own, partners, document.encode())
 
@@ -106,11 +109,16 @@ class Authority:
 def is_signed(trust: Trust, by: Card) -> bool:
     """Whether one of a card's authorities has signed a trust file."""
     envelope = json.loads(trust.document)
+    return has_signed(by, compact(envelope["trust"]), envelope["signature"])
+
+
+def has_signed(by: Card, message: bytes, signature: str) -> bool:
+    """Whether a signature, in base64, is that of one of a card's authorities."""
     for pem in by.authorities:
         key = x509.load_pem_x509_certificate(pem.encode()).public_key()
         assert isinstance(key, ec.EllipticCurvePublicKey)
-        with suppress(InvalidSignature):
-            key.verify(base64.b64decode(envelope["signature"]), compact(envelope["trust"]), _ECDSA)
+        with suppress(InvalidSignature, ValueError):
+            key.verify(base64.b64decode(signature), message, _ECDSA)
             return True
     return False
 

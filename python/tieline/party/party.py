@@ -9,19 +9,19 @@ issued/             every certificate that the party has issued
 
 import re
 import secrets
-from dataclasses import asdict, dataclass, replace
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Self
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
-from pydantic import TypeAdapter, ValidationError
 
 from tieline import files
 from tieline.client import BadRequestError
 from tieline.client.trust import FILE, Card, Replica, Trust, server_name
-from tieline.party import authority, enrolment
+from tieline.party import authority, cards, enrolment
 from tieline.party.authority import PEM, Authority
 from tieline.party.enrolment import Grant
 from tieline.party.register import Issued, Register
@@ -34,24 +34,6 @@ _ADDRESS = re.compile(r"(?P<host>[A-Za-z0-9_.-]+|\[[0-9A-Fa-f:]+\])(:(?P<port>[0
 
 def replica_name(area: str | None, index: int) -> str:
     return f"{area}-gateway-{index}" if area else f"coordinator-{index}"
-
-
-def read_card(path: Path) -> Card:
-    """Reads the card that another party has sent."""
-    try:
-        card = TypeAdapter(Card).validate_json(path.read_bytes())
-        x509.load_pem_x509_certificate(card.authorities[0].encode())
-        for pem in card.authorities:
-            x509.load_pem_x509_certificate(pem.encode())
-    except ValidationError as errors:
-        first = errors.errors()[0]
-        field = ".".join(map(str, first["loc"])) or "the document"
-        raise BadRequestError(f"{path}: {field}: {first['msg']}") from None
-    except (ValueError, IndexError):
-        raise BadRequestError(f"{path}: authorities: must be certificates in PEM") from None
-    if card.area == "" or not 0 <= card.serial < 2**63:
-        raise BadRequestError(f"{path}: area or serial: is out of range")
-    return card
 
 
 @dataclass(frozen=True)
@@ -92,7 +74,7 @@ class Party:
         domestic = {i.serial for i in issued if i.role in ("worker", "dispatcher", "reader")}
         revoked = tuple(serial for serial in own.revoked if serial not in domestic)
         card = replace(own, revoked=revoked, replicas=() if own.area else own.replicas)
-        sent = read_card(self.folder / CARD) if (self.folder / CARD).exists() else card
+        sent = self._sent_card() or card
         return sent if replace(sent, serial=card.serial) == card else card
 
     @property
@@ -122,8 +104,8 @@ class Party:
         held = x509.load_pem_x509_certificate(own.read_bytes())
         return any(issued.certificate == held for issued in self.register.of(name))
 
-    def admit(self, card: Card) -> None:
-        """Trusts another party, or takes a later card of one that is trusted."""
+    def admit(self, card: Card, signatures: Iterable[str] = ()) -> None:
+        """Trusts another party, or takes a later card that its trusted authority has signed."""
         trust = self.trust
         if (card.area is None) == (trust.own.area is None):
             wanted = "the coordination service's" if trust.own.area else "an area's"
@@ -131,10 +113,7 @@ class Party:
         known = trust.partner(card.area)
         if known == card:
             return
-        if known and card.serial <= known.serial:
-            raise BadRequestError(
-                f"the card has serial {card.serial}, and {known.serial} has been admitted already"
-            )
+        cards.check_admissible(card, signatures, trust.partners)
         self._sign_trust(trust.own, (*(c for c in trust.partners if c != known), card))
 
     def expel(self, area: str | None) -> None:
@@ -211,6 +190,8 @@ class Party:
         if late := [name for name, by in issuers.items() if by != new.certificate.subject]:
             raise BadRequestError(f"renew or revoke these first: {', '.join(late)}")
         self._sign_trust(replace(trust.own, authorities=(new.pem,)), trust.partners)
+        # With the old authority's signature, a partner that missed the last card can take this one.
+        cards.write_card(self.folder / CARD, self.card, [*older, new])
         self._keep_only(new)
 
     def _keep_only(self, current: Authority) -> None:
@@ -259,9 +240,13 @@ class Party:
 
     def _sign_trust(self, own: Card, partners: tuple[Card, ...]) -> None:
         """The oldest authority signs, because every node knows it."""
-        signer, own = self._authorities(own)[0], replace(own, serial=own.serial + 1)
-        signer.sign(own, partners).write(self.folder)
-        files.write_json(self.folder / CARD, asdict(self.card))
+        signers, own = self._authorities(own), replace(own, serial=own.serial + 1)
+        signers[0].sign(own, partners).write(self.folder)
+        if (card := self.card) != self._sent_card():
+            cards.write_card(self.folder / CARD, card, signers)
+
+    def _sent_card(self) -> Card | None:
+        return cards.read_card(self.folder / CARD) if (self.folder / CARD).exists() else None
 
 
 def _at(name: str, address: str) -> Replica:
