@@ -19,11 +19,9 @@ func (r *Replica) DatabaseBytes() int64 { return r.etcd.Load().server.Backend().
 
 // Leader returns the member believed to lead.
 func (r *Replica) Leader() (identity.Member, bool) {
-	if e := r.etcd.Load(); e != nil {
-		name, members := r.group.NameOf(e.server.Lead()), r.node.Group()
-		if i := slices.IndexFunc(members, func(m identity.Member) bool { return m.Name == name }); i >= 0 {
-			return members[i], true
-		}
+	name, members := r.LeaderName(), r.node.Group()
+	if i := slices.IndexFunc(members, func(m identity.Member) bool { return m.Name == name }); i >= 0 {
+		return members[i], true
 	}
 	return identity.Member{}, false
 }

@@ -99,6 +99,10 @@ func (r *Replica) Lead(ctx context.Context, lead func(context.Context, *Term) er
 			}
 			continue
 		}
+		if r.Unfit() != nil { // keepPlacement hands over, if any member is fit
+			sleep(ctx, heartbeat)
+			continue
+		}
 		if err := r.serveTerm(ctx, e, lead); err != nil && ctx.Err() == nil && !errors.Is(err, context.Canceled) {
 			r.log.Warn("leading failed", "cause", err)
 		}
@@ -111,7 +115,7 @@ func (r *Replica) serveTerm(ctx context.Context, e *etcd, lead func(context.Cont
 	defer end()
 	go func() {
 		defer end()
-		for e.leads() && sleep(ctx, heartbeat) { // etcd announces a new leader, but not the lack of one
+		for e.leads() && r.Unfit() == nil && sleep(ctx, heartbeat) { // etcd announces a new leader, but not the lack of one
 		}
 	}()
 	claim, err := r.claim(ctx)

@@ -23,6 +23,7 @@ const (
 	transferPath = "/tieline/transfer"
 	overridePath = "/tieline/override"
 	trustPath    = "/tieline/trust"
+	positionPath = "/tieline/position"
 )
 
 var errStarting = errors.New("starting")
@@ -39,6 +40,7 @@ func (r *Replica) servePeers() error {
 	mux.Handle("POST "+transferPath, fallible(r.serveTransfer))
 	mux.Handle("POST "+overridePath, fallible(r.serveOverride))
 	mux.Handle("POST "+trustPath, fallible(r.serveTrust))
+	mux.Handle("POST "+positionPath, fallible(r.servePosition))
 	mux.Handle("/", fallible(r.serveRaft))
 	r.peerServer = &http.Server{
 		Handler:           mux,

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"tieline/internal/config"
+	"tieline/internal/placement"
+	"tieline/internal/probe"
 	"tieline/internal/replica/disk"
 	"tieline/internal/store"
 )
@@ -28,6 +30,7 @@ type Replica struct {
 	peers      peers
 	peerServer *http.Server
 	settings   settings
+	candidacy  candidacy
 
 	dir *disk.Dir // set before held
 	// held is the state on disk until etcd starts, and nil until it has been inspected.
@@ -75,6 +78,7 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 			abort:          func(cause error) { panic(cause) },
 		},
 	}
+	r.candidacy.peers = probe.NewLinks[placement.Position](peerProbePause)
 	for _, option := range options {
 		option(&r.settings)
 	}
@@ -90,9 +94,10 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 
 func (r *Replica) run(ctx context.Context) {
 	defer close(r.done)
-	var trusting sync.WaitGroup
-	defer trusting.Wait()
-	trusting.Go(func() { r.keepTrust(ctx) })
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { r.keepTrust(ctx) })
+	background.Go(func() { r.keepPlacement(ctx) })
 	e := r.join(ctx)
 	if e == nil {
 		return
