@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"sync"
 
 	"tieline/internal/identity"
@@ -71,7 +72,6 @@ func Load(path string) (*Node, error) {
 func parse(text []byte, folder string) (*Node, error) {
 	node := &Node{}
 	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(node); err != nil {
 		if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 			return nil, fmt.Errorf("%s: must be a %s, not a %s", wrong.Field, wrong.Type.Kind(), wrong.Value)
@@ -80,6 +80,9 @@ func parse(text []byte, folder string) (*Node, error) {
 	}
 	if decoder.More() {
 		return nil, errors.New("text follows the closing brace")
+	}
+	if err := checkKnown("", text, reflect.TypeFor[Node]()); err != nil {
+		return nil, err
 	}
 	if err := node.check(); err != nil {
 		return nil, err

@@ -14,7 +14,7 @@ import (
 
 const gateway = `{
 	"name": "g", "role": "gateway", "area": "north", "data_dir": "data",
-	"listen": {"api": ":7400", "peer": ":7401"},
+	"listen": {"api": ":7400", "peer": ":7401", "x-note": {"any": "comment"}},
 	"members": [{"name": "g", "api": "localhost:8400", "peer": "localhost:8401"}],
 	"coordinator": ["co:7400"],
 	"tls": {"cert": %q, "key": %q, "trust": %q}
@@ -44,7 +44,11 @@ func TestLoad(t *testing.T) {
 
 	another := `{"name": "h", "api": "h:1", "peer": "h:2"}, `
 	for _, c := range []struct{ old, new, want string }{
-		{`"data_dir"`, `"datadir"`, `unknown field "datadir"`},
+		{`"data_dir"`, `"datadir"`, `datadir: is an unknown field; did you mean "data_dir"?`},
+		{`"data_dir"`, `"Data_Dir"`, `Data_Dir: is an unknown field; did you mean "data_dir"?`},
+		{`"peer": "localhost`, `"pier": "localhost`, `members[0].pier: is an unknown field; did you mean "peer"?`},
+		{`"tls"`, `"archive": {"dir": "a", "keep_versions": 9}, "tls"`, `archive.keep_versions: is an unknown field; did you mean "keep"?`},
+		{`"listen": {`, `"listen": {"colour": null, `, `listen.colour: is an unknown field; the fields here are api, peer`},
 		{`"data"`, `""`, "data_dir: is required"},
 		{`":7401"`, `7401`, "listen.peer: must be a string"},
 		{`"gateway"`, `"worker"`, "role: must be"},

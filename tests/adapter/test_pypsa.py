@@ -131,7 +131,7 @@ def test_the_rules_catch_a_plan_that_was_tampered_with(
 def test_what_cannot_be_checked_is_refused(tmp_path: Path) -> None:
     n = network()
     n.storage_units["cyclic_state_of_charge"] = True
-    with pytest.raises(InputError, match=r"storage_units\.dam\.cyclic_state_of_charge: is not"):
+    with pytest.raises(InputError, match=r"storage_units\.dam\.cyclic_state_of_charge: is an"):
         study(tmp_path, n)
     n.add("GlobalConstraint", "co2", constant=1)
     with pytest.raises(InputError, match="global_constraints"):

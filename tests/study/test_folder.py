@@ -123,7 +123,7 @@ def test_missing_and_stray_files(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     ("file", "patch"),
     [
-        (GRID, {"ties": {"ab": None}, "periods": 3.0, "note": "leaves a stale tie_bus"}),
+        (GRID, {"ties": {"ab": None}, "periods": 3.0, "x-note": "leaves a stale tie_bus"}),
         (GRID, patch_at("ties.ab", {"limit_mw": 0, "ramp_mw": [0, 1, 2]})),
         (GRID, patch_at("ties.ab", {"limit_mw": -20, "reverse_limit_mw": 20})),
         (AREA, {"thermal_generators": {"g": None}, "renewable_generators": None}),

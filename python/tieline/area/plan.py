@@ -88,7 +88,7 @@ class Plan:
         """Read an area's dispatch document, or raise InputError."""
 
         def validate(document: dict[str, Any]) -> Plan:
-            read = _Dispatch.model_validate(document, context={"periods": periods})
+            read = _Dispatch.from_document(document, periods=periods)
             thermal = {}
             for name, unit in read.thermal.items():
                 on = unit.on == 1
@@ -114,6 +114,9 @@ class _UnitDispatch(Model):
 
 
 class _Dispatch(Model):
+    unsupported_fields = ("shed_mw", "reserve_short_mw")
+
+    version: Count | None = None
     area: str
     flows: dict[str, Series] = Field(default_factory=dict)
     thermal: dict[str, _UnitDispatch] = Field(default_factory=dict)

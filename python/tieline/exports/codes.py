@@ -53,7 +53,7 @@ class RegisteredCodes(Codes):
     """Real codes, from a file."""
 
     def __init__(self, path: Path) -> None:
-        self._path, self._file = path, parse(_CodesFile.model_validate, Source.read(path))
+        self._path, self._file = path, parse(_CodesFile.from_document, Source.read(path))
 
     def coordinator(self) -> str:
         return self._file.coordinator

@@ -6,7 +6,7 @@ import numpy as np
 from pydantic import Field, ValidationInfo, field_validator, model_validator
 
 from tieline.arrays import Bools
-from tieline.study.documents import Source, parse
+from tieline.study.documents import Source, check_removals, parse
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import (
     MOST_PERIODS,
@@ -99,6 +99,8 @@ class Outage(Model):
 class AreaFile(Model):
     """Everything that one operator keeps to itself."""
 
+    unsupported_fields = ("share_market_flows", "shedding_price", "reserve_shortfall_price")
+
     start: Time | None = None  # when its series begin; they may then have any length
     time_periods: Count
     demand: Series
@@ -166,6 +168,7 @@ def parse_area_sources(
                 own.check_solver(only_solver)
             own.check(brief)
             return own
+        AreaFile.check_known(document)
         timed = document.get("start") is not None
         periods = _Length.model_validate(document).time_periods if timed else brief.periods
         area = AreaFile.model_validate(document, context={"periods": periods})
@@ -175,9 +178,12 @@ def parse_area_sources(
             area.network.check_placed("tie_bus", tie_names)
         return area
 
-    if patch:
-        check_same_start(source, patch)
-    return parse(validate, source, patch)
+    if patch is None:
+        return parse(validate, source)
+    check_same_start(source, patch)
+    area = parse(validate, source, patch)
+    check_removals(AreaFile if isinstance(area, AreaFile) else None, source, patch)
+    return area
 
 
 def check_same_start(source: Source, patch: Source) -> None:

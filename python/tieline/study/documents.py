@@ -2,13 +2,14 @@
 
 import json
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
-from pydantic import ValidationError
+from pydantic import BaseModel, ValidationError
 
+from tieline.known_fields import dotted, mistaken_removals
 from tieline.study.errors import FieldError, InputError
 
 Parsed = TypeVar("Parsed")
@@ -54,7 +55,7 @@ class Source:
             if suspect:
                 _raise_at_fault(document)
         except FieldError as error:
-            raise InputError(self.name, _dotted(error.path), str(error)) from None
+            raise InputError(self.name, dotted(error.path), str(error)) from None
         except (ValueError, RecursionError) as error:
             raise InputError(self.name, "", f"is not valid JSON: {error}") from None
         if not isinstance(document, dict):
@@ -91,6 +92,12 @@ def parse(
         raise
 
 
+def check_removals(model: type[BaseModel] | None, source: Source, patch: Source) -> None:
+    """Raise InputError if a null in the patch is misspelt, and so would remove nothing."""
+    for fault in mistaken_removals(model, source.decode(), patch.decode()):
+        raise InputError(patch.name, dotted(fault.path), fault.reason)
+
+
 def write_json(path: Path, document: object) -> None:
     write_whole(path, json.dumps(document, allow_nan=False).encode())
 
@@ -110,14 +117,14 @@ def validated(
     try:
         return validate(document)
     except FieldError as error:
-        raise InputError(file, _dotted(error.path), str(error)) from None
+        raise InputError(file, dotted(error.path), str(error)) from None
     except ValidationError as errors:
         first = errors.errors(include_url=False, include_input=False)[0]
         cause = first.get("ctx", {}).get("error")
         if isinstance(cause, FieldError):
-            raise InputError(file, _dotted(first["loc"] + cause.path), str(cause)) from None
+            raise InputError(file, dotted(first["loc"] + cause.path), str(cause)) from None
         reason = _REASONS.get(first["type"], first["msg"].replace("Input should", "must"))
-        raise InputError(file, _dotted(first["loc"]), reason) from None
+        raise InputError(file, dotted(first["loc"]), reason) from None
 
 
 _REASONS = {
@@ -125,7 +132,6 @@ _REASONS = {
     "model_type": "must be an object",
     "dict_type": "must be an object",
     "too_short": "must not be empty",
-    "extra_forbidden": "is not supported",
 }
 
 
@@ -137,8 +143,3 @@ def _raise_at_fault(value: object, *path: str | int) -> None:
     if isinstance(value, dict | list):
         for step, child in value.items() if isinstance(value, dict) else enumerate(value):
             _raise_at_fault(child, *path, step)
-
-
-def _dotted(path: Iterable[str | int]) -> str:
-    steps = (f"[{step}]" if isinstance(step, int) else f".{step}" for step in path)
-    return "".join(steps).removeprefix(".").encode(errors="backslashreplace").decode()

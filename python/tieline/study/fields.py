@@ -1,7 +1,7 @@
 """The kinds of value that study files hold."""
 
 from datetime import datetime
-from typing import Annotated, Any
+from typing import Annotated, Any, ClassVar, Self
 
 import numpy as np
 from pydantic import (
@@ -15,6 +15,7 @@ from pydantic import (
 )
 
 from tieline.arrays import Bools, Floats
+from tieline.known_fields import unknown_fields
 from tieline.study.errors import FieldError
 from tieline.study.times import read_time
 
@@ -24,9 +25,26 @@ LONGEST_NAME_BYTES = 200  # leaves room for a suffix within the usual 255
 
 
 class Model(BaseModel):
-    """Part of a file. No string or boolean passes for a number, and unknown fields are ignored."""
+    """Part of a file. No string or boolean passes for a number."""
 
     model_config = ConfigDict(strict=True, frozen=True, allow_inf_nan=False)
+
+    # pglib-uc repeats each generator's name inside its entry.
+    ignored_fields: ClassVar[tuple[str, ...]] = ("name",)
+    # Fields that the format defines, but that this release would not honour.
+    unsupported_fields: ClassVar[tuple[str, ...]] = ()
+
+    @classmethod
+    def from_document(cls, document: dict[str, Any], **context: Any) -> Self:
+        """Read a whole file. Unlike `model_validate`, this refuses unknown fields."""
+        cls.check_known(document)
+        return cls.model_validate(document, context=context)
+
+    @classmethod
+    def check_known(cls, document: dict[str, Any]) -> None:
+        """Raise FieldError at the first unknown field, at any depth."""
+        for fault in unknown_fields(cls, document):
+            raise FieldError(fault.reason, *fault.path)
 
 
 def forbid(faulty: Bools, reason: str, *path: str | int) -> None:

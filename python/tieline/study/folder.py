@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from tieline.known_fields import COMMENT_PREFIX
 from tieline.study.area_file import AreaFile, parse_area_sources
 from tieline.study.documents import Source
 from tieline.study.errors import FieldError, InputError
@@ -85,4 +86,7 @@ def _read_patches(folder: Path, scenario: str) -> dict[str, Source]:
         known = ", ".join(scenario_names(folder)) or "none"
         raise InputError(str(root), "", f"unknown scenario {scenario!r}; the study has {known}")
     paths = [*root.glob("grid.json"), *sorted(root.glob("areas/[!.]*.json"))]
+    for stray in sorted({*root.glob("[!.]*.json"), *root.glob("[!.]*/[!.]*.json")} - {*paths}):
+        if not stray.relative_to(root).parts[0].startswith(COMMENT_PREFIX):
+            raise InputError(str(stray), "", "is neither grid.json nor in the folder areas")
     return {path.relative_to(root).as_posix(): Source.read(path) for path in paths}

@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal, Self
 import numpy as np
 from pydantic import Field, model_validator
 
-from tieline.study.documents import Source, parse
+from tieline.study.documents import Source, check_removals, parse
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import (
     MOST_PERIODS,
@@ -26,6 +26,8 @@ from tieline.v1 import border_pb2, coordinator_pb2
 
 class Tie(Model):
     """A tie-line. Its flow is positive from `from_area` to `to_area`."""
+
+    unsupported_fields = ("reactance",)
 
     from_area: str = Field(alias="from")
     to_area: str = Field(alias="to")
@@ -134,12 +136,20 @@ class GridFile(Frame):
 
 def parse_grid(source: Source, patch: Source | None = None) -> GridFile:
     """Read grid.json, with a scenario's public patch if there is one."""
-    frame = parse(Frame.model_validate, source)
+
+    def read_frame(document: dict[str, Any]) -> Frame:
+        GridFile.check_known(document)
+        return Frame.model_validate(document)
+
+    frame = parse(read_frame, source)
 
     def validate(document: dict[str, Any]) -> GridFile:
-        for field, value in Frame.model_validate(document):
+        for field, value in read_frame(document):
             if value != getattr(frame, field):
                 raise FieldError("cannot be changed by a scenario", field)
         return GridFile.model_validate(document, context={"periods": frame.periods})
 
-    return parse(validate, source, patch)
+    grid = parse(validate, source, patch)
+    if patch:
+        check_removals(GridFile, source, patch)
+    return grid

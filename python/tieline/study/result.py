@@ -57,7 +57,7 @@ def _with_version(plan: Source, version: int | None) -> bytes:
 
 def read_result(folder: Path) -> Result:
     """Read a result whose files are all of one version, or raise InputError."""
-    schedule = parse(_Schedule.model_validate, Source.read(folder / "schedule.json"))
+    schedule = parse(_Schedule.from_document, Source.read(folder / "schedule.json"))
     plans = {path.stem: Source.read(path) for path in sorted(folder.glob("dispatch/*.json"))}
     for plan in plans.values():
         if parse(_Versioned.model_validate, plan).version != schedule.version:

@@ -1,5 +1,6 @@
 """A worker's configuration file. docs/nodes.md explains each field."""
 
+import json
 import math
 from pathlib import Path
 from typing import Self
@@ -8,12 +9,13 @@ from pydantic import BaseModel, Field, ValidationError
 
 from tieline.client import BadRequestError, Credentials, Endpoint
 from tieline.client.trust import Trust
+from tieline.known_fields import dotted, unknown_fields
 
 # Our own solvers wait for nothing but the machine.
 _IDLE_LIMIT_S = 5.0
 
 
-class Tls(BaseModel, extra="forbid"):
+class Tls(BaseModel):
     """The worker's certificate and key, its area's authority, and the area's trust.json."""
 
     cert: Path
@@ -22,14 +24,14 @@ class Tls(BaseModel, extra="forbid"):
     trust: Path | None = None
 
 
-class Monitor(BaseModel, extra="forbid"):
+class Monitor(BaseModel):
     """Where to serve probes and metrics."""
 
     listen: str = Field(pattern=r":\d{1,5}$")
     token_file: Path
 
 
-class WorkerConfig(BaseModel, extra="forbid"):
+class WorkerConfig(BaseModel):
     """All that a worker knows: it learns its area's data from the gateway."""
 
     gateways: list[str] = Field(default_factory=list)
@@ -45,9 +47,14 @@ class WorkerConfig(BaseModel, extra="forbid"):
     def read(cls, path: Path) -> Self:
         """Relative paths in the file start from its folder."""
         try:
-            config = cls.model_validate_json(path.read_bytes())
+            document = json.loads(path.read_bytes())
+            for fault in unknown_fields(cls, document):
+                raise BadRequestError(f"{path}: {dotted(fault.path)}: {fault.reason}")
+            config = cls.model_validate(document)
         except OSError as error:
             raise BadRequestError(f"{path}: {error.strerror}") from None
+        except (json.JSONDecodeError, UnicodeDecodeError) as error:
+            raise BadRequestError(f"{path}: is not valid JSON: {error}") from None
         except ValidationError as errors:
             first = errors.errors()[0]
             field = ".".join(map(str, first["loc"])) or "the document"

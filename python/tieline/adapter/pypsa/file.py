@@ -9,7 +9,6 @@ from typing import Annotated, Any, Self
 import numpy as np
 from pydantic import (
     AfterValidator,
-    ConfigDict,
     Field,
     PlainValidator,
     TypeAdapter,
@@ -68,7 +67,7 @@ def _default(value: float | None) -> Any:
 
 
 class Component(Model):
-    model_config = Model.model_config | ConfigDict(extra="forbid")
+    """A member of one of PyPSA's lists."""
 
 
 class Bus(Component):
@@ -163,7 +162,7 @@ COMPONENTS = {
 }
 
 
-class NetworkFile(Component):
+class NetworkFile(Model):
     """The whole file."""
 
     solver: str
@@ -185,7 +184,7 @@ class NetworkFile(Component):
 
     @classmethod
     def read(cls, area: Area) -> Self:
-        file = cls.model_validate(area.file, context={"area": area})
+        file = cls.from_document(area.file, area=area)
         if abs(file.snapshot_hours - area.period_hours) > 1e-6:
             reason = f"is {file.snapshot_hours:g}, but a period has {area.period_hours:g} hours"
             raise FieldError(reason, "snapshot_hours")
