@@ -59,8 +59,7 @@ class Actors:
             while not self.done.wait(self.slot_s):
                 if (today := self.now() // DAY) > loaded:
                     grid = parse_grid(Source("grid.json", encoded(self.world.grid_from(today))))
-                    for scenario in ("", WHAT_IF):
-                        coordinator.load_grid(grid.message(), scenario)
+                    coordinator.load_grid(grid.message())
                     loaded = today
 
     def ask_what_if(self, slots_apart: float) -> None:

@@ -67,7 +67,7 @@ def load_scenarios(access: Access, study: Path, names: list[str]) -> None:
             with Gateway(access.endpoint(area)) as gateway:
                 gateway.load_area(path.read_bytes(), name)
         with Coordinator(access.endpoint()) as coordinator:
-            coordinator.load_grid(load_study(study, name, only=[]).grid.message(), name)
+            coordinator.load_scenario(name, load_study(study, name, only=[]).grid_patch)
 
 
 class Traffic:

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -16,8 +15,8 @@ import (
 )
 
 const (
-	// gridPrefix has grid.json under the empty name, and each scenario's grid under its own.
-	gridPrefix = "grid/"
+	// gridKey has grid.json.
+	gridKey = "grid/"
 	// shapeKey has the periods of the first run that was accepted, which stay, and its areas, which
 	// others may join: see areasAfter.
 	shapeKey = "shape"
@@ -35,58 +34,40 @@ type Desk struct {
 	Random func() uint64
 }
 
-// LoadGrid stores grid.json, or a scenario's version of it.
-func (d Desk) LoadGrid(ctx context.Context, scenario string, grid *pb.Grid) error {
-	if scenario != "" && !validName(scenario) {
-		return input.Errorf("scenario: %q is not a usable name", scenario)
-	}
+// LoadGrid stores grid.json.
+func (d Desk) LoadGrid(ctx context.Context, grid *pb.Grid) error {
 	sortTies(grid)
 	if err := checkGrid(grid); err != nil {
-		return input.Errorf("%s: %w", gridFile(scenario), err)
+		return input.Errorf("grid.json: %w", err)
 	}
-	var shape, base *pb.Grid
-	if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape), store.One(gridPrefix, &base)); err != nil {
+	var shape *pb.Grid
+	if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape)); err != nil {
 		return err
 	}
-	switch {
-	case scenario == "":
-		if err := d.checkNoneLeaves(ctx, grid, shape); err != nil {
-			return err
-		}
-	case base == nil:
-		return input.Errorf("grid.json: must be loaded before its scenarios")
-	case !proto.Equal(shapeOf(grid), shapeOf(base)):
-		return input.Errorf("%s: areas, periods and period_minutes: must stay %q, %d and %v",
-			gridFile(scenario), base.Areas, base.Periods, base.PeriodMinutes)
+	if err := d.checkNoneLeaves(ctx, grid, shape); err != nil {
+		return err
 	}
-	_, err := d.Ledger.Store.Write(ctx, store.Change{Put: []store.Entry{store.Record(gridPrefix+scenario, grid)}})
+	_, err := d.Ledger.Store.Write(ctx, store.Change{Put: []store.Entry{store.Record(gridKey, grid)}})
 	return err
 }
 
 // Grid reads grid.json, or nil if it has not been loaded.
 func (d Desk) Grid(ctx context.Context) (grid *pb.Grid, err error) {
-	err = store.Read(ctx, d.Ledger.Store, store.One(gridPrefix, &grid))
+	err = store.Read(ctx, d.Ledger.Store, store.One(gridKey, &grid))
 	return grid, err
 }
 
-func gridFile(scenario string) string {
-	if scenario == "" {
-		return "grid.json"
-	}
-	return "scenarios/" + scenario + "/grid.json"
-}
-
 // checkShape checks a grid that is to follow a version. It accepts any if the shape is nil.
-func checkShape(scenario string, grid, shape *pb.Grid, latest publish.Base) error {
+func checkShape(grid, shape *pb.Grid, latest publish.Base) error {
 	gone, added := without(shape.GetAreas(), grid.Areas), without(grid.Areas, shape.GetAreas())
-	switch file := gridFile(scenario); {
+	switch {
 	case shape == nil:
 	case grid.Periods != shape.Periods || grid.PeriodMinutes != shape.PeriodMinutes:
-		return input.Errorf("%s: periods and period_minutes: must stay %d and %v", file, shape.Periods, shape.PeriodMinutes)
+		return input.Errorf("grid.json: periods and period_minutes: must stay %d and %v", shape.Periods, shape.PeriodMinutes)
 	case len(gone) > 0:
-		return input.Errorf("%s: areas: %q must stay: an area can be added, but not removed", file, gone)
+		return input.Errorf("grid.json: areas: %q must stay: an area can be added, but not removed", gone)
 	case len(added) > 0 && latest.Version.Number == 0: // See publish.JoinAs.
-		return input.Errorf("%s: areas: %q can join once the others have committed a version", file, added)
+		return input.Errorf("grid.json: areas: %q can join once the others have committed a version", added)
 	}
 	return nil
 }
@@ -98,7 +79,7 @@ func (d Desk) checkNoneLeaves(ctx context.Context, grid, shape *pb.Grid) error {
 		return err
 	}
 	shape.Areas = append(shape.Areas, without(latest.Areas(), shape.Areas)...)
-	return checkShape("", grid, shape, latest)
+	return checkShape(grid, shape, latest)
 }
 
 // Submit accepts a run, or returns the one that the request's key has already started.
@@ -136,7 +117,7 @@ func (d Desk) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.
 		grid, err = followLatest(request, grid, latest)
 	}
 	if err == nil {
-		grid, err = d.fixShape(ctx, request.Scenario, grid, latest)
+		grid, err = d.fixShape(ctx, grid, latest)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -149,18 +130,19 @@ func (d Desk) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.
 	}, grid, nil
 }
 
-func (d Desk) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (grid *pb.Grid, err error) {
-	switch err := store.Read(ctx, d.Ledger.Store, store.One(gridPrefix+request.Scenario, &grid)); {
+// gridFor returns the grid in force, with the patch of the request's scenario applied.
+func (d Desk) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Grid, error) {
+	var grid *pb.Grid
+	s := scenario{name: request.Scenario}
+	switch err := store.Read(ctx, d.Ledger.Store, append(s.queries(), store.One(gridKey, &grid))...); {
 	case err != nil:
 		return nil, err
-	case grid == nil && request.Scenario == "":
-		return nil, input.Errorf("grid.json: has not been loaded")
 	case grid == nil:
-		return nil, input.Errorf("scenario: %q is unknown: scenarios/%[1]s has not been loaded", request.Scenario)
+		return nil, input.Errorf("grid.json: has not been loaded")
 	case request.FromPeriod >= grid.Periods:
 		return nil, input.Errorf("from_period: must be from 0 to %d, not %d (grid.json: periods)", grid.Periods-1, request.FromPeriod)
 	}
-	return grid, nil
+	return s.applyTo(grid)
 }
 
 // followLatest places the grid in time, and checks that the run can follow the latest version.
@@ -180,7 +162,7 @@ func followLatest(request *pb.SubmitRunRequest, grid *pb.Grid, base publish.Base
 
 // fixShape returns a run's grid. Until a version exists that has the areas of the first run, even if
 // a larger grid was being loaded as that was accepted.
-func (d Desk) fixShape(ctx context.Context, scenario string, grid *pb.Grid, latest publish.Base) (*pb.Grid, error) {
+func (d Desk) fixShape(ctx context.Context, grid *pb.Grid, latest publish.Base) (*pb.Grid, error) {
 	for {
 		var shape *pb.Grid
 		if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape)); err != nil {
@@ -190,7 +172,7 @@ func (d Desk) fixShape(ctx context.Context, scenario string, grid *pb.Grid, late
 			if latest.Version.Number == 0 {
 				grid = leaveOut(grid, without(grid.Areas, shape.Areas))
 			}
-			return grid, checkShape(scenario, grid, shape, latest)
+			return grid, checkShape(grid, shape, latest)
 		}
 		first := store.Change{If: []store.Condition{store.Absent(shapeKey)}, Put: []store.Entry{store.Record(shapeKey, shapeOf(grid))}}
 		if fixed, err := d.Ledger.Store.Write(ctx, first); err != nil || fixed {

@@ -108,7 +108,7 @@ func sortTies(grid *pb.Grid) {
 	slices.SortFunc(grid.GetTies(), func(a, b *pb.Tie) int { return strings.Compare(a.Name, b.Name) })
 }
 
-// shapeOf returns the part of a grid that no scenario may change.
+// shapeOf returns the part of a grid that the first run fixes.
 func shapeOf(grid *pb.Grid) *pb.Grid {
 	return &pb.Grid{Periods: grid.Periods, PeriodMinutes: grid.PeriodMinutes, Areas: slices.Sorted(slices.Values(grid.Areas))}
 }

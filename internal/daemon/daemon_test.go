@@ -46,9 +46,8 @@ func TestARunOutlivesTheLeadersOfBothGroups(t *testing.T) {
 func TestScenariosWhatIfsAndIntradayRuns(t *testing.T) {
 	grid := toy.Grid("north", "south", "west")
 	c, ctx := startCluster(t, toy.Method(2), 1, grid), t.Context()
-	outage := toy.Grid(grid.Areas...)
-	outage.Ties = outage.Ties[:1]
-	must(call(ctx, c.coordinator, atCoordinator.LoadGrid, &pb.LoadGridRequest{Scenario: "outage", Grid: outage}))(t)
+	outage := &pb.GridPatch{Ties: []*pb.TiePatch{{Tie: &pb.Tie{Name: "south-west"}, Remove: true}}}
+	must(call(ctx, c.coordinator, atCoordinator.LoadScenario, &pb.LoadScenarioRequest{Scenario: "outage", Patch: outage}))(t)
 	must(call(ctx, c.gateways["west"], atGateway.LoadArea, &pb.LoadAreaRequest{Scenario: "outage", Json: []byte(`{"patch":2}`)}))(t)
 	westPlan := func(request *pb.GetPlanRequest) (plan toy.Plan) {
 		must(0, json.Unmarshal(must(call(ctx, c.gateways["west"], atGateway.GetPlan, request))(t).Json, &plan))(t)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -83,6 +84,14 @@ func ReadArea(ctx context.Context, s store.Store) (*pb.GetAreaResponse, error) {
 		response.Json, err = decompress(compressed)
 	}
 	return response, err
+}
+
+// Scenarios lists those for which the area has a patch.
+func Scenarios(ctx context.Context, s store.Store) (*pb.ListScenariosResponse, error) {
+	var names []string
+	err := store.Read(ctx, s, store.Names(patchPrefix, &names))
+	slices.Sort(names)
+	return &pb.ListScenariosResponse{Scenarios: names}, err
 }
 
 // ReadPlan reads an area's plan for a version or a what-if, and if asked what it was made from.

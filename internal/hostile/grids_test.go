@@ -30,7 +30,7 @@ func FuzzGrids(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, wire []byte) {
 		grid, b := decode(t, wire, &pb.Grid{}), newBench(t)
-		if err := b.LoadGrid(t.Context(), "", grid); err != nil {
+		if err := b.LoadGrid(t.Context(), grid); err != nil {
 			if !strings.HasPrefix(err.Error(), "grid.json: ") || len(b.store) > 0 {
 				t.Fatalf("stored %d keys, and said: %v", len(b.store), err)
 			}
@@ -48,7 +48,7 @@ func TestAGridTooLargeToClearIsRefused(t *testing.T) {
 	for i := range 100_000 {
 		grid.Ties = append(grid.Ties, altered(grid.Ties[0], func(tie *pb.Tie) { tie.Name = fmt.Sprint(i) }))
 	}
-	if err := newBench(t).LoadGrid(t.Context(), "", grid); err == nil || !strings.HasPrefix(err.Error(), "grid.json: ties: ") {
+	if err := newBench(t).LoadGrid(t.Context(), grid); err == nil || !strings.HasPrefix(err.Error(), "grid.json: ties: ") {
 		t.Errorf("got %v", err)
 	}
 }

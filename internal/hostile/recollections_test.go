@@ -24,7 +24,7 @@ type history struct {
 
 func newHistory(t testing.TB) *history {
 	h := &history{bench: newBench(t)}
-	must(t, h.LoadGrid(t.Context(), "", toy.Grid("rogue", "south", "west")))
+	must(t, h.LoadGrid(t.Context(), toy.Grid("rogue", "south", "west")))
 	h.lead()
 	for number := uint64(1); number <= 3; number++ {
 		h.submit()

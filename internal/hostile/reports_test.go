@@ -27,7 +27,7 @@ func FuzzReports(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, wire []byte, turn uint8) {
 		report, b := decode(t, wire, &pb.Report{}), newBench(t)
-		must(t, b.LoadGrid(t.Context(), "", toy.Grid("north", "rogue", "south")))
+		must(t, b.LoadGrid(t.Context(), toy.Grid("north", "rogue", "south")))
 		b.lead()
 		attacked, bystander := b.submit(), b.submit()
 		turns := uint8(0)

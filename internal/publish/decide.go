@@ -78,6 +78,21 @@ func (l Ledger) Refuse(ctx context.Context, run *pb.Run, refusal Refusal, now Cl
 	return l.keepLatest(ctx, &records.Run{Run: run}, store.Entry{Key: refusedPrefix + run.Id})
 }
 
+// RefuseOpenRuns decides against each undecided run that matches.
+func (l Ledger) RefuseOpenRuns(ctx context.Context, matches func(*pb.Run) bool, refusal Refusal, now Clock) error {
+	agenda, err := l.Agenda(ctx)
+	if err != nil {
+		return err
+	}
+	runs, err := l.Undecided(ctx, agenda.OpenRuns)
+	for _, run := range runs {
+		if err == nil && matches(run) {
+			_, err = l.Refuse(ctx, run, refusal, now)
+		}
+	}
+	return err
+}
+
 // keepLatest records an outcome that adds no version, and with it the version that was kept.
 func (l Ledger) keepLatest(ctx context.Context, record *records.Run, also ...store.Entry) (*records.Run, error) {
 	run := record.Run

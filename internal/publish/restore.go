@@ -89,7 +89,9 @@ func (l Ledger) Recover(ctx context.Context, latest uint64, areas Testimony, fou
 	if err := l.passDoubt(ctx, newest, areas, founders); err != nil {
 		return err
 	}
-	if err := l.refuseOpenRuns(ctx, now); err != nil {
+	// Any run that the backup has open may have been refused since.
+	refusal := Refusal{Kind: pb.Run_REFUSAL_COORDINATOR_FAILED, Reason: "the coordinator was restored from a backup"}
+	if err := l.RefuseOpenRuns(ctx, func(*pb.Run) bool { return true }, refusal, now); err != nil {
 		return err
 	}
 	_, err = l.Store.Write(ctx, store.Change{Delete: []store.Span{store.Key(store.RestoredKey)}})
@@ -173,23 +175,4 @@ func (l Ledger) lastKnown(ctx context.Context, number uint64) (Base, error) {
 			return base, err
 		}
 	}
-}
-
-// refuseOpenRuns ends the runs that the backup has open. Any of them may have been refused since.
-func (l Ledger) refuseOpenRuns(ctx context.Context, now Clock) error {
-	agenda, err := l.Agenda(ctx)
-	if err != nil {
-		return err
-	}
-	refusal := Refusal{Kind: pb.Run_REFUSAL_COORDINATOR_FAILED, Reason: "the coordinator was restored from a backup"}
-	for _, id := range agenda.OpenRuns {
-		run, err := l.Run(ctx, id)
-		if err == nil {
-			_, err = l.Refuse(ctx, run, refusal, now)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -57,7 +57,7 @@ func (w *world) desk(replica *process) coordinator.Desk {
 // load gives the coordinator its grid and each area its file.
 func (w *world) load() {
 	w.do(func() {
-		errs := []error{w.desk(&process{}).LoadGrid(ctx, "", toy.Grid(w.areaNames()...))}
+		errs := []error{w.desk(&process{}).LoadGrid(ctx, toy.Grid(w.areaNames()...))}
 		for _, g := range w.areas {
 			errs = append(errs, w.loadArea(g))
 		}

@@ -28,7 +28,7 @@ func (w *world) admit(name string) *group {
 func (w *world) loadGrid(areas ...string) (err error) {
 	w.do(func() {
 		for err = errors.New("not tried"); err != nil && !errors.As(err, &input.Error{}); w.sleep(pollEvery) {
-			err = w.desk(&process{}).LoadGrid(ctx, "", toy.Grid(areas...))
+			err = w.desk(&process{}).LoadGrid(ctx, toy.Grid(areas...))
 		}
 	})
 	return err
@@ -151,7 +151,7 @@ func TestSchedulesWithANewArea(t *testing.T) {
 		yonder := s.admit("yonder")
 		s.aftermath = s.now + 2*storm // No run need wait for its faults to end, but the audit must.
 		s.sometime(storm/3, func() {
-			_ = s.desk(&process{}).LoadGrid(ctx, "", toy.Grid(s.areaNames()...))
+			_ = s.desk(&process{}).LoadGrid(ctx, toy.Grid(s.areaNames()...))
 			s.submissions = append(s.submissions, s.submit(dayAhead(time.Minute)))
 		})
 		for range 4 {

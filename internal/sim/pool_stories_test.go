@@ -60,7 +60,7 @@ func took(run *pb.Run) time.Duration { return run.Decided.AsTime().Sub(run.Submi
 
 // slowScenario adds a scenario whose solves take so long, and returns a what-if for it.
 func (s *story) slowScenario(solveTime, deadline time.Duration) *pb.SubmitRunRequest {
-	s.do(func() { _ = s.desk(&process{}).LoadGrid(ctx, "slow", toy.Grid(s.areaNames()...)) })
+	s.do(func() { _ = s.desk(&process{}).LoadScenario(ctx, "slow", nil) })
 	for _, k := range s.workers {
 		k.scenarioTimes = map[string]time.Duration{"slow": solveTime}
 	}

@@ -72,7 +72,7 @@ func (w *world) startTimetable() {
 	}
 	w.runFor(period/4 - w.now) // By every clock, the first slot is then that of period 1.
 	w.do(func() {
-		if err := w.desk(&process{}).LoadGrid(ctx, "", grid); err != nil {
+		if err := w.desk(&process{}).LoadGrid(ctx, grid); err != nil {
 			panic(err)
 		}
 		w.setTimetable(everyPeriod)

@@ -4,10 +4,14 @@ import json
 import shutil
 import subprocess
 from collections.abc import Iterator
+from datetime import timedelta
 
 import pytest
-from tieline.client import Gateway
+from tieline.client import Coordinator, Gateway
 from tieline.cluster import Cluster
+from tieline.study import load_study
+from tieline.study.documents import Source
+from tieline.study.grid_file import parse_grid
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS, Rig, tieline, write_json
 
@@ -170,3 +174,33 @@ def test_curl_reads_the_schedule_only_with_a_certificate(rig: Rig) -> None:
         [*curl, "--cert", f"{keys}/reader.pem", "--key", f"{keys}/reader.key"]
     )
     assert int(json.loads(reply)["schedule"]["version"]) == rig.schedule()["version"]
+
+
+def test_a_scenario_patches_the_grid_in_force_until_it_is_deleted(rig: Rig) -> None:
+    grid = json.loads((rig.study / "grid.json").read_text())
+    cut, closed = grid["ties"]
+    for tie in grid["ties"].values():
+        tie.pop("reverse_limit_mw", None)
+        tie.pop("ramp_mw", None)
+    scenario = rig.study / "scenarios/closed"
+    write_json(scenario / "grid.json", {"ties": {closed: {"limit_mw": 0, "ramp_mw": None}}})
+    assert rig("load").status == 0
+    dispatcher = ("--dir", rig.folder / "credentials/coordination")
+    what_if = ("--scenario", "closed", "--what-if")
+
+    grid["ties"][cut]["limit_mw"] = 1
+    with Coordinator(Cluster.open(rig.folder).endpoint()) as coordinator:
+        coordinator.load_grid(parse_grid(Source("grid.json", json.dumps(grid).encode())).message())
+        try:
+            run = coordinator.submit(timedelta(minutes=5), scenario="closed", what_if=True)
+            flows = {flow.tie: max(map(abs, flow.mw)) for flow in coordinator.follow(run).flows}
+        finally:
+            coordinator.load_grid(load_study(rig.study).grid.message())
+    assert flows[closed] == 0
+    assert flows[cut] <= 1
+
+    rig("scenarios", "--delete", "closed").assert_bad_input(str(scenario))
+    shutil.rmtree(scenario)
+    rig.run(*what_if).assert_bad_input("closed", "unknown")
+    tieline("run", *dispatcher, "--deadline", 60, *what_if).assert_bad_input("closed", "unknown")
+    assert "closed" not in rig("scenarios", "--json").json()["scenarios"]

@@ -23,8 +23,14 @@ def main(folder: Path) -> None:
     for scenario in ["", *scenario_names(folder / "study")]:
         study = load_study(folder / "study", scenario or None)
         with channel(folder / "cluster", None) as coordinator:
-            grid = coordinator_pb2.LoadGridRequest(scenario=scenario, grid=study.grid.message())
-            coordinator_pb2_grpc.CoordinatorServiceStub(coordinator).LoadGrid(grid)
+            stub = coordinator_pb2_grpc.CoordinatorServiceStub(coordinator)
+            if scenario:
+                patch = study.grid_patch
+                stub.LoadScenario(
+                    coordinator_pb2.LoadScenarioRequest(scenario=scenario, patch=patch)
+                )
+            else:
+                stub.LoadGrid(coordinator_pb2.LoadGridRequest(grid=study.grid.message()))
         for area, text in (study.patch_json if scenario else study.area_json).items():
             with channel(folder / "cluster", area) as gateway:
                 data = gateway_pb2.LoadAreaRequest(scenario=scenario, json=text)

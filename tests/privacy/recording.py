@@ -108,7 +108,7 @@ class _Script:
         for scenario, patch in PATCHES.items():
             # Not through the study's folder: the command line would refuse a bad patch itself.
             self.north.load_area(json.dumps(patch).encode(), scenario)
-            self.coordinator.load_grid(study.grid.message(), scenario)
+            self.coordinator.load_scenario(scenario)
         nodes.back_up(replica, backup := replica.folder / "backup")
 
         runs["day-ahead"] = self._run()

@@ -34,6 +34,9 @@ AT_COORDINATOR = {
     "BorderService/Attend": GATEWAYS,
     "BorderService/Inquire": GATEWAYS,
     "CoordinatorService/LoadGrid": DISPATCHERS,
+    "CoordinatorService/LoadScenario": DISPATCHERS,
+    "CoordinatorService/DeleteScenario": DISPATCHERS,
+    "CoordinatorService/ListScenarios": VIEWERS,
     "CoordinatorService/SubmitRun": DISPATCHERS,
     "CoordinatorService/CancelRun": DISPATCHERS,
     "CoordinatorService/SetTimetable": DISPATCHERS,
@@ -51,7 +54,15 @@ AT_COORDINATOR = {
 }
 AT_GATEWAY = {
     f"GatewayService/{method}": {"area/north/operator"}
-    for method in ("LoadArea", "GetArea", "GetSchedule", "GetPlan", "GetFailure", "GetStatus")
+    for method in (
+        "LoadArea",
+        "GetArea",
+        "ListScenarios",
+        "GetSchedule",
+        "GetPlan",
+        "GetFailure",
+        "GetStatus",
+    )
 } | {
     f"WorkerService/{method}": {"area/north/worker"}
     for method in ("TakeJob", "GetInputs", "KeepJob", "FinishJob")

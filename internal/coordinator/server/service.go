@@ -18,6 +18,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/identity"
+	"tieline/internal/input"
 	"tieline/internal/presence"
 	"tieline/internal/publish"
 	"tieline/internal/replica"
@@ -43,22 +44,25 @@ var (
 	gateways    = []identity.Role{identity.Gateway}
 
 	policy = rpc.Policy{
-		api.CoordinatorServiceLoadGridProcedure:     dispatchers,
-		api.CoordinatorServiceSubmitRunProcedure:    dispatchers,
-		api.CoordinatorServiceCancelRunProcedure:    dispatchers,
-		api.CoordinatorServiceSetTimetableProcedure: dispatchers,
-		api.CoordinatorServiceGetTimetableProcedure: viewers,
-		api.CoordinatorServiceGetRunProcedure:       viewers,
-		api.CoordinatorServiceListRunsProcedure:     viewers,
-		api.CoordinatorServiceGetScheduleProcedure:  readers,
-		api.CoordinatorServiceGetStatusProcedure:    readers,
-		api.ControlRoomServiceGetOverviewProcedure:  viewers,
-		api.ControlRoomServiceListVersionsProcedure: viewers,
-		api.ControlRoomServiceGetDetailProcedure:    viewers,
-		api.ControlRoomServiceCreateLoginProcedure:  viewers,
-		api.ControlRoomServiceGetHealthProcedure:    append(viewers, identity.Coordinator),
-		api.BorderServiceAttendProcedure:            gateways,
-		api.BorderServiceInquireProcedure:           gateways,
+		api.CoordinatorServiceLoadGridProcedure:       dispatchers,
+		api.CoordinatorServiceLoadScenarioProcedure:   dispatchers,
+		api.CoordinatorServiceDeleteScenarioProcedure: dispatchers,
+		api.CoordinatorServiceListScenariosProcedure:  viewers,
+		api.CoordinatorServiceSubmitRunProcedure:      dispatchers,
+		api.CoordinatorServiceCancelRunProcedure:      dispatchers,
+		api.CoordinatorServiceSetTimetableProcedure:   dispatchers,
+		api.CoordinatorServiceGetTimetableProcedure:   viewers,
+		api.CoordinatorServiceGetRunProcedure:         viewers,
+		api.CoordinatorServiceListRunsProcedure:       viewers,
+		api.CoordinatorServiceGetScheduleProcedure:    readers,
+		api.CoordinatorServiceGetStatusProcedure:      readers,
+		api.ControlRoomServiceGetOverviewProcedure:    viewers,
+		api.ControlRoomServiceListVersionsProcedure:   viewers,
+		api.ControlRoomServiceGetDetailProcedure:      viewers,
+		api.ControlRoomServiceCreateLoginProcedure:    viewers,
+		api.ControlRoomServiceGetHealthProcedure:      append(viewers, identity.Coordinator),
+		api.BorderServiceAttendProcedure:              gateways,
+		api.BorderServiceInquireProcedure:             gateways,
 	}
 )
 
@@ -117,7 +121,22 @@ func (s *Service) Page() http.Handler { return s.room.Page() }
 func (s *Service) Run(ctx context.Context) { s.replica.Lead(ctx, s.border.lead) }
 
 func (s *Service) LoadGrid(ctx context.Context, request *pb.LoadGridRequest) (*pb.LoadGridResponse, error) {
-	return &pb.LoadGridResponse{}, s.desk.LoadGrid(ctx, request.Scenario, request.Grid)
+	if request.Scenario != "" {
+		return nil, input.Errorf("scenario: is loaded as a patch, with LoadScenario")
+	}
+	return &pb.LoadGridResponse{}, s.desk.LoadGrid(ctx, request.Grid)
+}
+
+func (s *Service) LoadScenario(ctx context.Context, request *pb.LoadScenarioRequest) (*pb.LoadScenarioResponse, error) {
+	return &pb.LoadScenarioResponse{}, s.desk.LoadScenario(ctx, request.Scenario, request.Patch)
+}
+
+func (s *Service) DeleteScenario(ctx context.Context, request *pb.DeleteScenarioRequest) (*pb.DeleteScenarioResponse, error) {
+	return &pb.DeleteScenarioResponse{}, s.desk.DeleteScenario(ctx, request.Scenario)
+}
+
+func (s *Service) ListScenarios(ctx context.Context, _ *pb.ListScenariosRequest) (*pb.ListScenariosResponse, error) {
+	return s.desk.Scenarios(ctx)
 }
 
 func (s *Service) SubmitRun(ctx context.Context, request *pb.SubmitRunRequest) (*pb.SubmitRunResponse, error) {

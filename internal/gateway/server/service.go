@@ -27,16 +27,17 @@ var (
 	workers   = []identity.Role{identity.Worker}
 
 	policy = rpc.Policy{
-		api.GatewayServiceLoadAreaProcedure:    operators,
-		api.GatewayServiceGetAreaProcedure:     operators,
-		api.GatewayServiceGetScheduleProcedure: operators,
-		api.GatewayServiceGetPlanProcedure:     operators,
-		api.GatewayServiceGetFailureProcedure:  operators,
-		api.GatewayServiceGetStatusProcedure:   operators,
-		api.WorkerServiceTakeJobProcedure:      workers,
-		api.WorkerServiceGetInputsProcedure:    workers,
-		api.WorkerServiceKeepJobProcedure:      workers,
-		api.WorkerServiceFinishJobProcedure:    workers,
+		api.GatewayServiceLoadAreaProcedure:      operators,
+		api.GatewayServiceGetAreaProcedure:       operators,
+		api.GatewayServiceListScenariosProcedure: operators,
+		api.GatewayServiceGetScheduleProcedure:   operators,
+		api.GatewayServiceGetPlanProcedure:       operators,
+		api.GatewayServiceGetFailureProcedure:    operators,
+		api.GatewayServiceGetStatusProcedure:     operators,
+		api.WorkerServiceTakeJobProcedure:        workers,
+		api.WorkerServiceGetInputsProcedure:      workers,
+		api.WorkerServiceKeepJobProcedure:        workers,
+		api.WorkerServiceFinishJobProcedure:      workers,
 	}
 )
 
@@ -76,6 +77,10 @@ func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*p
 
 func (s *Service) GetArea(ctx context.Context, _ *pb.GetAreaRequest) (*pb.GetAreaResponse, error) {
 	return gateway.ReadArea(ctx, s.area.Store)
+}
+
+func (s *Service) ListScenarios(ctx context.Context, _ *pb.ListScenariosRequest) (*pb.ListScenariosResponse, error) {
+	return gateway.Scenarios(ctx, s.area.Store)
 }
 
 func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {

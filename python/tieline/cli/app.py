@@ -12,6 +12,7 @@ from tieline.cli import (
     parties,
     revisions,
     runs,
+    scenarios,
     schedules,
     studies,
     timetable,
@@ -29,7 +30,12 @@ app = typer.Typer(
 PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     "Runs": (runs.run, runs.follow, runs.runs, runs.cancel, login.login),
     "Schedules": (schedules.schedule, views.diff, views.export, views.report),
-    "Daily operation": (timetable.timetable, revisions.revise, revisions.outage),
+    "Daily operation": (
+        timetable.timetable,
+        revisions.revise,
+        revisions.outage,
+        scenarios.scenarios,
+    ),
     "Clusters": (nodes.up, nodes.status, nodes.load, nodes.down, nodes.worker, demo.demo),
     "Studies": (
         studies.generate,

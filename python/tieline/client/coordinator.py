@@ -32,9 +32,21 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         super().__init__(endpoint, CoordinatorServiceStub)
         self._patience_s = patience_s
 
-    def load_grid(self, grid: pb.Grid, scenario: str = "") -> None:
-        request = pb.LoadGridRequest(scenario=scenario, grid=grid)
-        self.call(lambda stub: stub.LoadGrid, request, self._patience_s)
+    def load_grid(self, grid: pb.Grid) -> None:
+        self.call(lambda stub: stub.LoadGrid, pb.LoadGridRequest(grid=grid), self._patience_s)
+
+    def load_scenario(self, name: str, patch: pb.GridPatch | None = None) -> None:
+        """Makes a scenario known. Each of its runs applies the patch to the grid then in force."""
+        request = pb.LoadScenarioRequest(scenario=name, patch=patch)
+        self.call(lambda stub: stub.LoadScenario, request, self._patience_s)
+
+    def delete_scenario(self, name: str) -> None:
+        request = pb.DeleteScenarioRequest(scenario=name)
+        self.call(lambda stub: stub.DeleteScenario, request, self._patience_s)
+
+    def scenarios(self) -> pb.ListScenariosResponse:
+        request = pb.ListScenariosRequest()
+        return self.call(lambda stub: stub.ListScenarios, request, self._patience_s)
 
     def submit(
         self,

@@ -30,6 +30,15 @@ class Gateway(Replicas[GatewayServiceStub]):
         """The latest revision of the area's file."""
         return self.call(lambda stub: stub.GetArea, pb.GetAreaRequest(), self._patience_s)
 
+    def delete_scenario(self, name: str) -> None:
+        """Deletes the area's patch for a scenario, if it has one."""
+        self.load_area(b"", name)
+
+    def scenarios(self) -> coordinator_pb2.ListScenariosResponse:
+        """The scenarios for which the area has a patch."""
+        request = coordinator_pb2.ListScenariosRequest()
+        return self.call(lambda stub: stub.ListScenarios, request, self._patience_s)
+
     def schedule(self, version: int = 0) -> coordinator_pb2.Schedule:
         """One version's flows on the area's own ties, by default the latest."""
         request = coordinator_pb2.GetScheduleRequest(version=version)

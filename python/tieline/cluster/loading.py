@@ -28,6 +28,7 @@ log = logging.getLogger(__name__)
 @dataclass
 class _Loaded:
     study: str = ""
+    # Every scenario that came from the study's folder. An empty digest means that it is due again.
     scenarios: dict[str, str] = field(default_factory=dict)
     ties: list[str] = field(default_factory=list)
 
@@ -85,14 +86,15 @@ def load_checked(cluster: Cluster, checked: CheckedStudy) -> None:
             coordinator.load_grid(checked.study.grid.message())
         if not areas_first:
             _load_areas(cluster, checked.study.area_json)
-        _Loaded(checked.digest, ties=ties).write(cluster)
+        _Loaded(checked.digest, dict.fromkeys(loaded.scenarios, ""), ties).write(cluster)
 
 
 def load_scenarios(cluster: Cluster) -> None:
-    """Loads the scenarios that are new or changed, and warns of those that are unusable."""
+    """Brings every scenario up to date with the study, and warns of those that are unusable."""
     from tieline.study import InputError, scenario_names
 
-    for name in scenario_names(Path(cluster.settings.study)):
+    names = {*scenario_names(Path(cluster.settings.study)), *_Loaded.read(cluster).scenarios}
+    for name in sorted(names):
         try:
             load_scenario(cluster, name)
         except (InputError, BadRequestError) as error:
@@ -100,9 +102,14 @@ def load_scenarios(cluster: Cluster) -> None:
 
 
 def load_scenario(cluster: Cluster, name: str) -> None:
-    """Loads a scenario if the study's folder has it, and it is new or changed."""
+    """Loads a scenario of the study if it is new or changed, or deletes it if it has gone."""
     folder = Path(cluster.settings.study)
-    if not (folder / "scenarios" / name).is_dir() or _is_loaded(cluster, name):
+    if not (folder / "scenarios" / name).is_dir():
+        # A cluster may outlive its study's folder, and have scenarios that never came from there.
+        if (folder / "grid.json").exists() and name in _Loaded.read(cluster).scenarios:
+            _delete_scenario(cluster, name)
+        return
+    if _is_loaded(cluster, name):
         return
     with files.locked(cluster.folder / ".load.lock"):
         if _is_loaded(cluster, name):
@@ -114,39 +121,76 @@ def load_scenario(cluster: Cluster, name: str) -> None:
                 "cluster holds: run `tieline load`"
             )
         # If this is interrupted, no digest may vouch for the mixture that it leaves.
-        loaded.scenarios.pop(name, None)
+        loaded.scenarios[name] = ""
         loaded.write(cluster)
-        # The grid goes last, because it is what makes a scenario known.
+        # The coordinator goes last, because that is what makes a scenario known.
         _load_areas(cluster, checked.study.patch_json, name)
         with Coordinator(cluster.endpoint()) as coordinator:
-            coordinator.load_grid(checked.study.grid.message(), name)
+            coordinator.load_scenario(name, checked.study.grid_patch)
         loaded.scenarios[name] = checked.digest
         loaded.write(cluster)
 
 
+def _delete_scenario(cluster: Cluster, name: str) -> None:
+    with files.locked(cluster.folder / ".load.lock"):
+        loaded = _Loaded.read(cluster)
+        loaded.scenarios[name] = ""
+        loaded.write(cluster)
+        delete_scenario(cluster.access(), name)
+        del loaded.scenarios[name]
+        loaded.write(cluster)
+    log.warning("scenario %s is deleted, because the study no longer has it", name)
+
+
+def delete_scenario(access: Access, name: str) -> None:
+    """Deletes all of a scenario that the keys reach."""
+    # The coordinator goes first, so that no new run meets the scenario with some patches missing.
+    if not access.is_one_area():
+        with Coordinator(access.endpoint()) as coordinator:
+            coordinator.delete_scenario(name)
+    ask_gateways(access, access.areas, lambda gateway, _: gateway.delete_scenario(name))
+
+
 def load_own_part(access: Access, folder: Path) -> list[str]:
-    """Loads an area's files or else the grid, with every scenario, and says which it was."""
+    """Loads an area's files or else the grid, and says which it was.
+
+    The scenarios become those of the folder: the others are deleted.
+    """
     from tieline.client import revising
     from tieline.study import load_study, scenario_names
     from tieline.study.documents import Source
 
     # Bad input must be found before anything is loaded.
-    studies = [load_study(folder, name, access.areas) for name in [None, *scenario_names(folder)]]
+    names = scenario_names(folder)
+    study, *scenarios = [load_study(folder, name, access.areas) for name in [None, *names]]
     for area in access.areas:
         with Gateway(access.endpoint(area)) as gateway:
-            revising.replace_file(gateway, Source(f"areas/{area}.json", studies[0].area_json[area]))
-            for study in studies[1:]:
-                gateway.load_area(study.patch_json[area], study.scenario)
+            revising.replace_file(gateway, Source(f"areas/{area}.json", study.area_json[area]))
+            for scenario in scenarios:
+                gateway.load_area(scenario.patch_json[area], scenario.scenario)
+            _delete_all_but(gateway, names)
     if not access.areas:
         with Coordinator(access.endpoint()) as coordinator:
-            for study in studies:
-                coordinator.load_grid(study.grid.message(), study.scenario)
+            coordinator.load_grid(study.grid.message())
+            for scenario in scenarios:
+                coordinator.load_scenario(scenario.scenario, scenario.grid_patch)
+            _delete_all_but(coordinator, names)
     return access.areas or ["grid"]
+
+
+def _delete_all_but(group: Coordinator | Gateway, kept: list[str]) -> None:
+    held = group.scenarios()
+    for name in sorted({*held.scenarios, *held.outdated} - {*kept}):
+        group.delete_scenario(name)
+        log.warning("scenario %s is deleted, because the study does not have it", name)
 
 
 def _is_loaded(cluster: Cluster, scenario: str) -> bool:
     digest = _digest(Path(cluster.settings.study), scenario)
-    return _Loaded.read(cluster).scenarios.get(scenario) == digest
+    if _Loaded.read(cluster).scenarios.get(scenario) != digest:
+        return False
+    with Coordinator(cluster.endpoint()) as coordinator:  # A dispatcher may have deleted it.
+        return scenario in coordinator.scenarios().scenarios
 
 
 def _load_areas(cluster: Cluster, contents: dict[str, bytes], scenario: str = "") -> None:

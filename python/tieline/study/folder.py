@@ -12,7 +12,7 @@ from tieline.study.fields import check_file_name
 from tieline.study.grid_file import GridFile, parse_grid
 from tieline.study.own_file import OwnFile
 from tieline.study.times import unix_ms
-from tieline.v1 import border_pb2
+from tieline.v1 import border_pb2, coordinator_pb2
 
 
 @dataclass(frozen=True)
@@ -21,6 +21,7 @@ class Study:
 
     scenario: str  # empty for none
     grid: GridFile
+    grid_patch: coordinator_pb2.GridPatch  # what the scenario changes in grid.json
     areas: dict[str, AreaFile | OwnFile]
     # The bytes that were checked, by area, as its gateway takes them. No patch is an empty one.
     area_json: dict[str, bytes]
@@ -58,7 +59,9 @@ def load_study(
 ) -> Study:
     """Read and check a study, or the part that concerns `only` some areas, or raise InputError."""
     patches = _read_patches(folder, scenario) if scenario else {}
-    grid = parse_grid(Source.read(folder / "grid.json"), patches.pop("grid.json", None))
+    public = patches.pop("grid.json", None)
+    grid = parse_grid(Source.read(folder / "grid.json"), public)
+    grid_patch = grid.patch_message(public.decode() if public else {})
     areas, area_json, patch_json = {}, {}, {}
     for name in set(only or ()) - set(grid.areas):
         raise InputError(str(folder / "grid.json"), "areas", f"does not list {name!r}")
@@ -72,7 +75,7 @@ def load_study(
         patch_json[name] = patch.content if patch else b""
     for stray in patches.values():
         raise InputError(stray.name, "", "patches an area that is not among grid.json's areas")
-    return Study(scenario or "", grid, areas, area_json, patch_json)
+    return Study(scenario or "", grid, grid_patch, areas, area_json, patch_json)
 
 
 def _read_patches(folder: Path, scenario: str) -> dict[str, Source]:

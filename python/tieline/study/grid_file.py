@@ -1,10 +1,11 @@
 """grid.json: the public part of a study."""
 
+from collections.abc import Callable
 from datetime import datetime
 from typing import Annotated, Any, Literal, Self
 
 import numpy as np
-from pydantic import Field, model_validator
+from pydantic import Field, PrivateAttr, model_validator
 
 from tieline.study.documents import Source, check_removals, parse
 from tieline.study.errors import FieldError, InputError
@@ -37,12 +38,21 @@ class Tie(Model):
     ramp_mw: AmountSeries | None = None
     flow_t0_mw: Number | None = None
 
-    @model_validator(mode="before")
+    _states_reverse_limit: bool = PrivateAttr(default=True)
+
+    @model_validator(mode="wrap")
     @classmethod
-    def _default_to_symmetric_limits(cls, tie: Any) -> Any:
-        if isinstance(tie, dict) and "limit_mw" in tie:
-            return {"reverse_limit_mw": tie["limit_mw"]} | tie
-        return tie
+    def _default_to_symmetric_limits(cls, tie: Any, validate: Callable[[Any], Self]) -> Self:
+        if not isinstance(tie, dict) or "limit_mw" not in tie or "reverse_limit_mw" in tie:
+            return validate(tie)
+        symmetric = validate({"reverse_limit_mw": tie["limit_mw"]} | tie)
+        symmetric._states_reverse_limit = False
+        return symmetric
+
+    @property
+    def states_reverse_limit(self) -> bool:
+        """Whether a patch of `limit_mw` alone leaves the other direction as it is."""
+        return self._states_reverse_limit
 
     @model_validator(mode="after")
     def _check(self) -> Self:
@@ -64,6 +74,17 @@ class Tie(Model):
             ramp_mw=None if self.ramp_mw is None else self.ramp_mw.tolist(),
             flow_t0_mw=self.flow_t0_mw,
         )
+
+    def patch_message(self, name: str, change: dict[str, Any]) -> coordinator_pb2.TiePatch:
+        """Of this tie's values, only those that `change` set. It names those that it removed."""
+        patch = coordinator_pb2.TiePatch(tie=self.message(name))
+        for field, declared in Tie.model_fields.items():
+            key = declared.alias or field
+            if key in change:
+                patch.fields.append(field)
+            if change.get(key) is None:
+                patch.tie.ClearField(field)  # type: ignore[arg-type]
+        return patch
 
 
 class Frame(Model):
@@ -117,10 +138,21 @@ class GridFile(Frame):
             period_minutes=self.period_minutes,
             areas=self.areas,
             ties=[self.ties[name].message(name) for name in sorted(self.ties)],
+            stated_reverse_limits=[n for n, tie in self.ties.items() if tie.states_reverse_limit],
         )
         if self.start:
             grid.start.FromDatetime(self.start)
         return grid
+
+    def patch_message(self, patch: dict[str, Any]) -> coordinator_pb2.GridPatch:
+        """The scenario's patch that made this grid, as the coordinator takes it."""
+        message = coordinator_pb2.GridPatch()
+        for name, change in patch.get("ties", {}).items():
+            if change is None:
+                message.ties.add(tie=border_pb2.Tie(name=name), remove=True)
+            elif name in self.ties:
+                message.ties.append(self.ties[name].patch_message(name, change))
+        return message
 
     def ties_of(self, area: str) -> list[border_pb2.Tie]:
         """The ties that end in an area, sorted by name."""

@@ -33,6 +33,7 @@ class Grid(_message.Message):
     AREAS_FIELD_NUMBER: _builtins.int
     TIES_FIELD_NUMBER: _builtins.int
     START_FIELD_NUMBER: _builtins.int
+    STATED_REVERSE_LIMITS_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
     @_builtins.property
@@ -45,6 +46,12 @@ class Grid(_message.Message):
     def start(self) -> _timestamp_pb2.Timestamp:
         """When the series begin. Before and after them, their first and last numbers hold."""
 
+    @_builtins.property
+    def stated_reverse_limits(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The ties for which grid.json states a `reverse_limit_mw`. On any other tie whose two limits are
+        equal, a patch of `limit_mw` changes both. Only LoadGrid reads this.
+        """
+
     def __init__(
         self,
         *,
@@ -53,14 +60,70 @@ class Grid(_message.Message):
         areas: _abc.Iterable[_builtins.str] | None = ...,
         ties: _abc.Iterable[_border_pb2.Tie] | None = ...,
         start: _timestamp_pb2.Timestamp | None = ...,
+        stated_reverse_limits: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Grid: _TypeAlias = Grid  # noqa: Y015
+
+@_typing.final
+class GridPatch(_message.Message):
+    """GridPatch is a scenario's JSON Merge Patch on grid.json, with every series written out."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TIES_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___TiePatch]: ...
+    def __init__(
+        self,
+        *,
+        ties: _abc.Iterable[Global___TiePatch] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ties", b"ties"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GridPatch: _TypeAlias = GridPatch  # noqa: Y015
+
+@_typing.final
+class TiePatch(_message.Message):
+    """TiePatch changes, adds or removes one tie."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TIE_FIELD_NUMBER: _builtins.int
+    FIELDS_FIELD_NUMBER: _builtins.int
+    REMOVE_FIELD_NUMBER: _builtins.int
+    remove: _builtins.bool
+    @_builtins.property
+    def tie(self) -> _border_pb2.Tie:
+        """The tie's name, and the new values of `fields`."""
+
+    @_builtins.property
+    def fields(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The fields of Tie that the patch sets. One that `tie` leaves unset is removed, as by a null."""
+
+    def __init__(
+        self,
+        *,
+        tie: _border_pb2.Tie | None = ...,
+        fields: _abc.Iterable[_builtins.str] | None = ...,
+        remove: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["tie", b"tie"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["fields", b"fields", "remove", b"remove", "tie", b"tie"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___TiePatch: _TypeAlias = TiePatch  # noqa: Y015
 
 @_typing.final
 class Schedule(_message.Message):
@@ -490,7 +553,7 @@ class LoadGridRequest(_message.Message):
     SCENARIO_FIELD_NUMBER: _builtins.int
     GRID_FIELD_NUMBER: _builtins.int
     scenario: _builtins.str
-    """The scenario whose patched grid this is, or empty for grid.json itself."""
+    """Must be empty. Earlier releases named a scenario here, whose grid must not replace grid.json."""
     @_builtins.property
     def grid(self) -> Global___Grid: ...
     def __init__(
@@ -521,6 +584,125 @@ class LoadGridResponse(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___LoadGridResponse: _TypeAlias = LoadGridResponse  # noqa: Y015
+
+@_typing.final
+class LoadScenarioRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    SCENARIO_FIELD_NUMBER: _builtins.int
+    PATCH_FIELD_NUMBER: _builtins.int
+    scenario: _builtins.str
+    @_builtins.property
+    def patch(self) -> Global___GridPatch:
+        """Unset if the scenario leaves the grid alone."""
+
+    def __init__(
+        self,
+        *,
+        scenario: _builtins.str = ...,
+        patch: Global___GridPatch | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["patch", b"patch"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["patch", b"patch", "scenario", b"scenario"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___LoadScenarioRequest: _TypeAlias = LoadScenarioRequest  # noqa: Y015
+
+@_typing.final
+class LoadScenarioResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___LoadScenarioResponse: _TypeAlias = LoadScenarioResponse  # noqa: Y015
+
+@_typing.final
+class DeleteScenarioRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    SCENARIO_FIELD_NUMBER: _builtins.int
+    scenario: _builtins.str
+    def __init__(
+        self,
+        *,
+        scenario: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["scenario", b"scenario"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___DeleteScenarioRequest: _TypeAlias = DeleteScenarioRequest  # noqa: Y015
+
+@_typing.final
+class DeleteScenarioResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___DeleteScenarioResponse: _TypeAlias = DeleteScenarioResponse  # noqa: Y015
+
+@_typing.final
+class ListScenariosRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ListScenariosRequest: _TypeAlias = ListScenariosRequest  # noqa: Y015
+
+@_typing.final
+class ListScenariosResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    SCENARIOS_FIELD_NUMBER: _builtins.int
+    OUTDATED_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def scenarios(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """Sorted. At a gateway: the scenarios for which the area has a patch."""
+
+    @_builtins.property
+    def outdated(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """Those that an earlier release stored as whole copies of the grid. They cannot be run until they
+        have been loaded again.
+        """
+
+    def __init__(
+        self,
+        *,
+        scenarios: _abc.Iterable[_builtins.str] | None = ...,
+        outdated: _abc.Iterable[_builtins.str] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["outdated", b"outdated", "scenarios", b"scenarios"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ListScenariosResponse: _TypeAlias = ListScenariosResponse  # noqa: Y015
 
 @_typing.final
 class SubmitRunRequest(_message.Message):

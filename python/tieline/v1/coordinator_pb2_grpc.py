@@ -40,6 +40,21 @@ class CoordinatorServiceStub:
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.LoadGridRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_coordinator__pb2.LoadGridResponse.FromString,
                 _registered_method=True)
+        self.LoadScenario = channel.unary_unary(
+                '/tieline.v1.CoordinatorService/LoadScenario',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.LoadScenarioRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.LoadScenarioResponse.FromString,
+                _registered_method=True)
+        self.DeleteScenario = channel.unary_unary(
+                '/tieline.v1.CoordinatorService/DeleteScenario',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.DeleteScenarioRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.DeleteScenarioResponse.FromString,
+                _registered_method=True)
+        self.ListScenarios = channel.unary_unary(
+                '/tieline.v1.CoordinatorService/ListScenarios',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosResponse.FromString,
+                _registered_method=True)
         self.SubmitRun = channel.unary_unary(
                 '/tieline.v1.CoordinatorService/SubmitRun',
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.SubmitRunRequest.SerializeToString,
@@ -87,8 +102,28 @@ class CoordinatorServiceServicer:
     """
 
     def LoadGrid(self, request, context):
-        """LoadGrid stores the grid, or one scenario's grid. A run keeps the grid that it started with.
+        """LoadGrid stores grid.json. A run keeps the grid that it started with.
         """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def LoadScenario(self, request, context):
+        """LoadScenario makes a scenario known. Each of its runs applies the patch to the grid then in force.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def DeleteScenario(self, request, context):
+        """DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ListScenarios(self, request, context):
+        """Missing associated documentation comment in .proto file."""
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
@@ -155,6 +190,21 @@ def add_CoordinatorServiceServicer_to_server(servicer, server):
                     servicer.LoadGrid,
                     request_deserializer=tieline_dot_v1_dot_coordinator__pb2.LoadGridRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_coordinator__pb2.LoadGridResponse.SerializeToString,
+            ),
+            'LoadScenario': grpc.unary_unary_rpc_method_handler(
+                    servicer.LoadScenario,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.LoadScenarioRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.LoadScenarioResponse.SerializeToString,
+            ),
+            'DeleteScenario': grpc.unary_unary_rpc_method_handler(
+                    servicer.DeleteScenario,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.DeleteScenarioRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.DeleteScenarioResponse.SerializeToString,
+            ),
+            'ListScenarios': grpc.unary_unary_rpc_method_handler(
+                    servicer.ListScenarios,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosResponse.SerializeToString,
             ),
             'SubmitRun': grpc.unary_unary_rpc_method_handler(
                     servicer.SubmitRun,
@@ -225,6 +275,87 @@ class CoordinatorService:
             '/tieline.v1.CoordinatorService/LoadGrid',
             tieline_dot_v1_dot_coordinator__pb2.LoadGridRequest.SerializeToString,
             tieline_dot_v1_dot_coordinator__pb2.LoadGridResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def LoadScenario(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.CoordinatorService/LoadScenario',
+            tieline_dot_v1_dot_coordinator__pb2.LoadScenarioRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.LoadScenarioResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def DeleteScenario(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.CoordinatorService/DeleteScenario',
+            tieline_dot_v1_dot_coordinator__pb2.DeleteScenarioRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.DeleteScenarioResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ListScenarios(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.CoordinatorService/ListScenarios',
+            tieline_dot_v1_dot_coordinator__pb2.ListScenariosRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.ListScenariosResponse.FromString,
             options,
             channel_credentials,
             insecure,

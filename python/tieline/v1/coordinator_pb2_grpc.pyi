@@ -34,7 +34,12 @@ class CoordinatorServiceStub:
     @_typing.overload
     def __new__(cls, channel: _aio.Channel) -> CoordinatorServiceAsyncStub: ...
     LoadGrid: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.LoadGridRequest, _coordinator_pb2.LoadGridResponse]
-    """LoadGrid stores the grid, or one scenario's grid. A run keeps the grid that it started with."""
+    """LoadGrid stores grid.json. A run keeps the grid that it started with."""
+    LoadScenario: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.LoadScenarioRequest, _coordinator_pb2.LoadScenarioResponse]
+    """LoadScenario makes a scenario known. Each of its runs applies the patch to the grid then in force."""
+    DeleteScenario: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.DeleteScenarioRequest, _coordinator_pb2.DeleteScenarioResponse]
+    """DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs."""
+    ListScenarios: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]
     SubmitRun: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.SubmitRunRequest, _coordinator_pb2.SubmitRunResponse]
     """SubmitRun accepts a run durably. The same key again returns the same run and starts no other."""
     GetRun: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetRunRequest, _coordinator_pb2.GetRunResponse]
@@ -57,7 +62,12 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
 
     def __init__(self, channel: _aio.Channel) -> None: ...
     LoadGrid: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.LoadGridRequest, _coordinator_pb2.LoadGridResponse]  # type: ignore[assignment]
-    """LoadGrid stores the grid, or one scenario's grid. A run keeps the grid that it started with."""
+    """LoadGrid stores grid.json. A run keeps the grid that it started with."""
+    LoadScenario: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.LoadScenarioRequest, _coordinator_pb2.LoadScenarioResponse]  # type: ignore[assignment]
+    """LoadScenario makes a scenario known. Each of its runs applies the patch to the grid then in force."""
+    DeleteScenario: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.DeleteScenarioRequest, _coordinator_pb2.DeleteScenarioResponse]  # type: ignore[assignment]
+    """DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs."""
+    ListScenarios: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]  # type: ignore[assignment]
     SubmitRun: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.SubmitRunRequest, _coordinator_pb2.SubmitRunResponse]  # type: ignore[assignment]
     """SubmitRun accepts a run durably. The same key again returns the same run and starts no other."""
     GetRun: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetRunRequest, _coordinator_pb2.GetRunResponse]  # type: ignore[assignment]
@@ -83,7 +93,30 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _coordinator_pb2.LoadGridRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.LoadGridResponse, _abc.Awaitable[_coordinator_pb2.LoadGridResponse]]:
-        """LoadGrid stores the grid, or one scenario's grid. A run keeps the grid that it started with."""
+        """LoadGrid stores grid.json. A run keeps the grid that it started with."""
+
+    @_abc_1.abstractmethod
+    def LoadScenario(
+        self,
+        request: _coordinator_pb2.LoadScenarioRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.LoadScenarioResponse, _abc.Awaitable[_coordinator_pb2.LoadScenarioResponse]]:
+        """LoadScenario makes a scenario known. Each of its runs applies the patch to the grid then in force."""
+
+    @_abc_1.abstractmethod
+    def DeleteScenario(
+        self,
+        request: _coordinator_pb2.DeleteScenarioRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.DeleteScenarioResponse, _abc.Awaitable[_coordinator_pb2.DeleteScenarioResponse]]:
+        """DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs."""
+
+    @_abc_1.abstractmethod
+    def ListScenarios(
+        self,
+        request: _coordinator_pb2.ListScenariosRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.ListScenariosResponse, _abc.Awaitable[_coordinator_pb2.ListScenariosResponse]]: ...
 
     @_abc_1.abstractmethod
     def SubmitRun(

@@ -46,6 +46,11 @@ class GatewayServiceStub:
                 request_serializer=tieline_dot_v1_dot_gateway__pb2.GetAreaRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_gateway__pb2.GetAreaResponse.FromString,
                 _registered_method=True)
+        self.ListScenarios = channel.unary_unary(
+                '/tieline.v1.GatewayService/ListScenarios',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosResponse.FromString,
+                _registered_method=True)
         self.GetSchedule = channel.unary_unary(
                 '/tieline.v1.GatewayService/GetSchedule',
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.GetScheduleRequest.SerializeToString,
@@ -81,6 +86,13 @@ class GatewayServiceServicer:
 
     def GetArea(self, request, context):
         """GetArea reads the area's file as it was last loaded.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ListScenarios(self, request, context):
+        """ListScenarios names the scenarios for which the area has a patch.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -126,6 +138,11 @@ def add_GatewayServiceServicer_to_server(servicer, server):
                     servicer.GetArea,
                     request_deserializer=tieline_dot_v1_dot_gateway__pb2.GetAreaRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_gateway__pb2.GetAreaResponse.SerializeToString,
+            ),
+            'ListScenarios': grpc.unary_unary_rpc_method_handler(
+                    servicer.ListScenarios,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosResponse.SerializeToString,
             ),
             'GetSchedule': grpc.unary_unary_rpc_method_handler(
                     servicer.GetSchedule,
@@ -203,6 +220,33 @@ class GatewayService:
             '/tieline.v1.GatewayService/GetArea',
             tieline_dot_v1_dot_gateway__pb2.GetAreaRequest.SerializeToString,
             tieline_dot_v1_dot_gateway__pb2.GetAreaResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ListScenarios(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.GatewayService/ListScenarios',
+            tieline_dot_v1_dot_coordinator__pb2.ListScenariosRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.ListScenariosResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -38,6 +38,8 @@ class GatewayServiceStub:
     """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with."""
     GetArea: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetAreaRequest, _gateway_pb2.GetAreaResponse]
     """GetArea reads the area's file as it was last loaded."""
+    ListScenarios: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]
+    """ListScenarios names the scenarios for which the area has a patch."""
     GetSchedule: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetScheduleRequest, _coordinator_pb2.GetScheduleResponse]
     """GetSchedule is a linearizable read of one version's flows on the area's own ties."""
     GetPlan: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetPlanRequest, _gateway_pb2.GetPlanResponse]
@@ -56,6 +58,8 @@ class GatewayServiceAsyncStub(GatewayServiceStub):
     """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with."""
     GetArea: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetAreaRequest, _gateway_pb2.GetAreaResponse]  # type: ignore[assignment]
     """GetArea reads the area's file as it was last loaded."""
+    ListScenarios: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]  # type: ignore[assignment]
+    """ListScenarios names the scenarios for which the area has a patch."""
     GetSchedule: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetScheduleRequest, _coordinator_pb2.GetScheduleResponse]  # type: ignore[assignment]
     """GetSchedule is a linearizable read of one version's flows on the area's own ties."""
     GetPlan: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetPlanRequest, _gateway_pb2.GetPlanResponse]  # type: ignore[assignment]
@@ -83,6 +87,14 @@ class GatewayServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_gateway_pb2.GetAreaResponse, _abc.Awaitable[_gateway_pb2.GetAreaResponse]]:
         """GetArea reads the area's file as it was last loaded."""
+
+    @_abc_1.abstractmethod
+    def ListScenarios(
+        self,
+        request: _coordinator_pb2.ListScenariosRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.ListScenariosResponse, _abc.Awaitable[_coordinator_pb2.ListScenariosResponse]]:
+        """ListScenarios names the scenarios for which the area has a patch."""
 
     @_abc_1.abstractmethod
     def GetSchedule(

@@ -83,7 +83,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{2, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type Run_Outcome int32
@@ -136,7 +136,7 @@ func (x Run_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Outcome.Descriptor instead.
 func (Run_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{3, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Run_Refusal int32
@@ -203,7 +203,7 @@ func (x Run_Refusal) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Refusal.Descriptor instead.
 func (Run_Refusal) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{3, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5, 1}
 }
 
 type Slot_Kind int32
@@ -252,7 +252,7 @@ func (x Slot_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slot_Kind.Descriptor instead.
 func (Slot_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Slot_State int32
@@ -309,7 +309,7 @@ func (x Slot_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slot_State.Descriptor instead.
 func (Slot_State) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7, 1}
 }
 
 // Grid is grid.json, with every series written out.
@@ -321,9 +321,12 @@ type Grid struct {
 	// Sorted by name.
 	Ties []*Tie `protobuf:"bytes,4,rep,name=ties,proto3" json:"ties,omitempty"`
 	// When the series begin. Before and after them, their first and last numbers hold.
-	Start         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Start *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
+	// The ties for which grid.json states a `reverse_limit_mw`. On any other tie whose two limits are
+	// equal, a patch of `limit_mw` changes both. Only LoadGrid reads this.
+	StatedReverseLimits []string `protobuf:"bytes,6,rep,name=stated_reverse_limits,json=statedReverseLimits,proto3" json:"stated_reverse_limits,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Grid) Reset() {
@@ -391,6 +394,121 @@ func (x *Grid) GetStart() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Grid) GetStatedReverseLimits() []string {
+	if x != nil {
+		return x.StatedReverseLimits
+	}
+	return nil
+}
+
+// GridPatch is a scenario's JSON Merge Patch on grid.json, with every series written out.
+type GridPatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ties          []*TiePatch            `protobuf:"bytes,1,rep,name=ties,proto3" json:"ties,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridPatch) Reset() {
+	*x = GridPatch{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridPatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridPatch) ProtoMessage() {}
+
+func (x *GridPatch) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridPatch.ProtoReflect.Descriptor instead.
+func (*GridPatch) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GridPatch) GetTies() []*TiePatch {
+	if x != nil {
+		return x.Ties
+	}
+	return nil
+}
+
+// TiePatch changes, adds or removes one tie.
+type TiePatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The tie's name, and the new values of `fields`.
+	Tie *Tie `protobuf:"bytes,1,opt,name=tie,proto3" json:"tie,omitempty"`
+	// The fields of Tie that the patch sets. One that `tie` leaves unset is removed, as by a null.
+	Fields        []string `protobuf:"bytes,2,rep,name=fields,proto3" json:"fields,omitempty"`
+	Remove        bool     `protobuf:"varint,3,opt,name=remove,proto3" json:"remove,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TiePatch) Reset() {
+	*x = TiePatch{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TiePatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TiePatch) ProtoMessage() {}
+
+func (x *TiePatch) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TiePatch.ProtoReflect.Descriptor instead.
+func (*TiePatch) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TiePatch) GetTie() *Tie {
+	if x != nil {
+		return x.Tie
+	}
+	return nil
+}
+
+func (x *TiePatch) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *TiePatch) GetRemove() bool {
+	if x != nil {
+		return x.Remove
+	}
+	return false
+}
+
 // Schedule is one version's flows. Version 0, with no flows, stands for "none yet".
 type Schedule struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -407,7 +525,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +537,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +550,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Schedule) GetVersion() uint64 {
@@ -491,7 +609,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +621,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +634,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Progress) GetStage() Progress_Stage {
@@ -601,7 +719,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +731,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +744,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Run) GetId() string {
@@ -764,7 +882,7 @@ type Timetable struct {
 
 func (x *Timetable) Reset() {
 	*x = Timetable{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +894,7 @@ func (x *Timetable) String() string {
 func (*Timetable) ProtoMessage() {}
 
 func (x *Timetable) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +907,7 @@ func (x *Timetable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timetable.ProtoReflect.Descriptor instead.
 func (*Timetable) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Timetable) GetDayAheadCloses() *durationpb.Duration {
@@ -839,7 +957,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +969,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +982,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Slot) GetKind() Slot_Kind {
@@ -918,7 +1036,7 @@ func (x *Slot) GetReason() string {
 
 type LoadGridRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The scenario whose patched grid this is, or empty for grid.json itself.
+	// Must be empty. Earlier releases named a scenario here, whose grid must not replace grid.json.
 	Scenario      string `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
 	Grid          *Grid  `protobuf:"bytes,2,opt,name=grid,proto3" json:"grid,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -927,7 +1045,7 @@ type LoadGridRequest struct {
 
 func (x *LoadGridRequest) Reset() {
 	*x = LoadGridRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1057,7 @@ func (x *LoadGridRequest) String() string {
 func (*LoadGridRequest) ProtoMessage() {}
 
 func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1070,7 @@ func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridRequest.ProtoReflect.Descriptor instead.
 func (*LoadGridRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LoadGridRequest) GetScenario() string {
@@ -977,7 +1095,7 @@ type LoadGridResponse struct {
 
 func (x *LoadGridResponse) Reset() {
 	*x = LoadGridResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1107,7 @@ func (x *LoadGridResponse) String() string {
 func (*LoadGridResponse) ProtoMessage() {}
 
 func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1120,267 @@ func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridResponse.ProtoReflect.Descriptor instead.
 func (*LoadGridResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9}
+}
+
+type LoadScenarioRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Scenario string                 `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
+	// Unset if the scenario leaves the grid alone.
+	Patch         *GridPatch `protobuf:"bytes,2,opt,name=patch,proto3" json:"patch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadScenarioRequest) Reset() {
+	*x = LoadScenarioRequest{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadScenarioRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadScenarioRequest) ProtoMessage() {}
+
+func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadScenarioRequest.ProtoReflect.Descriptor instead.
+func (*LoadScenarioRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LoadScenarioRequest) GetScenario() string {
+	if x != nil {
+		return x.Scenario
+	}
+	return ""
+}
+
+func (x *LoadScenarioRequest) GetPatch() *GridPatch {
+	if x != nil {
+		return x.Patch
+	}
+	return nil
+}
+
+type LoadScenarioResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadScenarioResponse) Reset() {
+	*x = LoadScenarioResponse{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadScenarioResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadScenarioResponse) ProtoMessage() {}
+
+func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadScenarioResponse.ProtoReflect.Descriptor instead.
+func (*LoadScenarioResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11}
+}
+
+type DeleteScenarioRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scenario      string                 `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteScenarioRequest) Reset() {
+	*x = DeleteScenarioRequest{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteScenarioRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteScenarioRequest) ProtoMessage() {}
+
+func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteScenarioRequest.ProtoReflect.Descriptor instead.
+func (*DeleteScenarioRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DeleteScenarioRequest) GetScenario() string {
+	if x != nil {
+		return x.Scenario
+	}
+	return ""
+}
+
+type DeleteScenarioResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteScenarioResponse) Reset() {
+	*x = DeleteScenarioResponse{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteScenarioResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteScenarioResponse) ProtoMessage() {}
+
+func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteScenarioResponse.ProtoReflect.Descriptor instead.
+func (*DeleteScenarioResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
+}
+
+type ListScenariosRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListScenariosRequest) Reset() {
+	*x = ListScenariosRequest{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListScenariosRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListScenariosRequest) ProtoMessage() {}
+
+func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListScenariosRequest.ProtoReflect.Descriptor instead.
+func (*ListScenariosRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
+}
+
+type ListScenariosResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted. At a gateway: the scenarios for which the area has a patch.
+	Scenarios []string `protobuf:"bytes,1,rep,name=scenarios,proto3" json:"scenarios,omitempty"`
+	// Those that an earlier release stored as whole copies of the grid. They cannot be run until they
+	// have been loaded again.
+	Outdated      []string `protobuf:"bytes,2,rep,name=outdated,proto3" json:"outdated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListScenariosResponse) Reset() {
+	*x = ListScenariosResponse{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListScenariosResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListScenariosResponse) ProtoMessage() {}
+
+func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListScenariosResponse.ProtoReflect.Descriptor instead.
+func (*ListScenariosResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListScenariosResponse) GetScenarios() []string {
+	if x != nil {
+		return x.Scenarios
+	}
+	return nil
+}
+
+func (x *ListScenariosResponse) GetOutdated() []string {
+	if x != nil {
+		return x.Outdated
+	}
+	return nil
 }
 
 type SubmitRunRequest struct {
@@ -1022,7 +1400,7 @@ type SubmitRunRequest struct {
 
 func (x *SubmitRunRequest) Reset() {
 	*x = SubmitRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1412,7 @@ func (x *SubmitRunRequest) String() string {
 func (*SubmitRunRequest) ProtoMessage() {}
 
 func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1425,7 @@ func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubmitRunRequest) GetKey() string {
@@ -1101,7 +1479,7 @@ type SubmitRunResponse struct {
 
 func (x *SubmitRunResponse) Reset() {
 	*x = SubmitRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1491,7 @@ func (x *SubmitRunResponse) String() string {
 func (*SubmitRunResponse) ProtoMessage() {}
 
 func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1504,7 @@ func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunResponse.ProtoReflect.Descriptor instead.
 func (*SubmitRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SubmitRunResponse) GetRun() *Run {
@@ -1146,7 +1524,7 @@ type GetRunRequest struct {
 
 func (x *GetRunRequest) Reset() {
 	*x = GetRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1536,7 @@ func (x *GetRunRequest) String() string {
 func (*GetRunRequest) ProtoMessage() {}
 
 func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1549,7 @@ func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunRequest.ProtoReflect.Descriptor instead.
 func (*GetRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetRunRequest) GetRun() string {
@@ -1197,7 +1575,7 @@ type GetRunResponse struct {
 
 func (x *GetRunResponse) Reset() {
 	*x = GetRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1587,7 @@ func (x *GetRunResponse) String() string {
 func (*GetRunResponse) ProtoMessage() {}
 
 func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1600,7 @@ func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunResponse.ProtoReflect.Descriptor instead.
 func (*GetRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetRunResponse) GetRun() *Run {
@@ -1242,7 +1620,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1632,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1645,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRunsRequest) GetLimit() uint32 {
@@ -1286,7 +1664,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1676,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1689,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -1330,7 +1708,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1720,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1733,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -1374,7 +1752,7 @@ type CancelRunResponse struct {
 
 func (x *CancelRunResponse) Reset() {
 	*x = CancelRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1764,7 @@ func (x *CancelRunResponse) String() string {
 func (*CancelRunResponse) ProtoMessage() {}
 
 func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1777,7 @@ func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunResponse.ProtoReflect.Descriptor instead.
 func (*CancelRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CancelRunResponse) GetRun() *Run {
@@ -1419,7 +1797,7 @@ type GetScheduleRequest struct {
 
 func (x *GetScheduleRequest) Reset() {
 	*x = GetScheduleRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1809,7 @@ func (x *GetScheduleRequest) String() string {
 func (*GetScheduleRequest) ProtoMessage() {}
 
 func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1822,7 @@ func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*GetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetScheduleRequest) GetVersion() uint64 {
@@ -1463,7 +1841,7 @@ type GetScheduleResponse struct {
 
 func (x *GetScheduleResponse) Reset() {
 	*x = GetScheduleResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1853,7 @@ func (x *GetScheduleResponse) String() string {
 func (*GetScheduleResponse) ProtoMessage() {}
 
 func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1866,7 @@ func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleResponse.ProtoReflect.Descriptor instead.
 func (*GetScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetScheduleResponse) GetSchedule() *Schedule {
@@ -1508,7 +1886,7 @@ type SetTimetableRequest struct {
 
 func (x *SetTimetableRequest) Reset() {
 	*x = SetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1898,7 @@ func (x *SetTimetableRequest) String() string {
 func (*SetTimetableRequest) ProtoMessage() {}
 
 func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1911,7 @@ func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*SetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetTimetableRequest) GetTimetable() *Timetable {
@@ -1551,7 +1929,7 @@ type SetTimetableResponse struct {
 
 func (x *SetTimetableResponse) Reset() {
 	*x = SetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1941,7 @@ func (x *SetTimetableResponse) String() string {
 func (*SetTimetableResponse) ProtoMessage() {}
 
 func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1954,7 @@ func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*SetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 type GetTimetableRequest struct {
@@ -1591,7 +1969,7 @@ type GetTimetableRequest struct {
 
 func (x *GetTimetableRequest) Reset() {
 	*x = GetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1981,7 @@ func (x *GetTimetableRequest) String() string {
 func (*GetTimetableRequest) ProtoMessage() {}
 
 func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1994,7 @@ func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*GetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetTimetableRequest) GetLimit() uint32 {
@@ -1646,7 +2024,7 @@ type GetTimetableResponse struct {
 
 func (x *GetTimetableResponse) Reset() {
 	*x = GetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +2036,7 @@ func (x *GetTimetableResponse) String() string {
 func (*GetTimetableResponse) ProtoMessage() {}
 
 func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +2049,7 @@ func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*GetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetTimetableResponse) GetTimetable() *Timetable {
@@ -1703,7 +2081,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +2093,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +2106,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 type GetStatusResponse struct {
@@ -1747,7 +2125,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +2137,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +2150,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetStatusResponse) GetNode() string {
@@ -1824,7 +2202,7 @@ type Progress_Sample struct {
 
 func (x *Progress_Sample) Reset() {
 	*x = Progress_Sample{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +2214,7 @@ func (x *Progress_Sample) String() string {
 func (*Progress_Sample) ProtoMessage() {}
 
 func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +2227,7 @@ func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress_Sample.ProtoReflect.Descriptor instead.
 func (*Progress_Sample) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{2, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{4, 1}
 }
 
 func (x *Progress_Sample) GetRound() uint32 {
@@ -1885,13 +2263,20 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\"\xb4\x01\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\"\xe8\x01\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
 	"\x05areas\x18\x03 \x03(\tR\x05areas\x12#\n" +
 	"\x04ties\x18\x04 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x120\n" +
-	"\x05start\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\"\xbd\x01\n" +
+	"\x05start\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x122\n" +
+	"\x15stated_reverse_limits\x18\x06 \x03(\tR\x13statedReverseLimits\"5\n" +
+	"\tGridPatch\x12(\n" +
+	"\x04ties\x18\x01 \x03(\v2\x14.tieline.v1.TiePatchR\x04ties\"]\n" +
+	"\bTiePatch\x12!\n" +
+	"\x03tie\x18\x01 \x01(\v2\x0f.tieline.v1.TieR\x03tie\x12\x16\n" +
+	"\x06fields\x18\x02 \x03(\tR\x06fields\x12\x16\n" +
+	"\x06remove\x18\x03 \x01(\bR\x06remove\"\xbd\x01\n" +
 	"\bSchedule\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
@@ -1984,7 +2369,18 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x0fLoadGridRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12$\n" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\"\x12\n" +
-	"\x10LoadGridResponse\"\xe3\x01\n" +
+	"\x10LoadGridResponse\"^\n" +
+	"\x13LoadScenarioRequest\x12\x1a\n" +
+	"\bscenario\x18\x01 \x01(\tR\bscenario\x12+\n" +
+	"\x05patch\x18\x02 \x01(\v2\x15.tieline.v1.GridPatchR\x05patch\"\x16\n" +
+	"\x14LoadScenarioResponse\"3\n" +
+	"\x15DeleteScenarioRequest\x12\x1a\n" +
+	"\bscenario\x18\x01 \x01(\tR\bscenario\"\x18\n" +
+	"\x16DeleteScenarioResponse\"\x16\n" +
+	"\x14ListScenariosRequest\"Q\n" +
+	"\x15ListScenariosResponse\x12\x1c\n" +
+	"\tscenarios\x18\x01 \x03(\tR\tscenarios\x12\x1a\n" +
+	"\boutdated\x18\x02 \x03(\tR\boutdated\"\xe3\x01\n" +
 	"\x10SubmitRunRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1a\n" +
@@ -2028,9 +2424,12 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fattending_areas\x18\x04 \x03(\tR\x0eattendingAreas\x12\x18\n" +
-	"\aworkers\x18\x05 \x03(\tR\aworkers2\xb7\x05\n" +
+	"\aworkers\x18\x05 \x03(\tR\aworkers2\xb9\a\n" +
 	"\x12CoordinatorService\x12E\n" +
-	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12H\n" +
+	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12Q\n" +
+	"\fLoadScenario\x12\x1f.tieline.v1.LoadScenarioRequest\x1a .tieline.v1.LoadScenarioResponse\x12W\n" +
+	"\x0eDeleteScenario\x12!.tieline.v1.DeleteScenarioRequest\x1a\".tieline.v1.DeleteScenarioResponse\x12T\n" +
+	"\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12H\n" +
 	"\tSubmitRun\x12\x1c.tieline.v1.SubmitRunRequest\x1a\x1d.tieline.v1.SubmitRunResponse\x12?\n" +
 	"\x06GetRun\x12\x19.tieline.v1.GetRunRequest\x1a\x1a.tieline.v1.GetRunResponse\x12E\n" +
 	"\bListRuns\x12\x1b.tieline.v1.ListRunsRequest\x1a\x1c.tieline.v1.ListRunsResponse\x12H\n" +
@@ -2056,107 +2455,124 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
-	(Progress_Stage)(0),           // 0: tieline.v1.Progress.Stage
-	(Run_Outcome)(0),              // 1: tieline.v1.Run.Outcome
-	(Run_Refusal)(0),              // 2: tieline.v1.Run.Refusal
-	(Slot_Kind)(0),                // 3: tieline.v1.Slot.Kind
-	(Slot_State)(0),               // 4: tieline.v1.Slot.State
-	(*Grid)(nil),                  // 5: tieline.v1.Grid
-	(*Schedule)(nil),              // 6: tieline.v1.Schedule
-	(*Progress)(nil),              // 7: tieline.v1.Progress
-	(*Run)(nil),                   // 8: tieline.v1.Run
-	(*Timetable)(nil),             // 9: tieline.v1.Timetable
-	(*Slot)(nil),                  // 10: tieline.v1.Slot
-	(*LoadGridRequest)(nil),       // 11: tieline.v1.LoadGridRequest
-	(*LoadGridResponse)(nil),      // 12: tieline.v1.LoadGridResponse
-	(*SubmitRunRequest)(nil),      // 13: tieline.v1.SubmitRunRequest
-	(*SubmitRunResponse)(nil),     // 14: tieline.v1.SubmitRunResponse
-	(*GetRunRequest)(nil),         // 15: tieline.v1.GetRunRequest
-	(*GetRunResponse)(nil),        // 16: tieline.v1.GetRunResponse
-	(*ListRunsRequest)(nil),       // 17: tieline.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),      // 18: tieline.v1.ListRunsResponse
-	(*CancelRunRequest)(nil),      // 19: tieline.v1.CancelRunRequest
-	(*CancelRunResponse)(nil),     // 20: tieline.v1.CancelRunResponse
-	(*GetScheduleRequest)(nil),    // 21: tieline.v1.GetScheduleRequest
-	(*GetScheduleResponse)(nil),   // 22: tieline.v1.GetScheduleResponse
-	(*SetTimetableRequest)(nil),   // 23: tieline.v1.SetTimetableRequest
-	(*SetTimetableResponse)(nil),  // 24: tieline.v1.SetTimetableResponse
-	(*GetTimetableRequest)(nil),   // 25: tieline.v1.GetTimetableRequest
-	(*GetTimetableResponse)(nil),  // 26: tieline.v1.GetTimetableResponse
-	(*GetStatusRequest)(nil),      // 27: tieline.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 28: tieline.v1.GetStatusResponse
-	nil,                           // 29: tieline.v1.Progress.SolvesEntry
-	(*Progress_Sample)(nil),       // 30: tieline.v1.Progress.Sample
-	(*Tie)(nil),                   // 31: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
-	(*Flow)(nil),                  // 33: tieline.v1.Flow
-	(*durationpb.Duration)(nil),   // 34: google.protobuf.Duration
+	(Progress_Stage)(0),            // 0: tieline.v1.Progress.Stage
+	(Run_Outcome)(0),               // 1: tieline.v1.Run.Outcome
+	(Run_Refusal)(0),               // 2: tieline.v1.Run.Refusal
+	(Slot_Kind)(0),                 // 3: tieline.v1.Slot.Kind
+	(Slot_State)(0),                // 4: tieline.v1.Slot.State
+	(*Grid)(nil),                   // 5: tieline.v1.Grid
+	(*GridPatch)(nil),              // 6: tieline.v1.GridPatch
+	(*TiePatch)(nil),               // 7: tieline.v1.TiePatch
+	(*Schedule)(nil),               // 8: tieline.v1.Schedule
+	(*Progress)(nil),               // 9: tieline.v1.Progress
+	(*Run)(nil),                    // 10: tieline.v1.Run
+	(*Timetable)(nil),              // 11: tieline.v1.Timetable
+	(*Slot)(nil),                   // 12: tieline.v1.Slot
+	(*LoadGridRequest)(nil),        // 13: tieline.v1.LoadGridRequest
+	(*LoadGridResponse)(nil),       // 14: tieline.v1.LoadGridResponse
+	(*LoadScenarioRequest)(nil),    // 15: tieline.v1.LoadScenarioRequest
+	(*LoadScenarioResponse)(nil),   // 16: tieline.v1.LoadScenarioResponse
+	(*DeleteScenarioRequest)(nil),  // 17: tieline.v1.DeleteScenarioRequest
+	(*DeleteScenarioResponse)(nil), // 18: tieline.v1.DeleteScenarioResponse
+	(*ListScenariosRequest)(nil),   // 19: tieline.v1.ListScenariosRequest
+	(*ListScenariosResponse)(nil),  // 20: tieline.v1.ListScenariosResponse
+	(*SubmitRunRequest)(nil),       // 21: tieline.v1.SubmitRunRequest
+	(*SubmitRunResponse)(nil),      // 22: tieline.v1.SubmitRunResponse
+	(*GetRunRequest)(nil),          // 23: tieline.v1.GetRunRequest
+	(*GetRunResponse)(nil),         // 24: tieline.v1.GetRunResponse
+	(*ListRunsRequest)(nil),        // 25: tieline.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),       // 26: tieline.v1.ListRunsResponse
+	(*CancelRunRequest)(nil),       // 27: tieline.v1.CancelRunRequest
+	(*CancelRunResponse)(nil),      // 28: tieline.v1.CancelRunResponse
+	(*GetScheduleRequest)(nil),     // 29: tieline.v1.GetScheduleRequest
+	(*GetScheduleResponse)(nil),    // 30: tieline.v1.GetScheduleResponse
+	(*SetTimetableRequest)(nil),    // 31: tieline.v1.SetTimetableRequest
+	(*SetTimetableResponse)(nil),   // 32: tieline.v1.SetTimetableResponse
+	(*GetTimetableRequest)(nil),    // 33: tieline.v1.GetTimetableRequest
+	(*GetTimetableResponse)(nil),   // 34: tieline.v1.GetTimetableResponse
+	(*GetStatusRequest)(nil),       // 35: tieline.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 36: tieline.v1.GetStatusResponse
+	nil,                            // 37: tieline.v1.Progress.SolvesEntry
+	(*Progress_Sample)(nil),        // 38: tieline.v1.Progress.Sample
+	(*Tie)(nil),                    // 39: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),  // 40: google.protobuf.Timestamp
+	(*Flow)(nil),                   // 41: tieline.v1.Flow
+	(*durationpb.Duration)(nil),    // 42: google.protobuf.Duration
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	31, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	32, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
-	33, // 2: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	32, // 3: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
-	0,  // 4: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	29, // 5: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	30, // 6: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
-	13, // 7: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	32, // 8: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	32, // 9: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	32, // 10: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
-	7,  // 11: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
-	1,  // 12: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
-	2,  // 13: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	33, // 14: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	32, // 15: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
-	10, // 16: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
-	34, // 17: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	34, // 18: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	34, // 19: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	34, // 20: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
-	3,  // 21: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	32, // 22: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	32, // 23: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
-	4,  // 24: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
-	5,  // 25: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	34, // 26: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	32, // 27: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	8,  // 28: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	34, // 29: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	8,  // 30: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	8,  // 31: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	8,  // 32: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	6,  // 33: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	9,  // 34: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	9,  // 35: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	10, // 36: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	10, // 37: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	0,  // 38: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	11, // 39: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	13, // 40: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	15, // 41: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	17, // 42: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	19, // 43: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	21, // 44: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	23, // 45: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	25, // 46: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	27, // 47: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	12, // 48: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	14, // 49: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	16, // 50: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	18, // 51: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	20, // 52: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	22, // 53: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	24, // 54: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	26, // 55: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	28, // 56: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	48, // [48:57] is the sub-list for method output_type
-	39, // [39:48] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	39, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	40, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	7,  // 2: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
+	39, // 3: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	41, // 4: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	40, // 5: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	0,  // 6: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
+	37, // 7: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	38, // 8: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	21, // 9: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
+	40, // 10: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	40, // 11: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	40, // 12: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	9,  // 13: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
+	1,  // 14: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
+	2,  // 15: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
+	41, // 16: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	40, // 17: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	12, // 18: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
+	42, // 19: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	42, // 20: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	42, // 21: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	42, // 22: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	3,  // 23: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
+	40, // 24: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	40, // 25: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	4,  // 26: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
+	5,  // 27: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
+	6,  // 28: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
+	42, // 29: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	40, // 30: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	10, // 31: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	42, // 32: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	10, // 33: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	10, // 34: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	10, // 35: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	8,  // 36: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	11, // 37: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	11, // 38: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	12, // 39: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	12, // 40: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	0,  // 41: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	13, // 42: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	15, // 43: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	17, // 44: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	19, // 45: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	21, // 46: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	23, // 47: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	25, // 48: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	27, // 49: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	29, // 50: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	31, // 51: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	33, // 52: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	35, // 53: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	14, // 54: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	16, // 55: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	18, // 56: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	20, // 57: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	22, // 58: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	24, // 59: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	26, // 60: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	28, // 61: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	30, // 62: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	32, // 63: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	34, // 64: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	36, // 65: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	54, // [54:66] is the sub-list for method output_type
+	42, // [42:54] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -2171,7 +2587,7 @@ func file_tieline_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   26,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

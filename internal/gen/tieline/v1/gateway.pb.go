@@ -492,10 +492,11 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x11GetFailureRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"(\n" +
 	"\x12GetFailureResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text2\xc6\x03\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text2\x9c\x04\n" +
 	"\x0eGatewayService\x12E\n" +
 	"\bLoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12B\n" +
-	"\aGetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12N\n" +
+	"\aGetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n" +
+	"\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12N\n" +
 	"\vGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12B\n" +
 	"\aGetPlan\x12\x1a.tieline.v1.GetPlanRequest\x1a\x1b.tieline.v1.GetPlanResponse\x12K\n" +
 	"\n" +
@@ -519,36 +520,40 @@ func file_tieline_v1_gateway_proto_rawDescGZIP() []byte {
 
 var file_tieline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tieline_v1_gateway_proto_goTypes = []any{
-	(*LoadAreaRequest)(nil),     // 0: tieline.v1.LoadAreaRequest
-	(*LoadAreaResponse)(nil),    // 1: tieline.v1.LoadAreaResponse
-	(*GetAreaRequest)(nil),      // 2: tieline.v1.GetAreaRequest
-	(*GetAreaResponse)(nil),     // 3: tieline.v1.GetAreaResponse
-	(*GetPlanRequest)(nil),      // 4: tieline.v1.GetPlanRequest
-	(*GetPlanResponse)(nil),     // 5: tieline.v1.GetPlanResponse
-	(*GetFailureRequest)(nil),   // 6: tieline.v1.GetFailureRequest
-	(*GetFailureResponse)(nil),  // 7: tieline.v1.GetFailureResponse
-	(*GetInputsResponse)(nil),   // 8: tieline.v1.GetInputsResponse
-	(*GetScheduleRequest)(nil),  // 9: tieline.v1.GetScheduleRequest
-	(*GetStatusRequest)(nil),    // 10: tieline.v1.GetStatusRequest
-	(*GetScheduleResponse)(nil), // 11: tieline.v1.GetScheduleResponse
-	(*GetStatusResponse)(nil),   // 12: tieline.v1.GetStatusResponse
+	(*LoadAreaRequest)(nil),       // 0: tieline.v1.LoadAreaRequest
+	(*LoadAreaResponse)(nil),      // 1: tieline.v1.LoadAreaResponse
+	(*GetAreaRequest)(nil),        // 2: tieline.v1.GetAreaRequest
+	(*GetAreaResponse)(nil),       // 3: tieline.v1.GetAreaResponse
+	(*GetPlanRequest)(nil),        // 4: tieline.v1.GetPlanRequest
+	(*GetPlanResponse)(nil),       // 5: tieline.v1.GetPlanResponse
+	(*GetFailureRequest)(nil),     // 6: tieline.v1.GetFailureRequest
+	(*GetFailureResponse)(nil),    // 7: tieline.v1.GetFailureResponse
+	(*GetInputsResponse)(nil),     // 8: tieline.v1.GetInputsResponse
+	(*ListScenariosRequest)(nil),  // 9: tieline.v1.ListScenariosRequest
+	(*GetScheduleRequest)(nil),    // 10: tieline.v1.GetScheduleRequest
+	(*GetStatusRequest)(nil),      // 11: tieline.v1.GetStatusRequest
+	(*ListScenariosResponse)(nil), // 12: tieline.v1.ListScenariosResponse
+	(*GetScheduleResponse)(nil),   // 13: tieline.v1.GetScheduleResponse
+	(*GetStatusResponse)(nil),     // 14: tieline.v1.GetStatusResponse
 }
 var file_tieline_v1_gateway_proto_depIdxs = []int32{
 	8,  // 0: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
 	0,  // 1: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
 	2,  // 2: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
-	9,  // 3: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	4,  // 4: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
-	6,  // 5: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
-	10, // 6: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	1,  // 7: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
-	3,  // 8: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
-	11, // 9: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	5,  // 10: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
-	7,  // 11: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
-	12, // 12: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	7,  // [7:13] is the sub-list for method output_type
-	1,  // [1:7] is the sub-list for method input_type
+	9,  // 3: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	10, // 4: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	4,  // 5: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
+	6,  // 6: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
+	11, // 7: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	1,  // 8: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
+	3,  // 9: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
+	12, // 10: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	13, // 11: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	5,  // 12: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
+	7,  // 13: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
+	14, // 14: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	8,  // [8:15] is the sub-list for method output_type
+	1,  // [1:8] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name

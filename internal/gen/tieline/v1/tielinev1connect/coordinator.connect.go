@@ -38,6 +38,15 @@ const (
 	// CoordinatorServiceLoadGridProcedure is the fully-qualified name of the CoordinatorService's
 	// LoadGrid RPC.
 	CoordinatorServiceLoadGridProcedure = "/tieline.v1.CoordinatorService/LoadGrid"
+	// CoordinatorServiceLoadScenarioProcedure is the fully-qualified name of the CoordinatorService's
+	// LoadScenario RPC.
+	CoordinatorServiceLoadScenarioProcedure = "/tieline.v1.CoordinatorService/LoadScenario"
+	// CoordinatorServiceDeleteScenarioProcedure is the fully-qualified name of the CoordinatorService's
+	// DeleteScenario RPC.
+	CoordinatorServiceDeleteScenarioProcedure = "/tieline.v1.CoordinatorService/DeleteScenario"
+	// CoordinatorServiceListScenariosProcedure is the fully-qualified name of the CoordinatorService's
+	// ListScenarios RPC.
+	CoordinatorServiceListScenariosProcedure = "/tieline.v1.CoordinatorService/ListScenarios"
 	// CoordinatorServiceSubmitRunProcedure is the fully-qualified name of the CoordinatorService's
 	// SubmitRun RPC.
 	CoordinatorServiceSubmitRunProcedure = "/tieline.v1.CoordinatorService/SubmitRun"
@@ -66,8 +75,13 @@ const (
 
 // CoordinatorServiceClient is a client for the tieline.v1.CoordinatorService service.
 type CoordinatorServiceClient interface {
-	// LoadGrid stores the grid, or one scenario's grid. A run keeps the grid that it started with.
+	// LoadGrid stores grid.json. A run keeps the grid that it started with.
 	LoadGrid(context.Context, *v1.LoadGridRequest) (*v1.LoadGridResponse, error)
+	// LoadScenario makes a scenario known. Each of its runs applies the patch to the grid then in force.
+	LoadScenario(context.Context, *v1.LoadScenarioRequest) (*v1.LoadScenarioResponse, error)
+	// DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs.
+	DeleteScenario(context.Context, *v1.DeleteScenarioRequest) (*v1.DeleteScenarioResponse, error)
+	ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error)
 	// SubmitRun accepts a run durably. The same key again returns the same run and starts no other.
 	SubmitRun(context.Context, *v1.SubmitRunRequest) (*v1.SubmitRunResponse, error)
 	// GetRun reads a run. With `wait` it returns at the outcome, or with the progress after that long.
@@ -100,6 +114,24 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			httpClient,
 			baseURL+CoordinatorServiceLoadGridProcedure,
 			connect.WithSchema(coordinatorServiceMethods.ByName("LoadGrid")),
+			connect.WithClientOptions(opts...),
+		),
+		loadScenario: connect.NewClient[v1.LoadScenarioRequest, v1.LoadScenarioResponse](
+			httpClient,
+			baseURL+CoordinatorServiceLoadScenarioProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("LoadScenario")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteScenario: connect.NewClient[v1.DeleteScenarioRequest, v1.DeleteScenarioResponse](
+			httpClient,
+			baseURL+CoordinatorServiceDeleteScenarioProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("DeleteScenario")),
+			connect.WithClientOptions(opts...),
+		),
+		listScenarios: connect.NewClient[v1.ListScenariosRequest, v1.ListScenariosResponse](
+			httpClient,
+			baseURL+CoordinatorServiceListScenariosProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("ListScenarios")),
 			connect.WithClientOptions(opts...),
 		),
 		submitRun: connect.NewClient[v1.SubmitRunRequest, v1.SubmitRunResponse](
@@ -155,20 +187,50 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 
 // coordinatorServiceClient implements CoordinatorServiceClient.
 type coordinatorServiceClient struct {
-	loadGrid     *connect.Client[v1.LoadGridRequest, v1.LoadGridResponse]
-	submitRun    *connect.Client[v1.SubmitRunRequest, v1.SubmitRunResponse]
-	getRun       *connect.Client[v1.GetRunRequest, v1.GetRunResponse]
-	listRuns     *connect.Client[v1.ListRunsRequest, v1.ListRunsResponse]
-	cancelRun    *connect.Client[v1.CancelRunRequest, v1.CancelRunResponse]
-	getSchedule  *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
-	setTimetable *connect.Client[v1.SetTimetableRequest, v1.SetTimetableResponse]
-	getTimetable *connect.Client[v1.GetTimetableRequest, v1.GetTimetableResponse]
-	getStatus    *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	loadGrid       *connect.Client[v1.LoadGridRequest, v1.LoadGridResponse]
+	loadScenario   *connect.Client[v1.LoadScenarioRequest, v1.LoadScenarioResponse]
+	deleteScenario *connect.Client[v1.DeleteScenarioRequest, v1.DeleteScenarioResponse]
+	listScenarios  *connect.Client[v1.ListScenariosRequest, v1.ListScenariosResponse]
+	submitRun      *connect.Client[v1.SubmitRunRequest, v1.SubmitRunResponse]
+	getRun         *connect.Client[v1.GetRunRequest, v1.GetRunResponse]
+	listRuns       *connect.Client[v1.ListRunsRequest, v1.ListRunsResponse]
+	cancelRun      *connect.Client[v1.CancelRunRequest, v1.CancelRunResponse]
+	getSchedule    *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
+	setTimetable   *connect.Client[v1.SetTimetableRequest, v1.SetTimetableResponse]
+	getTimetable   *connect.Client[v1.GetTimetableRequest, v1.GetTimetableResponse]
+	getStatus      *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 }
 
 // LoadGrid calls tieline.v1.CoordinatorService.LoadGrid.
 func (c *coordinatorServiceClient) LoadGrid(ctx context.Context, req *v1.LoadGridRequest) (*v1.LoadGridResponse, error) {
 	response, err := c.loadGrid.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// LoadScenario calls tieline.v1.CoordinatorService.LoadScenario.
+func (c *coordinatorServiceClient) LoadScenario(ctx context.Context, req *v1.LoadScenarioRequest) (*v1.LoadScenarioResponse, error) {
+	response, err := c.loadScenario.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteScenario calls tieline.v1.CoordinatorService.DeleteScenario.
+func (c *coordinatorServiceClient) DeleteScenario(ctx context.Context, req *v1.DeleteScenarioRequest) (*v1.DeleteScenarioResponse, error) {
+	response, err := c.deleteScenario.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListScenarios calls tieline.v1.CoordinatorService.ListScenarios.
+func (c *coordinatorServiceClient) ListScenarios(ctx context.Context, req *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error) {
+	response, err := c.listScenarios.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -249,8 +311,13 @@ func (c *coordinatorServiceClient) GetStatus(ctx context.Context, req *v1.GetSta
 
 // CoordinatorServiceHandler is an implementation of the tieline.v1.CoordinatorService service.
 type CoordinatorServiceHandler interface {
-	// LoadGrid stores the grid, or one scenario's grid. A run keeps the grid that it started with.
+	// LoadGrid stores grid.json. A run keeps the grid that it started with.
 	LoadGrid(context.Context, *v1.LoadGridRequest) (*v1.LoadGridResponse, error)
+	// LoadScenario makes a scenario known. Each of its runs applies the patch to the grid then in force.
+	LoadScenario(context.Context, *v1.LoadScenarioRequest) (*v1.LoadScenarioResponse, error)
+	// DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs.
+	DeleteScenario(context.Context, *v1.DeleteScenarioRequest) (*v1.DeleteScenarioResponse, error)
+	ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error)
 	// SubmitRun accepts a run durably. The same key again returns the same run and starts no other.
 	SubmitRun(context.Context, *v1.SubmitRunRequest) (*v1.SubmitRunResponse, error)
 	// GetRun reads a run. With `wait` it returns at the outcome, or with the progress after that long.
@@ -279,6 +346,24 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		CoordinatorServiceLoadGridProcedure,
 		svc.LoadGrid,
 		connect.WithSchema(coordinatorServiceMethods.ByName("LoadGrid")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceLoadScenarioHandler := connect.NewUnaryHandlerSimple(
+		CoordinatorServiceLoadScenarioProcedure,
+		svc.LoadScenario,
+		connect.WithSchema(coordinatorServiceMethods.ByName("LoadScenario")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceDeleteScenarioHandler := connect.NewUnaryHandlerSimple(
+		CoordinatorServiceDeleteScenarioProcedure,
+		svc.DeleteScenario,
+		connect.WithSchema(coordinatorServiceMethods.ByName("DeleteScenario")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceListScenariosHandler := connect.NewUnaryHandlerSimple(
+		CoordinatorServiceListScenariosProcedure,
+		svc.ListScenarios,
+		connect.WithSchema(coordinatorServiceMethods.ByName("ListScenarios")),
 		connect.WithHandlerOptions(opts...),
 	)
 	coordinatorServiceSubmitRunHandler := connect.NewUnaryHandlerSimple(
@@ -333,6 +418,12 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		switch r.URL.Path {
 		case CoordinatorServiceLoadGridProcedure:
 			coordinatorServiceLoadGridHandler.ServeHTTP(w, r)
+		case CoordinatorServiceLoadScenarioProcedure:
+			coordinatorServiceLoadScenarioHandler.ServeHTTP(w, r)
+		case CoordinatorServiceDeleteScenarioProcedure:
+			coordinatorServiceDeleteScenarioHandler.ServeHTTP(w, r)
+		case CoordinatorServiceListScenariosProcedure:
+			coordinatorServiceListScenariosHandler.ServeHTTP(w, r)
 		case CoordinatorServiceSubmitRunProcedure:
 			coordinatorServiceSubmitRunHandler.ServeHTTP(w, r)
 		case CoordinatorServiceGetRunProcedure:
@@ -360,6 +451,18 @@ type UnimplementedCoordinatorServiceHandler struct{}
 
 func (UnimplementedCoordinatorServiceHandler) LoadGrid(context.Context, *v1.LoadGridRequest) (*v1.LoadGridResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.LoadGrid is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) LoadScenario(context.Context, *v1.LoadScenarioRequest) (*v1.LoadScenarioResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.LoadScenario is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) DeleteScenario(context.Context, *v1.DeleteScenarioRequest) (*v1.DeleteScenarioResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.DeleteScenario is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.ListScenarios is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) SubmitRun(context.Context, *v1.SubmitRunRequest) (*v1.SubmitRunResponse, error) {

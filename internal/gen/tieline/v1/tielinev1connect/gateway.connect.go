@@ -39,6 +39,9 @@ const (
 	GatewayServiceLoadAreaProcedure = "/tieline.v1.GatewayService/LoadArea"
 	// GatewayServiceGetAreaProcedure is the fully-qualified name of the GatewayService's GetArea RPC.
 	GatewayServiceGetAreaProcedure = "/tieline.v1.GatewayService/GetArea"
+	// GatewayServiceListScenariosProcedure is the fully-qualified name of the GatewayService's
+	// ListScenarios RPC.
+	GatewayServiceListScenariosProcedure = "/tieline.v1.GatewayService/ListScenarios"
 	// GatewayServiceGetScheduleProcedure is the fully-qualified name of the GatewayService's
 	// GetSchedule RPC.
 	GatewayServiceGetScheduleProcedure = "/tieline.v1.GatewayService/GetSchedule"
@@ -58,6 +61,8 @@ type GatewayServiceClient interface {
 	LoadArea(context.Context, *v1.LoadAreaRequest) (*v1.LoadAreaResponse, error)
 	// GetArea reads the area's file as it was last loaded.
 	GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error)
+	// ListScenarios names the scenarios for which the area has a patch.
+	ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error)
 	// GetSchedule is a linearizable read of one version's flows on the area's own ties.
 	GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error)
 	// GetPlan reads the area's plan for a version or for an evaluated what-if.
@@ -91,6 +96,12 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(gatewayServiceMethods.ByName("GetArea")),
 			connect.WithClientOptions(opts...),
 		),
+		listScenarios: connect.NewClient[v1.ListScenariosRequest, v1.ListScenariosResponse](
+			httpClient,
+			baseURL+GatewayServiceListScenariosProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("ListScenarios")),
+			connect.WithClientOptions(opts...),
+		),
 		getSchedule: connect.NewClient[v1.GetScheduleRequest, v1.GetScheduleResponse](
 			httpClient,
 			baseURL+GatewayServiceGetScheduleProcedure,
@@ -120,12 +131,13 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // gatewayServiceClient implements GatewayServiceClient.
 type gatewayServiceClient struct {
-	loadArea    *connect.Client[v1.LoadAreaRequest, v1.LoadAreaResponse]
-	getArea     *connect.Client[v1.GetAreaRequest, v1.GetAreaResponse]
-	getSchedule *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
-	getPlan     *connect.Client[v1.GetPlanRequest, v1.GetPlanResponse]
-	getFailure  *connect.Client[v1.GetFailureRequest, v1.GetFailureResponse]
-	getStatus   *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	loadArea      *connect.Client[v1.LoadAreaRequest, v1.LoadAreaResponse]
+	getArea       *connect.Client[v1.GetAreaRequest, v1.GetAreaResponse]
+	listScenarios *connect.Client[v1.ListScenariosRequest, v1.ListScenariosResponse]
+	getSchedule   *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
+	getPlan       *connect.Client[v1.GetPlanRequest, v1.GetPlanResponse]
+	getFailure    *connect.Client[v1.GetFailureRequest, v1.GetFailureResponse]
+	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 }
 
 // LoadArea calls tieline.v1.GatewayService.LoadArea.
@@ -140,6 +152,15 @@ func (c *gatewayServiceClient) LoadArea(ctx context.Context, req *v1.LoadAreaReq
 // GetArea calls tieline.v1.GatewayService.GetArea.
 func (c *gatewayServiceClient) GetArea(ctx context.Context, req *v1.GetAreaRequest) (*v1.GetAreaResponse, error) {
 	response, err := c.getArea.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListScenarios calls tieline.v1.GatewayService.ListScenarios.
+func (c *gatewayServiceClient) ListScenarios(ctx context.Context, req *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error) {
+	response, err := c.listScenarios.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -188,6 +209,8 @@ type GatewayServiceHandler interface {
 	LoadArea(context.Context, *v1.LoadAreaRequest) (*v1.LoadAreaResponse, error)
 	// GetArea reads the area's file as it was last loaded.
 	GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error)
+	// ListScenarios names the scenarios for which the area has a patch.
+	ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error)
 	// GetSchedule is a linearizable read of one version's flows on the area's own ties.
 	GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error)
 	// GetPlan reads the area's plan for a version or for an evaluated what-if.
@@ -215,6 +238,12 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		GatewayServiceGetAreaProcedure,
 		svc.GetArea,
 		connect.WithSchema(gatewayServiceMethods.ByName("GetArea")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayServiceListScenariosHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceListScenariosProcedure,
+		svc.ListScenarios,
+		connect.WithSchema(gatewayServiceMethods.ByName("ListScenarios")),
 		connect.WithHandlerOptions(opts...),
 	)
 	gatewayServiceGetScheduleHandler := connect.NewUnaryHandlerSimple(
@@ -247,6 +276,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceLoadAreaHandler.ServeHTTP(w, r)
 		case GatewayServiceGetAreaProcedure:
 			gatewayServiceGetAreaHandler.ServeHTTP(w, r)
+		case GatewayServiceListScenariosProcedure:
+			gatewayServiceListScenariosHandler.ServeHTTP(w, r)
 		case GatewayServiceGetScheduleProcedure:
 			gatewayServiceGetScheduleHandler.ServeHTTP(w, r)
 		case GatewayServiceGetPlanProcedure:
@@ -270,6 +301,10 @@ func (UnimplementedGatewayServiceHandler) LoadArea(context.Context, *v1.LoadArea
 
 func (UnimplementedGatewayServiceHandler) GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.GetArea is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.ListScenarios is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error) {

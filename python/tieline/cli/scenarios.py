@@ -1,0 +1,44 @@
+"""`scenarios`."""
+
+from pathlib import Path
+from typing import Annotated
+
+from typer import Option
+
+from tieline.cli import options
+from tieline.cli.exits import tell
+from tieline.client import Access, BadRequestError, Coordinator, Gateway
+from tieline.cluster import Cluster, loading
+from tieline.v1.coordinator_pb2 import ListScenariosResponse
+
+
+def scenarios(
+    folder: options.Dir,
+    delete: Annotated[str, Option(metavar="NAME", help="Delete this scenario.")] = "",
+    as_json: options.Json = False,
+) -> None:
+    """List the scenarios or delete one. With one area's keys, these are that area's patches."""
+    access = Access.open(folder)
+    if delete:
+        _check_deletable(access, delete)
+        loading.delete_scenario(access, delete)
+    held = _held(access)
+    lines = [*held.scenarios, *(f"{name} (must be loaded again)" for name in held.outdated)]
+    report = {"scenarios": list(held.scenarios), "outdated": list(held.outdated)}
+    tell("\n".join(lines) or "There are no scenarios.", report, as_json=as_json)
+
+
+def _held(access: Access) -> ListScenariosResponse:
+    area = access.own_area() if access.is_one_area() else None
+    with Gateway(access.endpoint(area)) if area else Coordinator(access.endpoint()) as group:
+        return group.scenarios()
+
+
+def _check_deletable(access: Access, name: str) -> None:
+    held = _held(access)
+    if name not in (*held.scenarios, *held.outdated):
+        raise BadRequestError(f"--delete: there is no scenario {name!r}")
+    if Cluster.is_in(access.folder):
+        source = Path(Cluster.open(access.folder).settings.study, "scenarios", name)
+        if source.is_dir():
+            raise BadRequestError(f"--delete: remove {source} first, or it would be loaded again")
