@@ -7,14 +7,17 @@ import (
 	"strings"
 	"time"
 
+	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/embed"
+	etcdconfig "go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/raft/v3"
 
+	"tieline/internal/replica/disk"
 	"tieline/internal/store"
 )
 
@@ -33,44 +36,53 @@ type etcd struct {
 	stop   func()
 }
 
+// startEtcd does not use etcd's package embed, which starts a member before it can be guarded.
 func (r *Replica) startEtcd() (*etcd, error) {
-	embedded, err := embed.StartEtcd(r.etcdConfig())
+	server, err := etcdserver.NewServer(r.etcdConfig())
 	if err != nil {
 		return nil, err
 	}
-	routeEtcd(embedded.Server, r.node)
-	client := v3client.New(embedded.Server)
+	disk.Guard(server, r.fail)
+	routeEtcd(server, r.node)
+	server.Start()
+	client := v3client.New(server)
 	return &etcd{
-		server: embedded.Server,
+		server: server,
 		client: client,
-		raft:   etcdhttp.NewPeerHandler(embedded.GetLogger(), embedded.Server),
+		raft:   etcdhttp.NewPeerHandler(server.Logger(), server),
 		stop: func() {
 			_ = client.Close()
 			// A leader's handover takes milliseconds, unless its heir is stopping too.
-			defer time.AfterFunc(3*heartbeat, embedded.Server.HardStop).Stop()
-			embedded.Close()
+			defer time.AfterFunc(3*heartbeat, server.HardStop).Stop()
+			server.Stop()
 		},
 	}, nil
 }
 
-func (r *Replica) etcdConfig() *embed.Config {
-	c := embed.NewConfig()
-	c.Name, c.Dir = r.node.Name, r.node.DataDir
-	c.ClusterState = embed.ClusterStateFlagExisting // never found a group by accident
-	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(r.log, r.fail))
+func (r *Replica) etcdConfig() etcdconfig.ServerConfig {
+	logger := etcdLogger(r.log, r.fail)
+	c := etcdconfig.ServerConfig{
+		Name: r.node.Name, DataDir: r.node.DataDir, Logger: logger,
+		NewCluster: false, // never found a group by accident
+
+		// These are as etcd's own command has them.
+		PreVote: true, InitialElectionTickAdvance: true, StrictReconfigCheck: true,
+		MaxSnapFiles: 5, BackendFreelistType: bolt.FreelistMapType, DowngradeCheckTime: 5 * time.Second,
+		BcryptCost: 10, V2Deprecation: etcdconfig.V2DeprDefault,
+		ServerFeatureGate: features.NewDefaultServerFeatureGate(r.node.Name, logger),
+	}
 	c.WarningApplyDuration, c.WarningUnaryRequestDuration = time.Second, time.Second
 
-	c.ListenPeerUrls, c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil, nil
-	c.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: strings.TrimPrefix(r.group.PeerURLs[r.node.Name], "https://")}}
+	c.PeerURLs = []url.URL{{Scheme: "https", Host: strings.TrimPrefix(r.group.PeerURLs[r.node.Name], "https://")}}
 	c.PeerTLSInfo = transport.TLSInfo{ServerName: "nobody.invalid"} // etcd's own dialler must never succeed: see routeEtcd
-	c.TickMs, c.ElectionMs = uint(heartbeat.Milliseconds()), uint(electionTimeout.Milliseconds())
+	c.TickMs, c.ElectionTicks = uint(heartbeat.Milliseconds()), int(electionTimeout/heartbeat)
 
 	c.QuotaBackendBytes = r.settings.quotaBytes
 	c.MaxRequestBytes = store.MaxChangeBytes
 	c.MaxTxnOps = 1 << 16
 	// Entries here are kilobytes to megabytes, so far fewer than etcd's
 	// thousands may stay in memory and in the log files.
-	c.SnapshotCount, c.SnapshotCatchUpEntries, c.MaxWalFiles = 512, 256, 2
+	c.SnapshotCount, c.SnapshotCatchUpEntries, c.MaxWALFiles = 512, 256, 2
 	// The log is what makes a write durable. The database is written by keepUp, with a census.
 	c.BackendBatchInterval = time.Minute
 	return c

@@ -14,6 +14,11 @@ func Cramped(quotaBytes int64) Option {
 	}
 }
 
+// Hurried brings the next search for damage nearer.
+func Hurried(s *settings) {
+	s.upkeepInterval = time.Second
+}
+
 // DatabaseBytes returns the size of the database, free pages included.
 func (r *Replica) DatabaseBytes() int64 { return r.etcd.Load().server.Backend().Size() }
 

@@ -44,8 +44,9 @@ func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*et
 			return nil, r.wait(err)
 		}
 	}
+	r.inspectAgain()
 	own := *r.held.Load()
-	survey, failedCalls := r.peers.survey(ctx, evidence.Others)
+	survey, failedCalls := r.peers.survey(ctx, evidence.Others, rejoin.Survey.HasLeader)
 	evidence.Self, evidence.Override = r.reportHeld(own), r.override.Load()
 	evidence.Previous, evidence.Latest = evidence.Latest, survey
 	plan, err := rejoin.Decide(*evidence)
@@ -54,6 +55,7 @@ func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*et
 	}
 	image, err := r.obtain(ctx, plan, own)
 	if err != nil {
+		r.complain(ctx, plan.Source, err)
 		return nil, r.wait(fmt.Errorf("copying from %s: %w", plan.Source, err))
 	}
 	r.log.Info("joining the group", "state_from", plan.Source,
@@ -72,9 +74,21 @@ func (r *Replica) inspectDisk() error {
 	} else if err != nil {
 		return errors.Join(err, dir.Close())
 	}
-	r.dir = dir
+	r.dir, r.inspected = dir, time.Now()
 	r.held.Store(&image)
 	return nil
+}
+
+// inspectAgain keeps a long wait from ending with a database that was damaged meanwhile. The replica
+// then starts again, because other members rely on its report staying the same for its whole life.
+func (r *Replica) inspectAgain() {
+	if r.held.Load().Database == "" || time.Since(r.inspected) < r.settings.upkeepInterval {
+		return
+	}
+	if _, err := r.dir.Inspect(); errors.Is(err, disk.ErrUnusable) {
+		r.fail(err)
+	}
+	r.inspected = time.Now()
 }
 
 // obtain returns the state that the plan calls for. Another member's log comes

@@ -37,9 +37,9 @@ func (p peers) others() []string {
 	return slices.DeleteFunc(p.all(), func(name string) bool { return name == p.group.Self })
 }
 
-// survey asks members for their reports, and stops at a leader's. It also
-// returns why the silent ones gave none.
-func (p peers) survey(ctx context.Context, members []string) (rejoin.Survey, []error) {
+// survey asks members for their reports, and stops early if it is given a test
+// of having enough. It also returns why the silent ones gave none.
+func (p peers) survey(ctx context.Context, members []string, enough func(rejoin.Survey) bool) (rejoin.Survey, []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	reports, failures := make(chan rejoin.Report, len(members)), make(chan error, len(members))
@@ -58,7 +58,7 @@ func (p peers) survey(ctx context.Context, members []string) (rejoin.Survey, []e
 		case err := <-failures:
 			failed = append(failed, err)
 		case report := <-reports:
-			if survey[report.Member] = report; report.State == rejoin.Leading {
+			if survey[report.Member] = report; enough != nil && enough(survey) {
 				return survey, failed
 			}
 		}

@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 
 	"tieline/internal/release"
 	"tieline/internal/replica/disk"
@@ -22,6 +23,7 @@ const (
 	reportPath   = "/tieline/report"
 	transferPath = "/tieline/transfer"
 	overridePath = "/tieline/override"
+	damagedPath  = "/tieline/damaged"
 	trustPath    = "/tieline/trust"
 	positionPath = "/tieline/position"
 )
@@ -41,6 +43,8 @@ func (r *Replica) servePeers() error {
 	mux.Handle("POST "+overridePath, fallible(r.serveOverride))
 	mux.Handle("POST "+trustPath, fallible(r.serveTrust))
 	mux.Handle("POST "+positionPath, fallible(r.servePosition))
+	mux.Handle("POST "+damagedPath, fallible(r.serveDamaged))
+	mux.Handle("POST "+rafthttp.RaftSnapshotPrefix, fallible(r.serveSnapshot))
 	mux.Handle("/", fallible(r.serveRaft))
 	r.peerServer = &http.Server{
 		Handler:           mux,
@@ -98,7 +102,7 @@ func (r *Replica) serveReport(w http.ResponseWriter, request *http.Request) erro
 		}
 		state = rejoin.Leading
 	}
-	log, err := r.dir.ReadLog()
+	log, err := r.readLiveLog()
 	if err != nil {
 		return err
 	}
@@ -119,13 +123,19 @@ func (r *Replica) report(state rejoin.State, log disk.Log) rejoin.Report {
 	}
 }
 
+// snapshot begins with a commit, which a damaged page can cut short with etcd's locks held.
+func (r *Replica) snapshot(e *etcd) backend.Snapshot {
+	defer disk.Survive(r.fail)()
+	return e.server.Backend().Snapshot()
+}
+
 func (r *Replica) serveTransfer(w http.ResponseWriter, _ *http.Request) error {
 	r.files.RLock()
 	defer r.files.RUnlock()
 	if e := r.etcd.Load(); e != nil {
-		database := e.server.Backend().Snapshot()
+		database := r.snapshot(e)
 		defer database.Close()
-		log, err := r.dir.ReadLog() // second, so that it reaches at least as far
+		log, err := r.readLiveLog() // second, so that it reaches at least as far
 		if err != nil {
 			return err
 		}

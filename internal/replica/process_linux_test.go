@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -34,6 +35,7 @@ import (
 
 const (
 	configVariable = "REPLICA_TEST_CONFIG"
+	hurryVariable  = "REPLICA_TEST_HURRY"
 	tmpfsVariable  = "REPLICA_TEST_TMPFS"
 )
 
@@ -55,7 +57,11 @@ func serve(file string) error {
 			return err
 		}
 	}
-	r, err := replica.Start(node, slog.With("node", node.Name), replica.RestartInPlace)
+	options := []replica.Option{replica.RestartInPlace}
+	if os.Getenv(hurryVariable) != "" {
+		options = append(options, replica.Hurried)
+	}
+	r, err := replica.Start(node, slog.With("node", node.Name), options...)
 	if err != nil {
 		return err
 	}
@@ -79,6 +85,19 @@ func serve(file string) error {
 		_, err := r.Write(ctx, change)
 		return nil, err
 	})
+	handle("/put-if-one/{key...}", func(ctx context.Context, keys string, _ []byte) ([]byte, error) {
+		compared, written, _ := strings.Cut(keys, "/")
+		change := put(written, "yes")
+		change.If = []store.Condition{store.Exists(compared), {Key: compared, Exists: true, Value: []byte("1")}}
+		_, err := r.Write(ctx, change)
+		return nil, err
+	})
+	handle("/rewrite/{key}", func(ctx context.Context, times string, _ []byte) (_ []byte, err error) {
+		for n, _ := strconv.Atoi(times); n > 0 && err == nil; n-- {
+			_, err = r.Write(ctx, put("rewritten", ""))
+		}
+		return nil, err
+	})
 	handle("/get/{key...}", func(ctx context.Context, key string, _ []byte) (value []byte, err error) {
 		err = store.Read(ctx, r, store.Bytes(key, &value))
 		return value, err
@@ -99,6 +118,7 @@ type process struct {
 	replicatest.Member
 	t       testing.TB
 	command *exec.Cmd
+	env     []string
 }
 
 func processes(t testing.TB, size int) []*process {
@@ -113,8 +133,11 @@ func processes(t testing.TB, size int) []*process {
 
 func (p *process) prepare() *exec.Cmd {
 	p.command = exec.Command(os.Args[0])
-	p.command.Env = append(os.Environ(), configVariable+"="+p.File)
-	p.command.Stderr = p.t.Output()
+	p.command.Env = slices.Concat(os.Environ(), p.env, []string{configVariable + "=" + p.File})
+	kept, err := os.OpenFile(p.logFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	must(p.t, err)
+	p.t.Cleanup(func() { p.kill(); _ = kept.Close() })
+	p.command.Stderr = io.MultiWriter(p.t.Output(), kept)
 	p.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return p.command
 }

@@ -32,13 +32,15 @@ type Replica struct {
 	settings   settings
 	candidacy  candidacy
 
-	dir *disk.Dir // set before held
+	dir       *disk.Dir // set before held
+	inspected time.Time
 	// held is the state on disk until etcd starts, and nil until it has been inspected.
 	held atomic.Pointer[disk.Image]
 	// files keeps the held database from changing while another member copies it.
 	files    sync.RWMutex
 	etcd     atomic.Pointer[etcd]
 	override atomic.Bool
+	damage   atomic.Pointer[error]
 	heeded   atomic.Int64 // the revision of the stored trust file that a read last took up
 	calls    sync.RWMutex // keeps etcd from stopping under a read or write
 
@@ -83,6 +85,7 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 		option(&r.settings)
 	}
 	r.waitingFor.Store(new(errors.New("checking the disk")))
+	r.RequireToLead(r.giveWay)
 	r.askPeersForTrust()
 	if err := r.servePeers(); err != nil {
 		return nil, fmt.Errorf("listen.peer: %w", err)

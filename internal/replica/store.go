@@ -38,7 +38,7 @@ func (r *Replica) Read(ctx context.Context, spans []store.Span) ([][]store.Entry
 			return err
 		}
 		for i, span := range spans {
-			if found[i], err = r.readSpan(ctx, snapshot, span); err != nil {
+			if found[i], err = readSpan(ctx, snapshot, span); err != nil {
 				return err
 			}
 		}
@@ -50,7 +50,7 @@ func (r *Replica) Read(ctx context.Context, spans []store.Span) ([][]store.Entry
 	return found, nil
 }
 
-func (r *Replica) readSpan(ctx context.Context, snapshot mvcc.ReadView, span store.Span) ([]store.Entry, error) {
+func readSpan(ctx context.Context, snapshot mvcc.ReadView, span store.Span) ([]store.Entry, error) {
 	start, end := []byte(span.Key), []byte(nil)
 	if span.Prefix {
 		end = []byte(clientv3.GetPrefixRangeEnd(span.Key))
@@ -72,9 +72,7 @@ func (r *Replica) readSpan(ctx context.Context, snapshot mvcc.ReadView, span sto
 	for _, record := range records.KVs {
 		entry := store.Entry{Key: string(record.Key), Revision: record.ModRevision}
 		if !span.KeysOnly {
-			if entry.Value, err = disk.Unseal(entry.Key, record.Value); err != nil {
-				r.fail(err) // the next start finds the damage and replaces the database
-			}
+			entry.Value = disk.Contents(record.Value) // disk.Guard has checked it
 		}
 		entries = append(entries, entry)
 	}
@@ -107,14 +105,15 @@ func (r *Replica) write(ctx context.Context, fence []store.Condition, change sto
 	return response.Responses[0].GetResponseTxn().GetSucceeded(), nil
 }
 
+// comparisons use only those fields of a record that disk.Guard checks.
 func comparisons(conditions []store.Condition) []clientv3.Cmp {
 	all := make([]clientv3.Cmp, len(conditions))
 	for i, c := range conditions {
 		switch {
 		case !c.Exists:
-			all[i] = clientv3.Compare(clientv3.Version(c.Key), "=", 0)
+			all[i] = clientv3.Compare(clientv3.ModRevision(c.Key), "=", 0)
 		case c.Value == nil:
-			all[i] = clientv3.Compare(clientv3.Version(c.Key), ">", 0)
+			all[i] = clientv3.Compare(clientv3.ModRevision(c.Key), ">", 0)
 		default:
 			all[i] = clientv3.Compare(clientv3.Value(c.Key), "=", string(disk.Seal(c.Key, c.Value)))
 		}

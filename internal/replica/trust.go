@@ -68,7 +68,7 @@ func (n news) tell(level slog.Level, message, key string, value any) {
 func (r *Replica) storedTrust(ctx context.Context) []byte {
 	snapshot := r.etcd.Load().server.KV().Read(mvcc.SharedBufReadTxMode, traceutil.TODO())
 	defer snapshot.End()
-	if found, _ := r.readSpan(ctx, snapshot, store.Key(trustKey)); len(found) > 0 {
+	if found, _ := readSpan(ctx, snapshot, store.Key(trustKey)); len(found) > 0 {
 		return found[0].Value
 	}
 	return nil
@@ -77,11 +77,11 @@ func (r *Replica) storedTrust(ctx context.Context) []byte {
 // heedTrust takes up a snapshot's trust file before anything is read from it. A member that was cut
 // off during a revocation would otherwise answer the holder's waiting calls as it catches up.
 func (r *Replica) heedTrust(ctx context.Context, snapshot mvcc.ReadView) error {
-	found, err := r.readSpan(ctx, snapshot, store.Span{Key: trustKey, KeysOnly: true})
+	found, err := readSpan(ctx, snapshot, store.Span{Key: trustKey, KeysOnly: true})
 	if len(found) == 0 || found[0].Revision == r.heeded.Load() {
 		return err
 	}
-	if found, err = r.readSpan(ctx, snapshot, store.Key(trustKey)); err == nil {
+	if found, err = readSpan(ctx, snapshot, store.Key(trustKey)); err == nil {
 		_ = r.node.Offer(found[0].Value) // keepTrust logs what is wrong with it.
 		r.heeded.Store(found[0].Revision)
 	}

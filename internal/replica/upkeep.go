@@ -15,11 +15,13 @@ import (
 // flushesPerUpkeep makes it one a second.
 const flushesPerUpkeep = 10
 
-// keepUp writes the database and bounds its size, until ctx ends or etcd stops.
+// keepUp writes the database, looks for damage in it and bounds its size, until ctx ends or etcd stops.
 func (r *Replica) keepUp(ctx context.Context, e *etcd) {
+	defer disk.Survive(r.fail)()
 	ticker := time.NewTicker(r.settings.upkeepInterval / flushesPerUpkeep)
 	defer ticker.Stop()
 	var flushed int64
+	var scrubbed string
 	for tick := 1; ; tick++ {
 		select {
 		case <-ctx.Done():
@@ -36,7 +38,11 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 		}
 		if tick%flushesPerUpkeep == 0 {
 			err = errors.Join(err, compact(ctx, e, earlier), r.defragment(e), r.liftAlarms(ctx, e))
+			var damage error
+			scrubbed, damage = disk.Scrub(ctx, e.server, scrubbed, scrubBytes)
+			r.noteDamage(damage)
 		}
+		r.repair(ctx, e)
 		if err != nil && ctx.Err() == nil {
 			r.log.Warn("upkeep failed", "cause", err)
 		}

@@ -56,29 +56,30 @@ func Flush(ctx context.Context, server *etcdserver.EtcdServer) (revision int64, 
 	return c.Revision, nil
 }
 
-func (c census) encode() []byte {
+// encode may be given a checksum of the rest of the database: see checksumOfRest.
+func (c census) encode(checksum ...byte) []byte {
 	encoded, _ := binary.Append(nil, binary.BigEndian, c) // cannot fail
-	return Seal(string(censusKey), encoded)
+	return Seal(string(censusKey), append(encoded, checksum...))
 }
 
-// readCensus returns that of a new store if none has been taken.
-func readCensus(meta *bolt.Bucket) (c census, err error) {
-	sealed := meta.Get(censusKey)
+// decodeCensus returns that of a new store if none has been taken.
+func decodeCensus(sealed []byte) (c census, checksum []byte, err error) {
 	if sealed == nil {
-		return census{Revision: 1}, nil
+		return census{Revision: 1}, nil, nil
 	}
 	encoded, err := Unseal(string(censusKey), sealed)
-	if err == nil {
-		_, err = binary.Decode(encoded, binary.BigEndian, &c)
+	if err != nil {
+		return c, nil, err
 	}
-	return c, err
+	n, err := binary.Decode(encoded, binary.BigEndian, &c)
+	return c, encoded[n:], err
 }
 
 // checkCensus checks that no record is missing or too many, in a database that has applied the log
 // up to an index. Up to the census its digest shows that. Later revisions must follow without a gap.
 func checkCensus(tx *bolt.Tx, applied uint64) error {
 	meta := tx.Bucket(schema.Meta.Name())
-	c, err := readCensus(meta)
+	c, _, err := decodeCensus(meta.Get(censusKey))
 	if err != nil {
 		return err
 	}

@@ -93,7 +93,7 @@ func readDatabase(path string) (applied rejoin.Position, err error) {
 		meta := tx.Bucket(schema.Meta.Name())
 		applied.Term = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
 		applied.Index = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
-		return cmp.Or(<-tx.Check(), checkCensus(tx, applied.Index))
+		return cmp.Or(<-tx.Check(), checkBookkeeping(tx), checkCensus(tx, applied.Index))
 	})
 	return applied, err
 }
@@ -109,10 +109,19 @@ func checkBucket(name []byte, bucket *bolt.Bucket) error {
 		case schema.Key.String():
 			return checkRecord(key, value)
 		case schema.Members.String():
-			return json.Unmarshal(value, &membership.Member{})
+			return checkMember(key, value)
 		}
 		return nil
 	})
+}
+
+func checkMember(key, encoded []byte) error {
+	var member membership.Member
+	err := json.Unmarshal(encoded, &member)
+	if err == nil && (!bytes.Equal(key, schema.BackendMemberKey(member.ID)) || uint64(member.ID) != memberID(member.Name)) {
+		return fmt.Errorf("member %q is filed under the wrong ID", member.Name)
+	}
+	return err
 }
 
 func checkRecord(revision, encoded []byte) error {

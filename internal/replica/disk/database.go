@@ -52,7 +52,13 @@ func updateDatabase(path string, update func(*bolt.Tx) error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(db.Update(update), db.Close())
+	err = db.Update(func(tx *bolt.Tx) error {
+		if err := update(tx); err != nil {
+			return err
+		}
+		return unsealBookkeeping(tx)
+	})
+	return errors.Join(err, db.Close())
 }
 
 // createMeta makes an empty database look as if it had applied p.

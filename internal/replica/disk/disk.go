@@ -1,5 +1,5 @@
-// Package disk reads and replaces a member's etcd files while etcd is stopped.
-// It is the only package that knows their layout.
+// Package disk reads and replaces a member's etcd files while etcd is stopped, and
+// checks them while it runs. It is the only package that knows their layout.
 package disk
 
 import (

@@ -21,8 +21,11 @@ func Unseal(key string, sealed []byte) ([]byte, error) {
 	if n < 0 || checksum(key, sealed[:n]) != binary.BigEndian.Uint32(sealed[n:]) {
 		return nil, fmt.Errorf("the value of %.100q fails its checksum", key)
 	}
-	return sealed[:n:n], nil
+	return Contents(sealed), nil
 }
+
+// Contents removes what Seal added from a value that has been checked.
+func Contents(sealed []byte) []byte { return slices.Clip(sealed[:len(sealed)-crc32.Size]) }
 
 func checksum(key string, value []byte) uint32 {
 	return crc32.Update(crc32.Checksum([]byte(key), castagnoli), castagnoli, value)

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -53,6 +54,11 @@ type Report struct {
 
 // Survey holds the reports of the other members that answered, by name.
 type Survey map[string]Report
+
+// HasLeader reports whether a leader has answered, after which no other answer is needed.
+func (s Survey) HasLeader() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s)), func(r Report) bool { return r.State == Leading })
+}
 
 // Evidence is all that a starting member knows.
 type Evidence struct {
