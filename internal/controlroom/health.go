@@ -82,5 +82,8 @@ func (s *Service) ownView() *pb.GetHealthResponse {
 	} else if s.Ready() != nil {
 		self.State = pb.GetHealthResponse_Replica_STATE_JOINING
 	}
+	if err := s.Clock.Disputed(); err != nil {
+		self.State, self.Trouble = pb.GetHealthResponse_Replica_STATE_CLOCK_DISPUTED, err.Error()
+	}
 	return &pb.GetHealthResponse{Node: s.Node.Name, Epoch: epoch, Replicas: []*pb.GetHealthResponse_Replica{self}, Areas: areas}
 }

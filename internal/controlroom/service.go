@@ -9,10 +9,10 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"tieline/internal/clock"
 	"tieline/internal/config"
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
@@ -40,6 +40,7 @@ type Replica struct {
 	Desk   Desk
 	// Ready returns nil once the replica has caught up with its group.
 	Ready func() error
+	Clock *clock.Watch
 	// Attendance returns the replica's epoch if it leads, and what it can see of each area.
 	Attendance func() (epoch uint64, areas []*pb.GetHealthResponse_Area)
 }
@@ -57,7 +58,7 @@ func NewService(replica Replica) *Service {
 	node := replica.Node
 	s := &Service{
 		Replica: replica, peers: map[string]api.ControlRoomServiceClient{},
-		logins: newLogins(replica.Ledger.Store, node.Credentials.Verify, time.Now),
+		logins: newLogins(replica.Ledger.Store, node.Credentials.Verify, replica.Clock.BestGuess),
 	}
 	clients := rpc.CoordinatorClients(node)
 	for i, member := range node.Group() {
@@ -85,7 +86,7 @@ func (s *Service) GetOverview(ctx context.Context, _ *pb.GetOverviewRequest) (*p
 	overview.NextSlot = timetable.Next
 	overview.MissedSlots = slices.DeleteFunc(timetable.Slots, func(slot *pb.Slot) bool { return slot.State != pb.Slot_STATE_MISSED })
 	Redact(identity.FromContext(ctx).Area, slices.Concat(overview.OpenRuns, overview.Refusals, overview.WhatIfs)...)
-	overview.Now = timestamppb.Now()
+	overview.Now = timestamppb.New(s.Clock.BestGuess())
 	return overview, nil
 }
 

@@ -44,7 +44,7 @@ func (l *logins) check(ctx context.Context, login string) (s session, err error)
 	l.mu.Lock()
 	s = l.known[key]
 	l.mu.Unlock()
-	if now.Sub(s.checked) >= recheckInterval {
+	if now.Sub(s.checked).Abs() >= recheckInterval { // The clock may have been set back.
 		if s, err = l.recheck(ctx, key, s.Login); err != nil {
 			return session{}, err
 		}

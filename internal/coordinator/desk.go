@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"tieline/internal/clock"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/input"
 	"tieline/internal/publish"
@@ -28,7 +29,7 @@ const (
 // conditional write, which the leader finds in the ledger.
 type Desk struct {
 	Ledger publish.Ledger
-	Now    publish.Clock
+	Clock  clock.Source
 	Limits Limits
 	// Random returns 64 random bits.
 	Random func() uint64
@@ -84,19 +85,23 @@ func (d Desk) checkNoneLeaves(ctx context.Context, grid, shape *pb.Grid) error {
 
 // Submit accepts a run, or returns the one that the request's key has already started.
 func (d Desk) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run, error) {
-	now, deadline := d.Now(), request.Deadline.AsDuration()
+	deadline := request.Deadline.AsDuration()
 	if deadline <= 0 || deadline > maxDeadline {
 		return nil, input.Errorf("deadline: must be positive and at most %v, not %v", maxDeadline, deadline)
 	}
+	if request.Key != "" && !validName(request.Key) {
+		return nil, input.Errorf("key: must be printable, and at most %d bytes long", maxNameBytes)
+	}
+	now, unconfirmed := d.Clock(ctx)
 	if request.Key != "" {
-		if !validName(request.Key) {
-			return nil, input.Errorf("key: must be printable, and at most %d bytes long", maxNameBytes)
-		}
 		if run, err := d.Ledger.Submitted(ctx, request); !errors.Is(err, publish.ErrNotFound) {
 			return run, err
 		}
 	}
-	run, grid, err := d.draft(ctx, request, now)
+	if unconfirmed != nil {
+		return nil, unconfirmed
+	}
+	run, grid, err := d.draft(ctx, request, now.Earliest) // So that no wrong clock can put the deadline off.
 	if err == nil {
 		err = d.checkRoom(ctx, request) // The timetable's runs do not come this way.
 	}
@@ -187,6 +192,6 @@ func (d Desk) Cancel(ctx context.Context, id string) (*pb.Run, error) {
 	if err != nil || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED {
 		return run, err
 	}
-	outcome, err := d.Ledger.Refuse(ctx, run, publish.Refusal{Kind: pb.Run_REFUSAL_CANCELLED, Reason: "the run was cancelled"}, d.Now)
+	outcome, err := d.Ledger.Refuse(ctx, run, publish.Refusal{Kind: pb.Run_REFUSAL_CANCELLED, Reason: "the run was cancelled"}, d.Clock)
 	return outcome.GetRun(), err
 }

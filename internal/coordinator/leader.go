@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"tieline/internal/clock"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/machine"
 	"tieline/internal/publish"
@@ -29,7 +30,9 @@ const (
 // Term is what a Machine has to work with.
 type Term struct {
 	Epoch uint64
+	// Host's clock only measures intervals. Clock tells the time of day, and only errands may call it.
 	Host  machine.Host
+	Clock clock.Source
 	// Ledger's store must refuse everything once a later epoch has been claimed.
 	Ledger publish.Ledger
 	Method Method
@@ -62,6 +65,8 @@ type Leader struct {
 	// has been read.
 	latest publish.Base
 	runs   []*run
+	// confirmed is zero until the group has confirmed a time in this term. See timeOfDay.
+	confirmed, confirmedAt time.Time
 
 	refreshing, pruning, following machine.Chore
 	nextAgenda, nextSlot           time.Time
@@ -173,7 +178,11 @@ func (l *Leader) refresh() machine.Errand {
 			l.Log.Warn("cannot read the open runs", "error", err)
 			return l.refreshing.Hasten
 		}
-		return func() { l.adopt(s) }
+		setTime := l.confirmTime(ctx)
+		return func() {
+			setTime()
+			l.adopt(s)
+		}
 	}
 }
 
@@ -209,6 +218,9 @@ func (l *Leader) adopt(s snapshot) {
 	l.learn(s.latest)
 	l.drop(func(r *run) bool { return !slices.Contains(s.agenda.OpenRuns, r.Id) })
 	dropped := len(l.runs) < before
+	if l.confirmed.IsZero() { // A run cannot be paced without the time. A later refresh finds it again.
+		s.fresh, s.whatIfs = nil, nil
+	}
 	for _, work := range s.fresh {
 		r := newRun(work.Run)
 		l.runs = append(l.runs, r)

@@ -87,15 +87,19 @@ func (r *run) count(area string, vote pb.Vote) {
 func (l *Leader) publish(r *run) {
 	proposal := r.proposal
 	l.decide(r, func(ctx context.Context) (*records.Run, error) {
-		return l.Ledger.Publish(ctx, r.Run, proposal, l.Host.Now)
+		return l.Ledger.Publish(ctx, r.Run, proposal, l.Clock)
 	})
 }
 
 func (l *Leader) refuse(r *run) {
 	record, refusal := proto.CloneOf(r.Run), *r.refusal
 	record.Progress = r.progress
+	now := l.Clock
+	if refusal.Kind == pb.Run_REFUSAL_DEADLINE {
+		now = notBefore(r.Deadline.AsTime(), now)
+	}
 	l.decide(r, func(ctx context.Context) (*records.Run, error) {
-		return l.Ledger.Refuse(ctx, record, refusal, l.Host.Now)
+		return l.Ledger.Refuse(ctx, record, refusal, now)
 	})
 }
 
@@ -112,8 +116,11 @@ func (l *Leader) decide(r *run, record func(context.Context) (*records.Run, erro
 				l.conclude(r, outcome)
 			case errors.Is(err, publish.ErrBaseMoved):
 				l.Refresh()
+			case errors.Is(err, errNotDue):
+				r.refusal = nil
+				l.Refresh() // This corrects timeOfDay.
 			default:
-				l.Log.Warn("cannot record an outcome", "run", r.Id, "error", err)
+				l.warn("cannot record an outcome", err, "run", r.Id)
 			}
 		}
 	})

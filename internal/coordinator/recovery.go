@@ -91,8 +91,8 @@ func (r *Recovery) step(ctx context.Context, replies publish.Testimony) func() {
 	var err error
 	if highest >= r.Epoch {
 		err = r.RaiseEpoch(ctx, min(highest, r.Epoch+longestEpochJump))
-	} else if err = passSlots(ctx, r.Ledger, r.Host.Now()); err == nil {
-		err = r.Ledger.Recover(ctx, r.latest, replies, r.founders, r.Host.Now)
+	} else if err = passSlots(ctx, r.Ledger, r.Clock); err == nil {
+		err = r.Ledger.Recover(ctx, r.latest, replies, r.founders, r.Clock)
 	}
 	if err != nil {
 		r.Log.Warn("cannot reconcile the ledger", "error", err)

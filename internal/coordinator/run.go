@@ -103,7 +103,7 @@ func (r *run) refuse(kind pb.Run_Refusal, reason string, areas ...string) {
 
 // left is the time that the run still has to get its proposal on disk.
 func (l *Leader) left(r *run) time.Duration {
-	return r.Deadline.AsTime().Sub(l.Host.Now()) - publish.SkewAllowance
+	return r.Deadline.AsTime().Sub(l.timeOfDay()) - publish.SkewAllowance
 }
 
 // takeUp ends a run's time in the queue.
@@ -221,7 +221,7 @@ func (l *Leader) advance(r *run) {
 	if r.refusal == nil && !r.sealed && !r.queued {
 		l.askAreas(r)
 	}
-	if r.refusal == nil && !l.Host.Now().Before(r.Deadline.AsTime()) {
+	if r.refusal == nil && !l.timeOfDay().Before(r.Deadline.AsTime()) {
 		r.refuse(pb.Run_REFUSAL_DEADLINE, missedDeadline(r.progress))
 	}
 	switch {
@@ -238,7 +238,7 @@ func (l *Leader) advance(r *run) {
 func (l *Leader) askAreas(r *run) {
 	agreement, failure := r.negotiation.Outcome()
 	progress := r.total(r.negotiation.Progress())
-	progress.History = history(r.progress, progress, l.Host.Now().Sub(r.Submitted.AsTime()))
+	progress.History = history(r.progress, progress, l.timeOfDay().Sub(r.Submitted.AsTime()))
 	r.progress = progress
 	switch {
 	case failure != nil:

@@ -52,7 +52,7 @@ func (d Desk) DeleteScenario(ctx context.Context, name string) error {
 		return err
 	}
 	return d.Ledger.RefuseOpenRuns(ctx, func(run *pb.Run) bool { return run.Request.Scenario == name },
-		publish.Refusal{Kind: pb.Run_REFUSAL_CANCELLED, Reason: "the run's scenario was deleted"}, d.Now)
+		publish.Refusal{Kind: pb.Run_REFUSAL_CANCELLED, Reason: "the run's scenario was deleted"}, d.Clock)
 }
 
 // Scenarios lists the scenarios.

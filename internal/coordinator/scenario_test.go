@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"tieline/internal/clock"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/publish"
 	"tieline/internal/store"
@@ -21,7 +22,7 @@ func oneTie(name string, limitMW float64) *pb.Grid {
 
 func TestTheLifeOfAScenario(t *testing.T) {
 	ctx := t.Context()
-	d := Desk{Ledger: publish.Ledger{Store: storetest.Memory{}}, Now: time.Now, Random: func() uint64 { return 1 }}
+	d := Desk{Ledger: publish.Ledger{Store: storetest.Memory{}}, Clock: clock.Alone(time.Now), Random: func() uint64 { return 1 }}
 	request := &pb.SubmitRunRequest{Scenario: "gentle", Deadline: durationpb.New(time.Hour)}
 	check := func(err error) {
 		t.Helper()

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"tieline/internal/clock"
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/input"
@@ -42,11 +43,15 @@ func (d Desk) SetTimetable(ctx context.Context, message *pb.Timetable) error {
 		}
 	}
 	for {
-		now := d.Now()
 		read, err := d.Ledger.Timetable(ctx)
 		if err != nil || proto.Equal(read.GetTimetable(), message) {
 			return err
 		}
+		confirmed, err := d.Clock(ctx)
+		if err != nil {
+			return err
+		}
+		now := confirmed.Earliest
 		var set bool
 		if len(opened(read, now, "")) > 0 {
 			_, err = d.FollowTimetable(ctx) // The old timetable's slots must not go unrecorded.
@@ -103,7 +108,11 @@ func (d Desk) FollowTimetable(ctx context.Context) (followed Followed, err error
 	if err != nil || read.GetTimetable() == nil {
 		return followed, err
 	}
-	now := d.Now()
+	confirmed, err := d.Clock(ctx)
+	if err != nil {
+		return followed, err
+	}
+	now := confirmed.Earliest // So that no wrong clock can open a slot early.
 	slots := opened(read, now, missedForOutage)
 	if len(slots) == 0 {
 		return Followed{Next: nextSlot(read).Opens.AsTime()}, nil
@@ -175,14 +184,14 @@ func (r *run) rankedDeadline() time.Time {
 
 // followTimetable keeps the leader's appointment with the next slot.
 func (l *Leader) followTimetable() {
-	if !l.nextSlot.IsZero() && !l.Host.Now().Before(l.nextSlot) {
+	if !l.nextSlot.IsZero() && !l.timeOfDay().Before(l.nextSlot) {
 		l.nextSlot = time.Time{}
 		l.following.Hasten()
 	}
 	l.following.Start(l.Host, timetableInterval, func(ctx context.Context) func() {
-		followed, err := Desk{Ledger: l.Ledger, Now: l.Host.Now, Random: l.Random}.FollowTimetable(ctx)
+		followed, err := Desk{Ledger: l.Ledger, Clock: l.Clock, Random: l.Random}.FollowTimetable(ctx)
 		if err != nil {
-			l.Log.Warn("cannot follow the timetable", "error", err)
+			l.warn("cannot follow the timetable", err)
 			return l.following.Hasten
 		}
 		return func() {
@@ -208,10 +217,14 @@ func (l *Leader) noteSlot(slot *pb.Slot) {
 
 // passSlots records as missed the slots that a backup knows nothing of. The lost coordinator may have
 // started any of them, even the one that is still open.
-func passSlots(ctx context.Context, ledger publish.Ledger, now time.Time) error {
+func passSlots(ctx context.Context, ledger publish.Ledger, source clock.Source) error {
+	now, err := source(ctx)
+	if err != nil {
+		return err
+	}
 	for {
 		read, err := ledger.Timetable(ctx)
-		slots := opened(read, now, missedForRestore)
+		slots := opened(read, now.Latest, missedForRestore)
 		if err != nil || len(slots) == 0 {
 			return err
 		}

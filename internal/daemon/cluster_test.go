@@ -17,6 +17,7 @@ import (
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/identity"
 	"tieline/internal/identity/identitytest"
+	"tieline/internal/replica"
 	"tieline/internal/replica/replicatest"
 	"tieline/internal/sim/toy"
 )
@@ -29,6 +30,8 @@ type cluster struct {
 	gateways    map[string]*group[api.GatewayServiceClient]
 	// stop stops a replica, by its group's area and its name.
 	stop map[[2]string]func()
+	// clocksAhead has a time.Duration, under the same key, for each replica whose clock is wrong.
+	clocksAhead sync.Map
 }
 
 // group has a client for each replica.
@@ -75,8 +78,13 @@ func (c *cluster) background(run func(context.Context)) (stop func()) {
 
 func (c *cluster) serve(members []replicatest.Member, method coordinator.Method) {
 	for _, member := range members {
-		c.stop[[2]string{member.Area, member.Name}] = c.background(func(ctx context.Context) {
-			if err := daemon.Serve(ctx, member.Node, method, slog.New(slog.DiscardHandler)); err != nil {
+		key := [2]string{member.Area, member.Name}
+		clock := replica.WithClock(func() time.Time {
+			ahead, _ := c.clocksAhead.LoadOrStore(key, time.Duration(0))
+			return time.Now().Add(ahead.(time.Duration))
+		})
+		c.stop[key] = c.background(func(ctx context.Context) {
+			if err := daemon.Serve(ctx, member.Node, method, slog.New(slog.DiscardHandler), clock); err != nil {
 				c.Error(err)
 			}
 		})

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"tieline/internal/clock"
 	"tieline/internal/coordinator"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/machine"
@@ -37,7 +38,7 @@ type letter struct {
 
 func newBench(t testing.TB) *bench {
 	b := &bench{t: t, store: storetest.Memory{}, now: time.Unix(1e9, 0)}
-	b.Desk = coordinator.Desk{Ledger: publish.Ledger{Store: b.store}, Now: b.Now, Random: func() uint64 { return 0 }}
+	b.Desk = coordinator.Desk{Ledger: publish.Ledger{Store: b.store}, Clock: clock.Alone(b.Now), Random: func() uint64 { return 0 }}
 	return b
 }
 
@@ -56,7 +57,7 @@ func (b *bench) lead() {
 	b.epoch++
 	var err error
 	b.machine, err = coordinator.Start(b.t.Context(), coordinator.Term{
-		Epoch: b.epoch, Host: b, Ledger: b.Ledger, Method: toy.Method(2), TrustedAreas: func() []string { return nil },
+		Epoch: b.epoch, Host: b, Clock: b.Clock, Ledger: b.Ledger, Method: toy.Method(2), TrustedAreas: func() []string { return nil },
 		Send: func(area string, instruction *pb.Instruction) { b.sent = append(b.sent, letter{area, instruction}) },
 		Log:  slog.New(slog.NewTextHandler(b, &slog.HandlerOptions{Level: slog.LevelError})),
 

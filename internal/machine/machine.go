@@ -32,6 +32,8 @@ type Errand func(ctx context.Context) (then func())
 
 // Host is all that a machine knows of the world, besides the messages that it is given.
 type Host interface {
+	// Now is for measuring intervals, which setting the machine's clock does not change. It is not to
+	// be trusted for the time of day: see package clock.
 	Now() time.Time
 	Go(Errand)
 }

@@ -7,17 +7,15 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"tieline/internal/clock"
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/store"
 )
 
-// SkewAllowance is how far apart the clocks of two coordinator replicas may be. One replica sets a
-// run's deadline and another may enforce it.
+// SkewAllowance is how far apart two clocks of the coordinator's replicas may be and both count as
+// right. One majority sets a run's deadline, and another may enforce it.
 const SkewAllowance = 250 * time.Millisecond
-
-// Clock reads the time. The process may be paused for any length of time afterwards.
-type Clock func() time.Time
 
 // Refusal is why a run publishes nothing.
 type Refusal struct {
@@ -28,7 +26,7 @@ type Refusal struct {
 
 // Publish decides a run for which every area has prepared the proposal, and returns the outcome:
 // this call's, or that of whoever decided first.
-func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Proposal, now Clock) (*records.Run, error) {
+func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Proposal, now clock.Source) (*records.Run, error) {
 	_, err := l.Store.Write(ctx, store.Change{
 		If:  []store.Condition{store.Exists(OpenKey(run.Id))},
 		Put: []store.Entry{store.Record(proposalKey(run.Id), proposal)},
@@ -39,9 +37,13 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 	run = proto.CloneOf(run)
 	run.Progress = proposal.Progress
 
-	// The clock is read after the write has returned, so the proposal was durable by this time. A
-	// pause from here on delays the decision, but cannot make a late agreement look timely.
-	durable := now()
+	// The clocks are read after the write has returned, so the proposal was durable by the latest
+	// reading. A pause from here on delays the decision, but cannot make a late agreement look timely.
+	read, err := now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	durable := read.Latest
 	if !durable.Add(SkewAllowance).Before(run.Deadline.AsTime()) {
 		reason := "the deadline passed before every area was known to have stored its plan"
 		return l.Refuse(ctx, run, Refusal{Kind: pb.Run_REFUSAL_DEADLINE, Reason: reason}, now)
@@ -68,9 +70,13 @@ func (l Ledger) commit(ctx context.Context, run *pb.Run, proposal *records.Propo
 
 // Refuse decides against a run, and returns the outcome: this call's, or that of whoever decided
 // first.
-func (l Ledger) Refuse(ctx context.Context, run *pb.Run, refusal Refusal, now Clock) (*records.Run, error) {
+func (l Ledger) Refuse(ctx context.Context, run *pb.Run, refusal Refusal, now clock.Source) (*records.Run, error) {
+	read, err := now(ctx)
+	if err != nil {
+		return nil, err
+	}
 	run = proto.CloneOf(run)
-	run.Outcome, run.Decided = pb.Run_OUTCOME_REFUSED, timestamppb.New(now())
+	run.Outcome, run.Decided = pb.Run_OUTCOME_REFUSED, timestamppb.New(read.Latest)
 	run.Refusal, run.Reason, run.AreasAtFault = refusal.Kind, refusal.Reason, refusal.Areas
 	if run.Request.WhatIf {
 		return l.keepLatest(ctx, &records.Run{Run: run})
@@ -79,7 +85,7 @@ func (l Ledger) Refuse(ctx context.Context, run *pb.Run, refusal Refusal, now Cl
 }
 
 // RefuseOpenRuns decides against each undecided run that matches.
-func (l Ledger) RefuseOpenRuns(ctx context.Context, matches func(*pb.Run) bool, refusal Refusal, now Clock) error {
+func (l Ledger) RefuseOpenRuns(ctx context.Context, matches func(*pb.Run) bool, refusal Refusal, now clock.Source) error {
 	agenda, err := l.Agenda(ctx)
 	if err != nil {
 		return err

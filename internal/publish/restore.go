@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"tieline/internal/clock"
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/store"
@@ -73,7 +74,7 @@ func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error
 // Recover rebuilds the versions after `latest` in a ledger that was restored from a backup, from
 // every area's reply to a Recall. It removes the RestoredKey, unless the areas have more to tell.
 // The founders are the areas of the first run, if the backup knows them.
-func (l Ledger) Recover(ctx context.Context, latest uint64, areas Testimony, founders []string, now Clock) error {
+func (l Ledger) Recover(ctx context.Context, latest uint64, areas Testimony, founders []string, now clock.Source) error {
 	newest, err := areas.newest(latest)
 	if err != nil {
 		return err
@@ -99,7 +100,7 @@ func (l Ledger) Recover(ctx context.Context, latest uint64, areas Testimony, fou
 }
 
 // recoverVersion appends a version, and gives its run the outcome if the backup has it open.
-func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Testimony, founders []string, now Clock) error {
+func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Testimony, founders []string, now clock.Source) error {
 	known, err := l.lastKnown(ctx, number-1)
 	if err != nil {
 		return err
@@ -117,7 +118,11 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Testimo
 		return l.append(ctx, base)
 	}
 	run := open[0].Run
-	run.Decided, run.Flows, run.GapBound = timestamppb.New(now()), version.Flows, math.Inf(1) // The bound is lost.
+	read, err := now(ctx)
+	if err != nil {
+		return err
+	}
+	run.Decided, run.Flows, run.GapBound = timestamppb.New(read.Latest), version.Flows, math.Inf(1) // The bound is lost.
 	_, err = l.commit(ctx, run, &records.Proposal{Key: version.Key, Flows: version.Flows, Basis: base.Basis})
 	return err
 }

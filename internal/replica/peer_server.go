@@ -26,6 +26,7 @@ const (
 	damagedPath  = "/tieline/damaged"
 	trustPath    = "/tieline/trust"
 	positionPath = "/tieline/position"
+	clockPath    = "/tieline/clock"
 )
 
 var errStarting = errors.New("starting")
@@ -45,6 +46,7 @@ func (r *Replica) servePeers() error {
 	mux.Handle("POST "+positionPath, fallible(r.servePosition))
 	mux.Handle("POST "+damagedPath, fallible(r.serveDamaged))
 	mux.Handle("POST "+rafthttp.RaftSnapshotPrefix, fallible(r.serveSnapshot))
+	mux.Handle("POST "+clockPath, fallible(r.serveClock))
 	mux.Handle("/", fallible(r.serveRaft))
 	r.peerServer = &http.Server{
 		Handler:           mux,

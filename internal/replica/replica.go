@@ -28,6 +28,7 @@ type Replica struct {
 	log        *slog.Logger
 	life       string
 	peers      peers
+	clockPeers peers
 	peerServer *http.Server
 	settings   settings
 	candidacy  candidacy
@@ -57,6 +58,7 @@ type settings struct {
 	slackBytes     int64 // the free space in a database that is worth a defragmentation
 	abort          func(cause error)
 	failedBefore   bool
+	wallClock      func() time.Time
 }
 
 // Option changes how a Replica runs.
@@ -66,17 +68,19 @@ type Option func(*settings)
 // background, for as long as that takes; Ready tells how far it has come.
 func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, error) {
 	r := &Replica{
-		node:     node,
-		group:    groupOf(node),
-		log:      log,
-		life:     rand.Text(),
-		peers:    newPeers(node),
-		caughtUp: make(chan struct{}),
-		done:     make(chan struct{}),
+		node:       node,
+		group:      groupOf(node),
+		log:        log,
+		life:       rand.Text(),
+		peers:      newPeers(node),
+		clockPeers: newClockPeers(node),
+		caughtUp:   make(chan struct{}),
+		done:       make(chan struct{}),
 		settings: settings{
 			quotaBytes:     8 << 30,
 			upkeepInterval: 10 * time.Second,
 			slackBytes:     64 << 20,
+			wallClock:      time.Now,
 			abort:          func(cause error) { panic(cause) },
 		},
 	}
@@ -162,6 +166,7 @@ func (r *Replica) Close() {
 		e.stop()
 	}
 	_ = r.peerServer.Close()
+	r.clockPeers.route.transport.CloseIdleConnections()
 	if r.dir != nil {
 		_ = r.dir.Close()
 	}

@@ -51,7 +51,7 @@ func (w *world) do(calls func()) {
 
 // desk is one replica's, with that replica's clock.
 func (w *world) desk(replica *process) coordinator.Desk {
-	return coordinator.Desk{Ledger: w.ledger(), Limits: w.limits, Now: func() time.Time { return w.clock(replica) }, Random: w.Uint64}
+	return coordinator.Desk{Ledger: w.ledger(), Limits: w.limits, Clock: w.clocks(replica, nil).Now, Random: w.Uint64}
 }
 
 // load gives the coordinator its grid and each area its file.
@@ -80,7 +80,7 @@ func (w *world) submit(request *pb.SubmitRunRequest) *submission {
 	request.Key = fmt.Sprint("key-", w.Uint64())
 	w.spawn(&replica, func() {
 		for s.err = w.follow(s, &replica); s.err != nil && !errors.As(s.err, &input.Error{}); s.err = w.follow(s, &replica) {
-			w.sleep(pollEvery)
+			w.tryNextReplica(&replica)
 		}
 		s.done = true
 	})

@@ -41,6 +41,8 @@ type leader struct {
 	world *world
 	group *group
 	epoch uint64
+	// leaps is how far the monotonic clock has jumped, as it can when a virtual machine is moved.
+	leaps time.Duration
 
 	coordinator coordinator.Machine
 	gateway     *gateway.Leader
@@ -48,16 +50,8 @@ type leader struct {
 
 func (l *leader) current() bool { return !l.dead && l.epoch == l.group.epoch }
 
-// Now is a step like any other when an errand calls it: the reading may be old when it is used.
-func (l *leader) Now() time.Time {
-	w := l.world
-	now := w.clock(&l.process)
-	if w.running != nil && w.running.process == &l.process {
-		w.step(step{leader: l, kind: readClock})
-		w.sleep(0)
-	}
-	return now
-}
+// Now is the monotonic clock, which starts anywhere. Only the clocks of clocks_test.go tell the time of day.
+func (l *leader) Now() time.Time { return dawn.AddDate(-1, 0, 0).Add(l.world.now + l.leaps) }
 
 func (l *leader) Go(errand machine.Errand) {
 	l.world.spawn(&l.process, func() { l.world.after(0, &l.process, errand(context.Background())) })

@@ -35,6 +35,14 @@ var plantedBugs = []struct {
 		"durable.Add(SkewAllowance).Before", "durable.Before", inTime,
 	},
 	{
+		"a decision trusts the earliest reading of the clocks", "publish/decide.go",
+		"durable := read.Latest", "durable := read.Earliest", "BROKEN",
+	},
+	{
+		"a replica trusts its own clock", "clock/clock.go",
+		"if g.Size == 1 {", "if g.Size >= 1 {", trueTimes,
+	},
+	{
 		"a decision does not compare the base version", "publish/decide.go",
 		", store.CounterAt(latestKey, latest)}", "}", "BROKEN",
 	},
@@ -54,6 +62,8 @@ func TestTheSchedulesCatchPlantedBugs(t *testing.T) {
 			test := "^TestSchedules$"
 			if bug.breaks == onceASlot {
 				test = "^TestSchedulesWithATimetable$"
+			} else if strings.Contains(bug.name, "clock") {
+				test = "^TestSchedulesWithAWrongClock$"
 			}
 			output, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", test, ".").CombinedOutput()
 			for line := range strings.Lines(string(output)) {

@@ -162,6 +162,7 @@ func (p *promises) reported(run *pb.Run, skew time.Duration) {
 	if earlier := p.runOfKey[run.Request.Key]; earlier != "" && earlier != run.Id && !amnesia(p.world.coordinator) {
 		p.broken(oneOutcome, "one key started both %s and %s", earlier, run.Id)
 	}
+	p.stamped(run)
 	p.runOfKey[run.Request.Key], p.deadlines[run.Id] = run.Id, run.Deadline.AsTime().Add(-skew)
 	if run.Outcome != pb.Run_OUTCOME_UNSPECIFIED {
 		p.decided(run)
@@ -176,6 +177,7 @@ func (p *promises) decided(run *pb.Run) {
 		p.broken(oneOutcome, "%v, and then %v", earlier, run)
 	}
 	p.newestSeen = max(p.newestSeen, run.LatestVersion)
+	p.stamped(run)
 	if run.Outcome == pb.Run_OUTCOME_REFUSED {
 		return
 	}

@@ -11,7 +11,9 @@ const ms = time.Millisecond
 
 // process is something that can be killed or paused, and has a clock of its own.
 type process struct {
-	name        string
+	name string
+	// machine is the replica of the coordinator that the process runs on, or that it calls.
+	machine     int
 	skew        time.Duration
 	pausedUntil time.Duration
 	dead        bool

@@ -35,6 +35,8 @@ type schedule struct {
 	restore func()
 	// aftermath is when the last restore is due.
 	aftermath time.Duration
+	// alsoOnStep, if a twist sets it, is called at each step during a storm.
+	alsoOnStep func(step)
 }
 
 func newSchedule(seed uint64, trace func(string, ...any)) *schedule {
@@ -111,6 +113,9 @@ func (s *schedule) planFaults(twist func(*schedule)) {
 	twist(s)
 	atAnyStep, atPublication := rate()/20, rate()
 	s.onStep = func(at step) {
+		if s.alsoOnStep != nil {
+			s.alsoOnStep(at)
+		}
 		publishing := at.kind == readClock || at.report.GetVote() != 0 || at.instruction.GetDecisions() != nil || len(at.change.Delete) > 0
 		if publishing && s.chance(atPublication) || s.chance(atAnyStep) {
 			s.interrupt(at.leader)

@@ -58,7 +58,7 @@ func (g *group) archived(s store.Store) store.Store {
 // setTimetable calls any replica until one has answered.
 func (w *world) setTimetable(timetable *pb.Timetable) {
 	for replica := w.newProcess("client"); w.desk(&replica).SetTimetable(ctx, timetable) != nil; {
-		w.sleep(pollEvery)
+		w.tryNextReplica(&replica)
 	}
 }
 

@@ -33,6 +33,7 @@ type world struct {
 	areas       []*group
 	workers     []*worker
 	weather     weather
+	wrongClock  wrongClock
 	promises    promises
 
 	// onStep may kill or pause the process that takes the step.
@@ -122,11 +123,13 @@ func (w *world) step(s step) {
 	}
 }
 
+// clock is a right clock, as a process reads it.
 func (w *world) clock(p *process) time.Time { return dawn.Add(w.now + p.skew) }
 
 // newProcess sets the clock so that any two are as far apart as the service allows, at worst.
 func (w *world) newProcess(name string) process {
-	return process{name: name, skew: pick(&w.scheduler, -1, 0, time.Duration(1)) * publish.SkewAllowance / 2}
+	machine := w.IntN(groupSize)
+	return process{name: name, machine: machine, skew: time.Duration(machine-1) * publish.SkewAllowance / 2}
 }
 
 func (w *world) latency() time.Duration {
@@ -191,7 +194,7 @@ func (w *world) start(l *leader) {
 
 func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 	return coordinator.Term{
-		Epoch: l.epoch, Host: l, Ledger: publish.Ledger{Store: l.group.archived(fenced)}, Method: w.method, Limits: w.limits, Random: w.Uint64, Log: discarded,
+		Epoch: l.epoch, Host: l, Clock: w.clocks(&l.process, l).Now, Ledger: publish.Ledger{Store: l.group.archived(fenced)}, Method: w.method, Limits: w.limits, Random: w.Uint64, Log: discarded,
 		Send: func(area string, instruction *pb.Instruction) {
 			w.send(step{leader: l, area: area, instruction: instruction})
 		},

@@ -89,3 +89,24 @@ def test_following_ends_soon_after_the_deadline(
     overdue.deadline.GetCurrentTime()
     with group.client() as client, pytest.raises(UnavailableError, match="outcome is unknown"):
         client.follow(overdue)
+
+
+def test_a_client_whose_clock_is_ahead_follows_a_run_to_its_end(
+    group: Group, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    group.addresses["unused"] = "127.0.0.1:1"
+    run, committed = pb.Run(id="r"), pb.Run(outcome=pb.Run.OUTCOME_COMMITTED)
+    run.submitted.seconds, run.deadline.seconds = 1000, 1900
+    now_s = 0.0
+
+    def call(_method: object, _request: object, patience_s: float, _hedge_s: float) -> object:
+        nonlocal now_s
+        if patience_s <= 0:
+            raise UnavailableError
+        now_s += 1
+        return pb.GetRunResponse(run=run if now_s < 800 else committed)
+
+    with group.client() as client, monkeypatch.context() as patch:
+        patch.setattr(client, "call", call)
+        patch.setattr("time.monotonic", lambda: now_s)
+        assert client.follow(run) == committed

@@ -5,6 +5,7 @@ import { isStale, now, state } from "./state.js";
 import { count, duration, enumWord, few } from "./words.js";
 
 const isSound = ({ state }) => /^STATE_(LEADING|FOLLOWING|ATTENDING)$/.test(state);
+const isDisputed = ({ state }) => state === "STATE_CLOCK_DISPUTED";
 /** With more areas than this, those that are well are only dots. */
 const MOST_NAMED = 15;
 
@@ -20,8 +21,12 @@ export function healthSummary() {
   const { epoch, replicas, areas = [] } = state.health;
   const down = replicas.filter((replica) => !isSound(replica)).map((replica) => replica.name);
   const away = awayAreas();
+  const disputed = replicas.filter(isDisputed).map((replica) => replica.name);
+  const clocks = `The clock of ${few(disputed, 2)} is disputed`;
+  if (!epoch && disputed.length) return { level: "bad", text: clocks };
   if (!epoch) return { level: "bad", text: "The coordinator has no leader" };
   if (away.length) return { level: "bad", text: `${few(away, 1)} not attending` };
+  if (disputed.length) return { level: "weak", text: clocks };
   if (down.length) return { level: "weak", text: `${few(down, 2)} down` };
   return { level: "good", text: `Coordinator and ${count(areas.length, "area")} in touch` };
 }
@@ -36,6 +41,7 @@ export function health() {
     <header><h3>Health</h3><span class="muted">${known ? `as ${node} sees it` : "unknown"}</span></header>
     <div class="scroll">
       <ul class="replicas">${replicas.map((replica) => replicaView(replica, known))}</ul>
+      ${replicas.filter((replica) => known && replica.trouble).map(replicaTroubleView)}
       ${areas.filter((area) => away.includes(area.name)).map(troubleView)}
       <ul class=${terse ? "dots" : "areas"}>${areas.map((area) => areaView(area, known, terse))}</ul>
     </div>
@@ -48,6 +54,9 @@ const doing = (replica) =>
 const replicaView = (replica, known) =>
   html`<li class="light ${known ? (isSound(replica) ? "good" : "weak") : "unknown"}"
     >${replica.name}<small>${known ? doing(replica) : "unknown"}</small></li>`;
+
+const replicaTroubleView = ({ name, trouble }) =>
+  html`<p class="refused"><b>${name}</b>: ${trouble}</p>`;
 
 function areaView(area, known, terse) {
   const level = known && area.state ? (isSound(area) ? "good" : "bad") : "unknown";

@@ -67,7 +67,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	defer resign()
 	s := &session{ctx: ctx, loop: machine.NewLoop(ctx), streams: map[string][]*stream{}, epoch: term.Epoch, contacts: map[string]contact{}}
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
-		Epoch: term.Epoch, Host: s.loop, Ledger: publish.Ledger{Store: archive.Behind(term, b.node)},
+		Epoch: term.Epoch, Host: s.loop, Clock: b.replica.Clocks().Now, Ledger: publish.Ledger{Store: archive.Behind(term, b.node)},
 		Method: b.method, Limits: b.limits, Send: s.send, Random: rand.Uint64,
 		Log: b.log.With("epoch", term.Epoch), Decided: observe, Missed: missedSlots.Inc,
 		TrustedAreas: b.node.Credentials.Areas, RaiseEpoch: term.RaiseEpoch, Resign: resign,

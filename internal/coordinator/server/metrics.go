@@ -11,7 +11,6 @@ import (
 	"tieline/internal/coordinator"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/monitor"
-	"tieline/internal/presence"
 )
 
 const publishing, whatIf = "publishing", "what_if"
@@ -53,7 +52,7 @@ func label(outcome pb.Run_Outcome) string {
 
 // Ready implements monitor.Subject.
 func (s *Service) Ready(ctx context.Context) error {
-	_, _, err := presence.Status(ctx, s.replica, s.desk.Ledger.Store)
+	_, err := s.GetStatus(ctx, &pb.GetStatusRequest{})
 	return err
 }
 
@@ -65,6 +64,8 @@ func (s *Service) Gauges(gauge monitor.Gauge) {
 		current.gauges(gauge, s.node.Credentials.Areas())
 	})
 	gauge("leader", "Whether this replica leads its group.", monitor.Flag(leads))
+	gauge("clock_disputed", "Whether other replicas' clocks disagree with this one's, and no majority agrees.", monitor.Flag(s.clock.Disputed() != nil))
+	gauge("clock_ahead_seconds", "How far a disputed clock is ahead of those that disagree.", s.clock.Ahead().Seconds())
 }
 
 func (s *session) gauges(gauge monitor.Gauge, areas []string) {

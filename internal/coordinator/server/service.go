@@ -7,11 +7,11 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"tieline/internal/archive"
+	"tieline/internal/clock"
 	"tieline/internal/config"
 	"tieline/internal/controlroom"
 	"tieline/internal/coordinator"
@@ -72,6 +72,7 @@ type Service struct {
 	node    *config.Node
 	replica *replica.Replica
 	desk    coordinator.Desk
+	clock   *clock.Watch
 	border  *border
 	room    *controlroom.Service
 	// Submissions of either kind have their own lane, so that neither waits for the other.
@@ -83,16 +84,17 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 	startCounting()
 	ledger, limits := publish.Ledger{Store: archive.Behind(store.Reconciled(r), node)}, coordinator.Limits(node.Limits)
 	s := &Service{
-		node: node, replica: r,
-		desk:           coordinator.Desk{Ledger: ledger, Limits: limits, Now: time.Now, Random: rand.Uint64},
+		node: node, replica: r, clock: clock.NewWatch(r.Clocks(), log),
+		desk:           coordinator.Desk{Ledger: ledger, Limits: limits, Clock: r.Clocks().Now, Random: rand.Uint64},
 		publishingLane: newSubmissionLane(), whatIfLane: newSubmissionLane(),
 		border: &border{
 			node: node, replica: r, ledger: ledger, method: method, limits: limits, log: log,
 			began: make(chan struct{}),
 		},
 	}
+	r.RequireToLead(s.clock.Unconfirmed)
 	s.room = controlroom.NewService(controlroom.Replica{
-		Node: node, Ledger: ledger, Desk: s.desk, Ready: r.Ready, Attendance: s.border.attendance,
+		Node: node, Ledger: ledger, Desk: s.desk, Ready: r.Ready, Clock: s.clock, Attendance: s.border.attendance,
 	})
 	return s
 }
@@ -118,7 +120,10 @@ func (s *Service) Handler() http.Handler {
 func (s *Service) Page() http.Handler { return s.room.Page() }
 
 // Run leads whenever this replica is elected, until the context ends.
-func (s *Service) Run(ctx context.Context) { s.replica.Lead(ctx, s.border.lead) }
+func (s *Service) Run(ctx context.Context) {
+	go s.clock.Run(ctx)
+	s.replica.Lead(ctx, s.border.lead)
+}
 
 func (s *Service) LoadGrid(ctx context.Context, request *pb.LoadGridRequest) (*pb.LoadGridResponse, error) {
 	if request.Scenario != "" {
@@ -195,6 +200,9 @@ func (s *Service) GetTimetable(ctx context.Context, request *pb.GetTimetableRequ
 }
 
 func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	if err := s.clock.Disputed(); err != nil {
+		return nil, err
+	}
 	claim, names, err := presence.Status(ctx, s.replica, s.desk.Ledger.Store)
 	return &pb.GetStatusResponse{Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, AttendingAreas: names}, err
 }

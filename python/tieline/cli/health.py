@@ -62,7 +62,7 @@ def from_afar(access: Access) -> Health:
 
 def _add_coordinators_view(health: Health, seen: GetHealthResponse, access: Access) -> None:
     for replica in seen.replicas:
-        state = _REPLICA_STATES.get(replica.state, "unreachable")
+        state = replica.trouble or _REPLICA_STATES.get(replica.state, "unreachable")
         address = access.endpoint().addresses.get(replica.name)
         health.add(replica.name, "coordinator", None, state, address=address)
     if not seen.epoch:

@@ -82,12 +82,14 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
 
     def follow(self, run: pb.Run, watch: Callable[[pb.Run], None] = lambda _: None) -> pb.Run:
         """Returns the run once it has an outcome, showing it to `watch` until then."""
-        give_up = time.monotonic() + max(0.0, seconds_left(run)) + GRACE_S
+        # This machine's clock may be wrong, so it only says how long to bear with silence.
+        allowed_s = (run.deadline.ToNanoseconds() - run.submitted.ToNanoseconds()) / 1e9
+        give_up = time.monotonic() + allowed_s + GRACE_S
         request = pb.GetRunRequest(run=run.id)
         request.wait.FromTimedelta(timedelta(seconds=PROGRESS_S))
         while run.outcome == pb.Run.OUTCOME_UNSPECIFIED:
             watch(run)
-            left_s = give_up - time.monotonic()
+            left_s = min(give_up - time.monotonic(), max(0.0, seconds_left(run)) + GRACE_S)
             try:
                 run = self.call(lambda stub: stub.GetRun, request, left_s, PROGRESS_S + HEDGE_S).run
             except UnavailableError as error:

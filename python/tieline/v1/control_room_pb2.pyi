@@ -91,7 +91,7 @@ class GetOverviewResponse(_message.Message):
     latest_version: _builtins.int
     @_builtins.property
     def now(self) -> _timestamp_pb2.Timestamp:
-        """The replica's clock, by which to count down to a deadline."""
+        """The time by which to count down to a deadline: the replica's, unless a majority outvotes it."""
 
     @_builtins.property
     def open_runs(self) -> _containers.RepeatedCompositeFieldContainer[_coordinator_pb2.Run]:
@@ -281,6 +281,8 @@ class GetHealthResponse(_message.Message):
             STATE_JOINING: GetHealthResponse.Replica._State.ValueType  # 3
             """It runs, and neither votes nor answers until it has caught up."""
             STATE_UNREACHABLE: GetHealthResponse.Replica._State.ValueType  # 4
+            STATE_CLOCK_DISPUTED: GetHealthResponse.Replica._State.ValueType  # 5
+            """No majority agrees with its clock. It votes and serves reads, but takes no runs and does not lead."""
 
         class State(_State, metaclass=_StateEnumTypeWrapper): ...
         STATE_UNSPECIFIED: GetHealthResponse.Replica.State.ValueType  # 0
@@ -289,24 +291,30 @@ class GetHealthResponse(_message.Message):
         STATE_JOINING: GetHealthResponse.Replica.State.ValueType  # 3
         """It runs, and neither votes nor answers until it has caught up."""
         STATE_UNREACHABLE: GetHealthResponse.Replica.State.ValueType  # 4
+        STATE_CLOCK_DISPUTED: GetHealthResponse.Replica.State.ValueType  # 5
+        """No majority agrees with its clock. It votes and serves reads, but takes no runs and does not lead."""
 
         NAME_FIELD_NUMBER: _builtins.int
         STATE_FIELD_NUMBER: _builtins.int
         PAGE_URL_FIELD_NUMBER: _builtins.int
+        TROUBLE_FIELD_NUMBER: _builtins.int
         name: _builtins.str
         state: Global___GetHealthResponse.Replica.State.ValueType
         page_url: _builtins.str
         """Where it serves the page, if it does."""
+        trouble: _builtins.str
+        """The replica's own words about its state, if it has any."""
         def __init__(
             self,
             *,
             name: _builtins.str = ...,
             state: Global___GetHealthResponse.Replica.State.ValueType = ...,
             page_url: _builtins.str = ...,
+            trouble: _builtins.str = ...,
         ) -> None: ...
         _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
         def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["name", b"name", "page_url", b"page_url", "state", b"state"]  # noqa: Y015
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["name", b"name", "page_url", b"page_url", "state", b"state", "trouble", b"trouble"]  # noqa: Y015
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -177,7 +177,8 @@ class CoordinatorServiceServicer:
         raise NotImplementedError('Method not implemented!')
 
     def GetStatus(self, request, context):
-        """GetStatus succeeds once this replica has caught up and its group has a leader.
+        """GetStatus succeeds once this replica has caught up and its group has a leader, unless its clock
+        is disputed.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

@@ -54,7 +54,9 @@ class CoordinatorServiceStub:
     GetTimetable: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetTimetableRequest, _coordinator_pb2.GetTimetableResponse]
     """GetTimetable reads the timetable, its next slot, and what became of the earlier ones."""
     GetStatus: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]
-    """GetStatus succeeds once this replica has caught up and its group has a leader."""
+    """GetStatus succeeds once this replica has caught up and its group has a leader, unless its clock
+    is disputed.
+    """
 
 @_typing.type_check_only
 class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
@@ -82,7 +84,9 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
     GetTimetable: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetTimetableRequest, _coordinator_pb2.GetTimetableResponse]  # type: ignore[assignment]
     """GetTimetable reads the timetable, its next slot, and what became of the earlier ones."""
     GetStatus: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]  # type: ignore[assignment]
-    """GetStatus succeeds once this replica has caught up and its group has a leader."""
+    """GetStatus succeeds once this replica has caught up and its group has a leader, unless its clock
+    is disputed.
+    """
 
 class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
     """CoordinatorService takes the public grid and runs, and serves the committed versions."""
@@ -179,6 +183,8 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _coordinator_pb2.GetStatusRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.GetStatusResponse, _abc.Awaitable[_coordinator_pb2.GetStatusResponse]]:
-        """GetStatus succeeds once this replica has caught up and its group has a leader."""
+        """GetStatus succeeds once this replica has caught up and its group has a leader, unless its clock
+        is disputed.
+        """
 
 def add_CoordinatorServiceServicer_to_server(servicer: CoordinatorServiceServicer, server: _typing.Union[_grpc.Server, _aio.Server]) -> None: ...

@@ -35,6 +35,8 @@ const (
 	// It runs, and neither votes nor answers until it has caught up.
 	GetHealthResponse_Replica_STATE_JOINING     GetHealthResponse_Replica_State = 3
 	GetHealthResponse_Replica_STATE_UNREACHABLE GetHealthResponse_Replica_State = 4
+	// No majority agrees with its clock. It votes and serves reads, but takes no runs and does not lead.
+	GetHealthResponse_Replica_STATE_CLOCK_DISPUTED GetHealthResponse_Replica_State = 5
 )
 
 // Enum value maps for GetHealthResponse_Replica_State.
@@ -45,13 +47,15 @@ var (
 		2: "STATE_FOLLOWING",
 		3: "STATE_JOINING",
 		4: "STATE_UNREACHABLE",
+		5: "STATE_CLOCK_DISPUTED",
 	}
 	GetHealthResponse_Replica_State_value = map[string]int32{
-		"STATE_UNSPECIFIED": 0,
-		"STATE_LEADING":     1,
-		"STATE_FOLLOWING":   2,
-		"STATE_JOINING":     3,
-		"STATE_UNREACHABLE": 4,
+		"STATE_UNSPECIFIED":    0,
+		"STATE_LEADING":        1,
+		"STATE_FOLLOWING":      2,
+		"STATE_JOINING":        3,
+		"STATE_UNREACHABLE":    4,
+		"STATE_CLOCK_DISPUTED": 5,
 	}
 )
 
@@ -243,7 +247,7 @@ func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
 // The runs in an overview have no flows, and only the open ones that may publish have a history.
 type GetOverviewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The replica's clock, by which to count down to a deadline.
+	// The time by which to count down to a deadline: the replica's, unless a majority outvotes it.
 	Now           *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=now,proto3" json:"now,omitempty"`
 	LatestVersion uint64                 `protobuf:"varint,2,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
 	// Oldest first.
@@ -805,7 +809,9 @@ type GetHealthResponse_Replica struct {
 	Name  string                          `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	State GetHealthResponse_Replica_State `protobuf:"varint,2,opt,name=state,proto3,enum=tieline.v1.GetHealthResponse_Replica_State" json:"state,omitempty"`
 	// Where it serves the page, if it does.
-	PageUrl       string `protobuf:"bytes,3,opt,name=page_url,json=pageUrl,proto3" json:"page_url,omitempty"`
+	PageUrl string `protobuf:"bytes,3,opt,name=page_url,json=pageUrl,proto3" json:"page_url,omitempty"`
+	// The replica's own words about its state, if it has any.
+	Trouble       string `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +863,13 @@ func (x *GetHealthResponse_Replica) GetState() GetHealthResponse_Replica_State {
 func (x *GetHealthResponse_Replica) GetPageUrl() string {
 	if x != nil {
 		return x.PageUrl
+	}
+	return ""
+}
+
+func (x *GetHealthResponse_Replica) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
 	}
 	return ""
 }
@@ -964,22 +977,24 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12)\n" +
 	"\x06prices\x18\x04 \x03(\v2\x11.tieline.v1.PriceR\x06prices\"\x12\n" +
-	"\x10GetHealthRequest\"\xc6\x05\n" +
+	"\x10GetHealthRequest\"\xfb\x05\n" +
 	"\x11GetHealthResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12A\n" +
 	"\breplicas\x18\x03 \x03(\v2%.tieline.v1.GetHealthResponse.ReplicaR\breplicas\x128\n" +
-	"\x05areas\x18\x04 \x03(\v2\".tieline.v1.GetHealthResponse.AreaR\x05areas\x1a\xed\x01\n" +
+	"\x05areas\x18\x04 \x03(\v2\".tieline.v1.GetHealthResponse.AreaR\x05areas\x1a\xa2\x02\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12A\n" +
 	"\x05state\x18\x02 \x01(\x0e2+.tieline.v1.GetHealthResponse.Replica.StateR\x05state\x12\x19\n" +
-	"\bpage_url\x18\x03 \x01(\tR\apageUrl\"p\n" +
+	"\bpage_url\x18\x03 \x01(\tR\apageUrl\x12\x18\n" +
+	"\atrouble\x18\x04 \x01(\tR\atrouble\"\x8a\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_LEADING\x10\x01\x12\x13\n" +
 	"\x0fSTATE_FOLLOWING\x10\x02\x12\x11\n" +
 	"\rSTATE_JOINING\x10\x03\x12\x15\n" +
-	"\x11STATE_UNREACHABLE\x10\x04\x1a\x99\x02\n" +
+	"\x11STATE_UNREACHABLE\x10\x04\x12\x18\n" +
+	"\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\x99\x02\n" +
 	"\x04Area\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\x05state\x18\x02 \x01(\x0e2(.tieline.v1.GetHealthResponse.Area.StateR\x05state\x12\x18\n" +

@@ -95,7 +95,8 @@ type CoordinatorServiceClient interface {
 	SetTimetable(context.Context, *v1.SetTimetableRequest) (*v1.SetTimetableResponse, error)
 	// GetTimetable reads the timetable, its next slot, and what became of the earlier ones.
 	GetTimetable(context.Context, *v1.GetTimetableRequest) (*v1.GetTimetableResponse, error)
-	// GetStatus succeeds once this replica has caught up and its group has a leader.
+	// GetStatus succeeds once this replica has caught up and its group has a leader, unless its clock
+	// is disputed.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 }
 
@@ -331,7 +332,8 @@ type CoordinatorServiceHandler interface {
 	SetTimetable(context.Context, *v1.SetTimetableRequest) (*v1.SetTimetableResponse, error)
 	// GetTimetable reads the timetable, its next slot, and what became of the earlier ones.
 	GetTimetable(context.Context, *v1.GetTimetableRequest) (*v1.GetTimetableResponse, error)
-	// GetStatus succeeds once this replica has caught up and its group has a leader.
+	// GetStatus succeeds once this replica has caught up and its group has a leader, unless its clock
+	// is disputed.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 }
 
