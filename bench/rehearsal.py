@@ -7,6 +7,7 @@ forty-second straggler costs no waiting, and a busy machine hardly changes the o
 import base64
 import heapq
 import json
+import math
 import subprocess
 import time
 from collections.abc import Callable
@@ -24,10 +25,15 @@ from tieline.v1.coordinator_pb2 import Progress
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
 
 TICK_S = 0.25
+OUT_OF_PROCESSOR_TIME = "the rehearsal reached its limit of processor time"
 REPOSITORY = Path(__file__).parents[1]
 
 Floor = Callable[[str, float], float]
 """The least seconds that an area's call takes, given the seconds since the run began."""
+
+
+def _no_floor(_area: str, _seconds: float) -> float:
+    return 0
 
 
 @dataclass(frozen=True)
@@ -63,9 +69,11 @@ class Setting:
     negotiator: Path
     solver: str = "default"
     deadline_s: float = 900
-    floor: Floor = lambda _area, _seconds: 0
+    floor: Floor = _no_floor
     base: Rehearsal | None = None
     from_period: int = 0
+    without: tuple[str, ...] = ()  # parts of the method to switch off, by name
+    processor_limit_s: float = math.inf  # of all areas together; the run is then given up
 
 
 def build_negotiator(folder: Path) -> Path:
@@ -77,11 +85,13 @@ def build_negotiator(folder: Path) -> Path:
 
 def rehearse(study: Study, setting: Setting) -> Rehearsal:
     solvers = study.own_solvers
+    command = [
+        str(setting.negotiator),
+        *(w for name in setting.without for w in ("-without", name)),
+    ]
     with ExitStack() as stack:
         negotiator = stack.enter_context(
-            subprocess.Popen(
-                [setting.negotiator], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-            )
+            subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         )
         workers = {
             area: stack.enter_context(
@@ -114,6 +124,9 @@ class _Stage:
         standing = self._tell(self._opening(study))
         history = []
         while not (standing["Agreement"] or standing["Failure"] or self._left_s() <= 0):
+            if self._processor_s > self._setting.processor_limit_s:
+                standing["Failure"] = {"Reason": OUT_OF_PROCESSOR_TIME}
+                break
             self._solve(standing["Opened"] or [])
             event, before = self._next_event(), standing["Progress"]
             standing = self._tell(event | {"SecondsLeft": self._left_s()})

@@ -33,9 +33,27 @@ def generate(
         Literal["synthetic", "pglib", "ferc", "ca", "rts_gmlc"],
         Option(help="Made-up units, or real ones from all or one part of pglib-uc."),
     ] = "synthetic",
+    day: Annotated[
+        Literal[
+            "ordinary",
+            "scarce",
+            "shortage",
+            "solar",
+            "negative-prices",
+            "price-steps",
+            "open-borders",
+            "small-areas",
+            "large-units",
+            "rival-stations",
+        ],
+        Option(help="An ordinary day, or one that is hard in the way named."),
+    ] = "ordinary",
+    updates: Annotated[
+        int, Option(help="Add a chain of this many small forecast updates, as scenarios.")
+    ] = 0,
     as_json: options.Json = False,
 ) -> None:
-    """Write a seeded synthetic study that has a feasible schedule."""
+    """Write a seeded synthetic study. It has a feasible schedule, unless the day is a shortage."""
     from tieline import generate as generator
 
     settings = generator.Settings(
@@ -49,6 +67,8 @@ def generate(
         buses=buses,
         money_scale=money_scale,
         fleet=generator.Fleet(fleet),
+        day=generator.Day(day),
+        updates=updates,
     )
     study = generator.generate(out, settings)
     ties, scenarios = len(study.grid["ties"]), list(study.scenarios)

@@ -2,15 +2,15 @@
 
 from pathlib import Path
 
-from tieline.generate.draft import draft_study
+from tieline.generate.days import draft_day
 from tieline.generate.files import GeneratedStudy, finish
-from tieline.generate.settings import Fleet, Networks, Settings
+from tieline.generate.settings import Day, Fleet, Networks, Settings
 
-__all__ = ["Fleet", "GeneratedStudy", "Networks", "Settings", "generate"]
+__all__ = ["Day", "Fleet", "GeneratedStudy", "Networks", "Settings", "generate"]
 
 
 def generate(out: Path | str, settings: Settings) -> GeneratedStudy:
     """Write a study to `out`. The same settings always give the same files."""
-    study = finish(draft_study(settings))
+    study = finish(draft_day(settings))
     study.write(Path(out))
     return study

@@ -1,15 +1,26 @@
 """A study in the making: fleets, ties, and a witness that meets every scenario."""
 
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, field
 from itertools import count, islice
+from typing import Any
 
 import numpy as np
 
+from tieline.arrays import Floats
 from tieline.generate.fleet import draw_fleet
 from tieline.generate.settings import Networks, Settings
 from tieline.generate.ties import TieDraft, draw_ties
 from tieline.generate.weather import draw_weather
-from tieline.generate.witness import Operation, commit, merit, operate, with_history
+from tieline.generate.witness import (
+    Operation,
+    Units,
+    capacity_mw,
+    commit,
+    merit,
+    operate,
+    with_history,
+)
 from tieline.study.area_file import ThermalGenerator
 
 BASE, COLD_SNAP, WIND_FORECAST = "", "cold-snap", "wind-forecast"
@@ -41,6 +52,7 @@ class AreaDraft:
     overhauled_unit: str | None  # due back at the event period; the witness does without it
     buses: int | None = None  # None for no network
     tight_line_share: float = 0.1
+    unserved_mw: Floats | float = 0  # demand beyond what the witness serves
 
 
 @dataclass
@@ -50,9 +62,15 @@ class Draft:
     settings: Settings
     areas: dict[str, AreaDraft]
     ties: dict[str, TieDraft]
+    tight_periods: list[int] = field(default_factory=list)  # which no update may change
+    scenarios: dict[str, dict[str, Any]] = field(default_factory=dict)  # more, with no witness
 
 
-def draft_study(settings: Settings) -> Draft:
+AreaDrafter = Callable[[Settings, np.random.Generator, Units], AreaDraft]
+"""Makes an area of a fleet, with the area's own stream of random numbers."""
+
+
+def draft_study(settings: Settings, drafter: AreaDrafter | None = None) -> Draft:
     """Draw a study in whose witness every area goes alone."""
     random = settings.random("areas")
     sizes = random.integers(*settings.generators, size=settings.areas, endpoint=True)
@@ -67,20 +85,24 @@ def draft_study(settings: Settings) -> Draft:
 
     areas = {}
     for name, size, price, rank in zip(_names(settings), sizes, fuel_prices, ranks, strict=True):
-        areas[name] = draft_area(settings, name, int(size), float(price))
+        own = settings.random(f"area {name}")
+        units = draw_fleet(settings, own, int(size), float(price))
+        areas[name] = (drafter or draft_area)(settings, own, units)
         if rank < networked:
             areas[name].buses = settings.buses or min(max(int(size) // 15, 4), 40)
-    peaks_mw = {name: area.operations[BASE].supply_mw.max() for name, area in areas.items()}
-    return Draft(settings, areas, draw_ties(settings, peaks_mw))
+    return Draft(settings, areas, draw_ties(settings, peaks_mw(areas)))
 
 
-def draft_area(settings: Settings, name: str, size: int, fuel_price: float) -> AreaDraft:
-    """Draw an area of `size` units, with one commitment that serves every scenario."""
-    random = settings.random(f"area {name}")
-    units = draw_fleet(settings, random, size, fuel_price)
+def peaks_mw(areas: dict[str, AreaDraft]) -> dict[str, float]:
+    """The most that each area supplies in the witness."""
+    return {name: area.operations[BASE].supply_mw.max() for name, area in areas.items()}
+
+
+def draft_area(settings: Settings, random: np.random.Generator, units: Units) -> AreaDraft:
+    """Draw an area's ordinary day, with one commitment that serves every scenario."""
     overhauled = _choose_overhaul(units)
     working = {name: unit for name, unit in units.items() if name != overhauled}
-    usual = draw_weather(settings, random, sum(u.power_output_maximum for u in working.values()))
+    usual = draw_weather(settings, random, capacity_mw(working))
     weathers = {
         BASE: usual,
         COLD_SNAP: usual.colder(settings),
@@ -101,7 +123,13 @@ def draft_area(settings: Settings, name: str, size: int, fuel_price: float) -> A
     return AreaDraft(units, operations, overhauled)
 
 
-def _choose_overhaul(units: dict[str, ThermalGenerator]) -> str | None:
+def area_of(units: Units, operation: Operation, random: np.random.Generator) -> AreaDraft:
+    """An area that runs in this one way, and so has no scenarios of its own."""
+    started = {n: with_history(unit, operation.thermal[n], random) for n, unit in units.items()}
+    return AreaDraft(started, {BASE: operation}, None)
+
+
+def _choose_overhaul(units: Units) -> str | None:
     """The largest of the cheaper units, so that losing it matters.
 
     pglib-uc cannot say that a unit fails at noon. It can say that a unit is held off until noon,

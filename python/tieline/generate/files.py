@@ -1,5 +1,6 @@
 """From a draft to the files of a study, its scenarios and their witnesses."""
 
+import shutil
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -11,18 +12,28 @@ from tieline.arrays import Floats
 from tieline.generate.draft import BASE, COLD_SNAP, WIND_FORECAST, Draft
 from tieline.generate.network import draw_network
 from tieline.generate.ties import TieDraft
+from tieline.generate.updates import ONE_MORE_MW, draw_updates
 from tieline.study import InputError, Result
 from tieline.study.area_file import ThermalGenerator
 from tieline.study.documents import write_json
 
-TIE_OUTAGE, UNIT_LOSS = "tie-outage", "unit-loss"
+TIE_OUTAGE, UNIT_LOSS, ROTA = "tie-outage", "unit-loss", "rota"
+EVERY_SCENARIO = (
+    COLD_SNAP,
+    WIND_FORECAST,
+    TIE_OUTAGE,
+    UNIT_LOSS,
+    ROTA,
+    ONE_MORE_MW,
+    "update-*-from-*",
+)
 
 Document = dict[str, Any]
 
 
 @dataclass(frozen=True)
 class GeneratedStudy:
-    """A study's documents, and for each scenario a result that proves it feasible."""
+    """A study's documents, and results that prove it and its usual scenarios feasible."""
 
     grid: Document
     areas: dict[str, Document]
@@ -35,9 +46,9 @@ class GeneratedStudy:
         for scenario, patches in self.scenarios.items():
             documents |= {f"scenarios/{scenario}/{file}": patch for file, patch in patches.items()}
         try:
-            for scenario in (COLD_SNAP, WIND_FORECAST, TIE_OUTAGE, UNIT_LOSS):
-                for stale in list(out.glob(f"scenarios/{scenario}/**/*.json")):
-                    stale.unlink()
+            for scenario in EVERY_SCENARIO:
+                for stale in list(out.glob(f"scenarios/{scenario}")):
+                    shutil.rmtree(stale)
             for file, document in (documents | {"grid.json": self.grid}).items():
                 write_json(out / file, document)
         except OSError as error:
@@ -52,9 +63,14 @@ class GeneratedStudy:
 
 def finish(draft: Draft) -> GeneratedStudy:
     """Set each area's demand to what the witness serves, add networks, and write scenarios."""
+    weathers = [
+        scenario
+        for scenario in (COLD_SNAP, WIND_FORECAST)
+        if all(scenario in area.operations for area in draft.areas.values())
+    ]
     witnesses = {
         scenario: {area: _plan(draft, area, scenario) for area in draft.areas}
-        for scenario in (BASE, COLD_SNAP, WIND_FORECAST)
+        for scenario in (BASE, *weathers)
     }
     areas = {
         area: _area_document(draft, area, [plans[area] for plans in witnesses.values()])
@@ -62,11 +78,14 @@ def finish(draft: Draft) -> GeneratedStudy:
     }
     scenarios = {
         scenario: {f"areas/{area}.json": _weather(draft, area, scenario) for area in draft.areas}
-        for scenario in (COLD_SNAP, WIND_FORECAST)
+        for scenario in weathers
     }
     for scenario, patches in ((TIE_OUTAGE, _tie_outage(draft)), (UNIT_LOSS, _unit_loss(draft))):
         if patches:
             scenarios[scenario], witnesses[scenario] = patches, witnesses[BASE]
+    scenarios |= draft.scenarios | draw_updates(draft.settings, areas, draft.tight_periods)
+    if any(np.any(area.unserved_mw) for area in draft.areas.values()):
+        witnesses = {}
     grid = {
         "periods": draft.settings.periods,
         "period_minutes": _plain(draft.settings.period_minutes),
@@ -92,7 +111,7 @@ def _weather(draft: Draft, area: str, scenario: str) -> Document:
     ties = _own_ties(draft, area).values()
     imports = sum(tie.flow_mw if tie.to_area == area else -tie.flow_mw for tie in ties)
     return {
-        "demand": (operation.supply_mw + imports).round(3).tolist(),
+        "demand": (operation.supply_mw + imports + draft.areas[area].unserved_mw).round(3).tolist(),
         "renewable_generators": {
             name: {
                 "name": name,

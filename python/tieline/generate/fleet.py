@@ -149,3 +149,15 @@ def _localised(unit: ThermalGenerator, settings: Settings, price: float) -> Ther
         ],
     }
     return unit.model_copy(update=changes)
+
+
+def rescaled(unit: ThermalGenerator, size: float = 1, money: float = 1) -> ThermalGenerator:
+    """The same unit with every power multiplied by `size`, and every cost by `money`."""
+    powers = (key for key in ThermalGenerator.model_fields if key.startswith(("power_", "ramp_")))
+    changes = {key: getattr(unit, key) * size for key in powers}
+    changes["startup"] = [StartupCategory(lag=s.lag, cost=s.cost * money) for s in unit.startup]
+    changes["piecewise_production"] = [
+        CurvePoint(mw=point.mw * size, cost=point.cost * money)
+        for point in unit.piecewise_production
+    ]
+    return unit.model_copy(update=changes)

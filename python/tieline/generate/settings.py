@@ -10,6 +10,8 @@ from tieline.arrays import Floats
 from tieline.study import InputError
 from tieline.study.fields import MOST_PERIODS
 
+MOST_UPDATES = 999
+
 
 class Networks(StrEnum):
     """Which areas get a DC network."""
@@ -29,6 +31,21 @@ class Fleet(StrEnum):
     PGLIB = "pglib"  # each area from one of the three
 
 
+class Day(StrEnum):
+    """What makes the study hard. docs/formats.md describes each kind."""
+
+    ORDINARY = "ordinary"
+    SCARCE = "scarce"
+    SHORTAGE = "shortage"
+    SOLAR = "solar"
+    NEGATIVE_PRICES = "negative-prices"
+    PRICE_STEPS = "price-steps"
+    OPEN_BORDERS = "open-borders"
+    SMALL_AREAS = "small-areas"
+    LARGE_UNITS = "large-units"
+    RIVAL_STATIONS = "rival-stations"
+
+
 @dataclass(frozen=True)
 class Settings:
     """The options of `tieline generate`. A bad one raises InputError."""
@@ -43,6 +60,8 @@ class Settings:
     buses: int | None = None  # in each network; by default 4 to 40, by the area's size
     money_scale: float = 1.0  # multiplies every cost
     fleet: Fleet = Fleet.SYNTHETIC
+    day: Day = Day.ORDINARY
+    updates: int = 0  # the length of a chain of small forecast updates, written as scenarios
 
     def __post_init__(self) -> None:
         fewest, most = self.generators
@@ -55,6 +74,9 @@ class Settings:
             ("--period-minutes", 0 < self.period_minutes < math.inf, "must be positive"),
             ("--buses", self.buses is None or self.buses >= 2, "must be at least 2"),
             ("--money-scale", 0 < self.money_scale <= 1e6, "must be above 0 and at most 1e6"),
+            ("--generators", fewest > 0 or self.day is Day.ORDINARY, "must be above 0 with --day"),
+            ("--updates", 0 <= self.updates <= MOST_UPDATES, f"must be 0 to {MOST_UPDATES}"),
+            ("--updates", self.periods > 1 or not self.updates, "needs at least 2 periods"),
         ):
             if not sound:
                 raise InputError("", option, reason)

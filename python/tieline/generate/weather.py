@@ -53,7 +53,7 @@ def draw_weather(settings: Settings, random: np.random.Generator, thermal_mw: fl
     """Draw the weather of an area with this much thermal capacity."""
     clock = settings.hours + random.uniform(-2, 2)  # areas peak at different times
     peak_mw = thermal_mw * random.uniform(0.55, 0.72)
-    demand = peak_mw * _load_shape(random, clock) * (1 + 0.015 * _drift(settings, random, 6))
+    demand = peak_mw * _load_shape(random, clock) * (1 + 0.015 * drift(settings, random, 6))
     farms = _draw_farms(settings, random, clock, peak_mw) if thermal_mw else {}
     return Weather(demand, (RESERVE_SHARE * demand).round(2), farms)
 
@@ -72,15 +72,15 @@ def _draw_farms(
     settings: Settings, random: np.random.Generator, clock: Floats, peak_mw: float
 ) -> dict[str, Farm]:
     nothing = np.zeros(settings.periods)
-    front = _drift(settings, random, 14)
+    front = drift(settings, random, 14)
     sites = random.dirichlet(np.full(random.integers(1, 5), 3.0)) * random.uniform(0.05, 0.5)
     farms = {}
     for number, share in enumerate(sites, 1):
-        strength = 1 / (1 + np.exp(0.5 - 1.2 * front - 0.5 * _drift(settings, random, 4)))
+        strength = 1 / (1 + np.exp(0.5 - 1.2 * front - 0.5 * drift(settings, random, 4)))
         farms[f"wind-{number}"] = Farm(nothing, (peak_mw * share * strength).round(2))
     if random.random() < 0.7:
-        sun = np.maximum(np.cos((clock - 12.5) * np.pi / 12), 0) ** 1.5
-        sky = np.clip(0.75 + 0.2 * _drift(settings, random, 8), 0.2, 1)
+        sun = sunshine(clock)
+        sky = np.clip(0.75 + 0.2 * drift(settings, random, 8), 0.2, 1)
         farms["solar"] = Farm(nothing, (peak_mw * random.uniform(0.03, 0.25) * sun * sky).round(2))
     if random.random() < 0.4:
         inflow = np.full(settings.periods, peak_mw * random.uniform(0.01, 0.05))
@@ -88,7 +88,13 @@ def _draw_farms(
     return farms
 
 
-def _drift(settings: Settings, random: np.random.Generator, memory_hours: float) -> Floats:
+def sunshine(clock: Floats) -> Floats:
+    """A clear sky's share of its noon output, at these hours."""
+    height: Floats = np.maximum(np.cos((clock - 12.5) * np.pi / 12), 0)
+    return height**1.5
+
+
+def drift(settings: Settings, random: np.random.Generator, memory_hours: float) -> Floats:
     """Smooth noise of about unit variance that forgets over `memory_hours`."""
     frequencies = random.normal(0, 1.5 / memory_hours, size=(8, 1))
     phases = random.uniform(0, 2 * np.pi, size=(8, 1))

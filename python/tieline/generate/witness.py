@@ -4,7 +4,7 @@ The units follow the weather as closely as their limits allow. Whatever they sup
 the study's demand, so the study is feasible even where they could not follow.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from itertools import groupby
 
@@ -19,6 +19,8 @@ SPARE_COMMITMENT = 1.08  # capacity committed for each MW needed
 ROOM_SHARE = 0.05  # of the fleet's range stays unused at each end, so no study is tight by chance
 
 Units = Mapping[str, ThermalGenerator]
+Timing = Callable[[ThermalGenerator, Bools], Bools]
+"""Turns the periods in which a unit is wanted into some that respect its minimum times."""
 
 
 @dataclass(frozen=True)
@@ -32,15 +34,41 @@ class Operation:
     reserve_mw: Floats
 
 
-def commit(units: Units, need_mw: Floats) -> dict[str, Bools]:
+def running_longer(unit: ThermalGenerator, wanted: Bools) -> Bools:
+    """Run for longer, and through short pauses. `with_history` answers for the first spell."""
+    on = wanted.copy()
+    for t in range(1, len(on)):
+        if on[t] and not on[t - 1]:
+            on[t : t + unit.time_up_minimum] = True
+        elif on[t - 1] and not on[t]:
+            on[t] = on[t : t + unit.time_down_minimum].any()
+    return on
+
+
+def pausing_longer(unit: ThermalGenerator, wanted: Bools) -> Bools:
+    """Pause for longer, and leave out short runs, so that a unit never runs unwanted."""
+    on = wanted.copy()
+    for t in range(1, len(on)):
+        if on[t] and not on[t - 1]:
+            on[t] = on[t : t + unit.time_up_minimum].all()
+        elif on[t - 1] and not on[t]:
+            on[t : t + unit.time_down_minimum] = False
+    return on
+
+
+def commit(units: Units, need_mw: Floats, timing: Timing = running_longer) -> dict[str, Bools]:
     """Commit units from a priority list until their capacity covers the need."""
     missing_mw = need_mw * SPARE_COMMITMENT
     commitment = {}
     for name in sorted(units, key=lambda name: (not units[name].must_run, merit(units[name]))):
         unit = units[name]
-        commitment[name] = _respecting_minimum_times(unit, (missing_mw > 0) | unit.must_run)
+        commitment[name] = timing(unit, (missing_mw > 0) | unit.must_run)
         missing_mw = missing_mw - _ceiling_mw(unit, commitment[name])
     return {name: commitment[name] for name in units}
+
+
+def capacity_mw(units: Units) -> float:
+    return sum(unit.power_output_maximum for unit in units.values())
 
 
 def merit(unit: ThermalGenerator) -> float:
@@ -48,8 +76,13 @@ def merit(unit: ThermalGenerator) -> float:
     return unit.piecewise_production[-1].cost / unit.power_output_maximum
 
 
-def operate(units: Units, commitment: Mapping[str, Bools], weather: Weather) -> Operation:
-    """Dispatch period by period. A change in later weather leaves earlier periods alone."""
+def operate(
+    units: Units, commitment: Mapping[str, Bools], weather: Weather, peak: int | None = None
+) -> Operation:
+    """Dispatch period by period. A change in later weather leaves earlier periods alone.
+
+    If there is a `peak` period, the units ramp up in time to offer all that they have in it.
+    """
     periods = len(weather.demand_mw)
     on = np.array([commitment[name] for name in units], dtype=bool).reshape(-1, periods)
     ceiling = np.array([_ceiling_mw(units[name], commitment[name]) for name in units])
@@ -66,9 +99,11 @@ def operate(units: Units, commitment: Mapping[str, Bools], weather: Weather) -> 
         if t > 0:
             low = np.maximum(above[:, t - 1] - ramp_down, 0)
             high = np.minimum(above[:, t - 1] + ramp_up, span[:, t])
-        width = max((high - low).sum(), 1e-9)
+        if peak is not None and t < peak:
+            low = np.clip(span[:, peak] - ramp_up * (peak - t), low, high)
+        width, room = max((high - low).sum(), 1e-9), 0 if t == peak else ROOM_SHARE
         wanted = (weather.demand_mw[t] - farm_high[t] - (floor[:, t] + low).sum()) / width
-        share = max(min(wanted, 1 - ROOM_SHARE - weather.reserve_mw[t] / width), ROOM_SHARE)
+        share = max(min(wanted, 1 - room - weather.reserve_mw[t] / width), ROOM_SHARE)
         above[:, t] = low + share * (high - low)
         reserve[:, t] = high - above[:, t]
     reserve[:, 0] = np.minimum(reserve[:, 0], ramp_up)  # they start from their period-0 output
@@ -103,17 +138,6 @@ def with_history(
         "time_down_t0": 0 if on else held,
     }
     return unit.model_copy(update=history)
-
-
-def _respecting_minimum_times(unit: ThermalGenerator, wanted: Bools) -> Bools:
-    """Run for longer, and through short pauses. `with_history` answers for the first spell."""
-    on = wanted.copy()
-    for t in range(1, len(on)):
-        if on[t] and not on[t - 1]:
-            on[t : t + unit.time_up_minimum] = True
-        elif on[t - 1] and not on[t]:
-            on[t] = on[t : t + unit.time_down_minimum].any()
-    return on
 
 
 def _ceiling_mw(unit: ThermalGenerator, on: Bools) -> Floats:

@@ -1,0 +1,1 @@
+"""The suite: many seeded studies of every kind of day. See ../README.md."""

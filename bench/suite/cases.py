@@ -1,0 +1,197 @@
+"""The suite's studies, and the conditions that each is run under."""
+
+import argparse
+import hashlib
+import os
+import random
+import shutil
+from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from functools import cache
+from pathlib import Path
+from tempfile import mkdtemp
+from typing import Any, TypeVar
+
+from tieline import generate
+from tieline.area.solver_choice import load_solver
+from tieline.generate import Day, Fleet, Networks, Settings
+from tieline.generate.updates import ONE_MORE_MW, update_periods
+from tieline.study import Study
+
+from bench.rehearsal import REPOSITORY
+from tests.catalogue import FEASIBLE
+
+FIRST_SEEDS = {"tuning": 10_000, "reporting": 20_000}
+SIZES = {"quick": Settings(areas=6, generators=(100, 140), periods=24), "full": Settings()}
+FLEETS = Fleet.FERC, Fleet.SYNTHETIC, Fleet.PGLIB, Fleet.CA
+NETWORKS = Networks.NONE, Networks.SOME, Networks.SOME, Networks.NONE, Networks.ALL
+CACHE = REPOSITORY / "build" / "suite"
+
+T = TypeVar("T")
+Run = dict[str, Any]
+"""The figures of one run, as they are saved."""
+
+
+@dataclass(frozen=True)
+class Kind:
+    """A kind of day. The floors are the least time that a solver call takes."""
+
+    day: Day = Day.ORDINARY
+    units: tuple[int, int] | None = None  # for small areas, of which there are then three or four
+    updates: int = 0
+    floor_s: float = 0
+    slow_floor_s: float = 0  # for the area with the most tie capacity
+    deadline_s: float = 900
+
+
+_SLOW = Kind(updates=1, floor_s=2, slow_floor_s=40)
+KINDS = {
+    **{day.value: Kind(day) for day in Day},
+    "small-areas": Kind(units=(5, 40)),
+    "small-scarce": Kind(Day.SCARCE, units=(5, 40)),
+    "small-solar": Kind(Day.SOLAR, units=(5, 40)),
+    "catalogue": Kind(units=(20, 90)),  # the seed chooses from tests/catalogue
+    "own-solver": Kind(units=(10, 20)),  # one area is a PyPSA network with a battery
+    "updates": Kind(updates=3),
+    "short-deadline": Kind(floor_s=2, deadline_s=45),
+    "slow-area": _SLOW,
+    "slow-scarce": replace(_SLOW, day=Day.SCARCE),
+    "slow-solar": replace(_SLOW, day=Day.SOLAR),
+}
+
+
+@dataclass(frozen=True)
+class Step:
+    """One run of a case. Each after the first starts from the version before it."""
+
+    row: str
+    scenario: str = ""
+    from_period: int = 0
+
+
+@dataclass(frozen=True)
+class Case:
+    """One study of one kind."""
+
+    name: str
+    size: str
+    seed: int
+    kind: Kind
+
+    @property
+    def settings(self) -> Settings:
+        settings = replace(
+            SIZES[self.size],
+            seed=self.seed,
+            day=self.kind.day,
+            updates=self.kind.updates,
+            fleet=FLEETS[self.seed % len(FLEETS)],
+            networks=NETWORKS[self.seed % len(NETWORKS)],
+        )
+        if self.kind.units and self.name == "own-solver":
+            return Settings(3, self.kind.units, periods=12, seed=self.seed)
+        if self.kind.units:  # the same at every size
+            return replace(
+                settings, areas=3 + self.seed % 2, generators=self.kind.units, periods=24
+            )
+        return settings
+
+    @property
+    def steps(self) -> list[Step]:
+        steps = [Step(self.name)]
+        if self.name == "updates":
+            steps.append(Step(f"{self.name}: 1 MW", ONE_MORE_MW, self.settings.event_period))
+        updates = update_periods(self.settings).items()
+        return steps + [Step(f"{self.name}: intraday", *update) for update in updates]
+
+    def floors_s(self, study: Study) -> dict[str, float]:
+        """By area, with "" for the others."""
+
+        def tie_capacity_mw(area: str) -> float:
+            return sum(max(tie.limit_mw) for tie in study.grid.ties_of(area))
+
+        slow = {max(study.areas, key=tie_capacity_mw): self.kind.slow_floor_s}
+        return {"": self.kind.floor_s} | (slow if self.kind.slow_floor_s else {})
+
+    def folder(self) -> Path:
+        """The study's folder. It is generated once for each state of the generator's sources."""
+        own = self.name if self.name in ("catalogue", "own-solver") else ""
+        home = CACHE / _digest(f"{_sources_digest()} {own} {self.settings}".encode())
+        if not home.exists():
+            CACHE.mkdir(parents=True, exist_ok=True)
+            self._write(scratch := Path(mkdtemp(dir=CACHE)))
+            with suppress(OSError):  # another process was quicker
+                scratch.rename(home)
+            shutil.rmtree(scratch, ignore_errors=True)
+        return home / "study"
+
+    def _write(self, home: Path) -> None:
+        if self.name == "own-solver":
+            from bench.pypsa_run.mixed_study import MixedStudy
+
+            MixedStudy(home, self.settings, count=1)
+        elif self.name == "catalogue":
+            random.Random(self.seed).choice([*FEASIBLE.values()])(self.settings).write(
+                home / "study"
+            )
+        else:
+            generate.generate(home / "study", self.settings)
+
+
+def study_key(folder: Path) -> str:
+    """Names a study by its contents, so that no figure outlives a change of the generator."""
+    files = folder / "grid.json", *sorted(folder.glob("areas/*"))
+    return _digest(b"".join(map(Path.read_bytes, files)))
+
+
+@cache
+def _sources_digest() -> str:
+    folders = Path(generate.__file__).parent, REPOSITORY / "tests/catalogue"
+    sources = [*REPOSITORY.glob("bench/**/mixed_study.py")]
+    sources += (path for folder in folders for path in sorted(folder.rglob("*.py")))
+    return _digest(b"".join(map(Path.read_bytes, sources)))
+
+
+def _digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()[:16]
+
+
+def add_case_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("kinds", nargs="*", type=_kind, metavar="KIND", help=", ".join(KINDS))
+    parser.add_argument("--size", choices=SIZES, default="quick")
+    parser.add_argument("--seeds", choices=FIRST_SEEDS, default="tuning")
+    parser.add_argument("--count", type=int, default=4, help="studies of each kind")
+    parser.add_argument("--skip", type=int, default=0, help="leave out this many first seeds")
+    parser.add_argument("--updates", type=int, help="the length of the chain of the kind `updates`")
+    parser.add_argument("--jobs", type=int, default=4, help="cores to use, and studies at once")
+
+
+def _kind(name: str) -> str:
+    if name not in KINDS:
+        raise argparse.ArgumentTypeError(f"{name} is none of {', '.join(KINDS)}")
+    return name
+
+
+def chosen_cases(arguments: argparse.Namespace) -> list[Case]:
+    first = FIRST_SEEDS[arguments.seeds] + arguments.skip
+    kinds = KINDS | ({"updates": Kind(updates=arguments.updates)} if arguments.updates else {})
+    return [
+        Case(name, arguments.size, seed, kinds[name])
+        for seed in range(first, first + arguments.count)
+        for name in arguments.kinds or kinds
+    ]
+
+
+def in_parallel(work: Callable[[Case], list[T]], cases: list[Case], jobs: int) -> Iterator[T]:
+    """A case has a process for each area, so all are confined to `jobs` cores between them."""
+    cores = sorted(os.sched_getaffinity(0))
+    confined = 0, random.sample(cores, min(jobs, len(cores)))
+    load_solver("default")  # once, for every process that is forked
+    with ProcessPoolExecutor(jobs, initializer=os.sched_setaffinity, initargs=confined) as pool:
+        try:
+            for future in as_completed([pool.submit(work, case) for case in cases]):
+                yield from future.result()
+        finally:
+            pool.shutdown(cancel_futures=True)
