@@ -117,7 +117,7 @@ def test_the_corridor_cannot_take_every_rival_station(tmp_path: Path) -> None:
     _, *pocket = study.areas.values()
     stations = [area["thermal_generators"]["station"] for area in pocket[1:]]
     room_mw = study.grid["ties"]["velden-basin-northmarch-1"]["limit_mw"]
-    room_mw += np.max(sum(np.array(area["demand"]) for area in pocket)) / 2
+    room_mw += np.max(sum(np.array(area["demand"]) for area in pocket))
     assert 1600 < room_mw < sum(station["power_output_minimum"] for station in stations)
     assert scenario_names(tmp_path).count("rota") == 1
     with pytest.raises(InputError, match="--areas"):

@@ -23,7 +23,7 @@ MINIMUM_HOURS = 12  # up and down, for a large unit or a station
 STATIONS = 3
 STATION_MW = 1600
 STATION_PRICE = 0.2  # as a share of the price at the far end of the corridor
-POCKET_MW = 400  # the capacity of the other units of an area behind the corridor
+POCKET_MW = 300  # the capacity of the other units of an area behind the corridor
 
 
 def large_units(settings: Settings) -> Draft:
@@ -50,7 +50,7 @@ def rival_stations(settings: Settings) -> Draft:
         draft.areas[name] = draft_area(settings, settings.random(f"pocket {name}"), units)
 
     market, fitting = max(peaks, key=peaks.__getitem__), int(random.integers(1, STATIONS))
-    _join(draft, hub, market, (fitting + 0.5) * STATION_MW)
+    _join(draft, hub, market, (fitting + 0.25) * STATION_MW)
     price = STATION_PRICE * _usual_price(draft.areas[market].units)
     draft.scenarios[ROTA] = {}
     for rank, name in enumerate(random.permutation(owners).tolist()):
