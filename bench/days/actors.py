@@ -11,7 +11,7 @@ from datetime import UTC, datetime, timedelta
 from queue import SimpleQueue
 
 import numpy as np
-from tieline.client import BadRequestError, Coordinator, Gateway, revising
+from tieline.client import BadRequestError, Coordinator, Gateway, accepting, revising
 from tieline.client.results import start_of
 from tieline.cluster import Cluster, lifecycle, processes
 from tieline.cluster.layout import Node
@@ -59,6 +59,7 @@ class Actors:
             while not self.done.wait(self.slot_s):
                 if (today := self.now() // DAY) > loaded:
                     grid = parse_grid(Source("grid.json", encoded(self.world.grid_from(today))))
+                    accepting.accept(self.cluster.access(), {"": grid.message()}, keep_earlier=True)
                     coordinator.load_grid(grid.message())
                     loaded = today
 

@@ -184,6 +184,8 @@ type arrival struct {
 func (l *Leader) receive(r *run, area string, report *pb.Report) {
 	order := r.orders[area].GetOrder()
 	switch {
+	case report.GetDecline() != nil:
+		r.refuse(pb.Run_REFUSAL_DECLINED, declineReason(area, order.Brief, report.GetDecline()), area)
 	case order.GetTask() != nil && report.GetAnswer() != nil:
 		delete(r.orders, area)
 		if a := (arrival{area, order.Round, report.GetAnswer(), l.left(r)}); isWhatIf(r) {

@@ -59,6 +59,7 @@ func startCluster(t testing.TB, method coordinator.Method, replicas int, grid *p
 	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.LoadGrid, &pb.LoadGridRequest{Grid: grid}))(t)
 	for _, gateway := range c.gateways {
 		must(call(t.Context(), gateway, api.GatewayServiceClient.LoadArea, &pb.LoadAreaRequest{Json: []byte(`{"base":1}`)}))(t)
+		must(call(t.Context(), gateway, api.GatewayServiceClient.AcceptTies, &pb.AcceptTiesRequest{Grids: map[string]*pb.Grid{"": grid}}))(t)
 	}
 	return c
 }

@@ -76,12 +76,12 @@ func (l *Leader) owner(job string) (*run, error) {
 func (l *Leader) Inputs(request *pb.GetInputsRequest) (func(context.Context) (*pb.GetInputsResponse, error), error) {
 	r := l.find(request.Run)
 	switch {
-	case r != nil && inputsName(r.order.GetOrder().Brief) == request.Inputs:
-		brief := r.order.GetOrder().Brief
+	case r != nil && r.admitted != nil && inputsName(r.admitted) == request.Inputs:
+		brief := r.admitted // The latest order's brief may have yet to be checked.
 		return func(ctx context.Context) (*pb.GetInputsResponse, error) {
 			return readInputs(ctx, l.Area, l.Name, brief)
 		}, nil
-	case l.agenda == nil:
+	case l.agenda == nil, r != nil && r.admitted == nil && r.reply == nil:
 		return nil, ErrNotBriefed
 	}
 	return nil, fmt.Errorf("inputs %q: %w", request.Inputs, publish.ErrNotFound)

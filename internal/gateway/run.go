@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tieline/internal/acceptance"
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/pool"
@@ -29,6 +30,10 @@ type run struct {
 
 	// joined is set once the run's inputs are fixed and its results have been read.
 	joined bool
+	// admitted is the last brief that passed the operator's acceptance, and the only one that workers
+	// are given. answered is the run's entry in the list of answered runs, as it was last stored.
+	admitted *pb.Brief
+	answered *pb.AnsweredRun
 	// results has the stored results, least recently used first. lastState is the newest one's.
 	results   []*records.Result
 	lastState namedState
@@ -57,6 +62,8 @@ func (l *Leader) advance(r *run) {
 	case r.reply != nil || r.order.Epoch != l.epoch || l.epoch != l.storedEpoch:
 	case !r.joined:
 		l.join(r)
+	case !proto.Equal(order.Brief, r.admitted):
+		l.admit(r)
 	case order.GetPrepare() != nil:
 		l.prepare(r)
 	case order.GetTask() != nil:
@@ -84,7 +91,7 @@ func (l *Leader) errand(r *run, work func(context.Context) (then func(), err err
 				then()
 				l.advance(r)
 			case errors.Is(err, publish.ErrRunOver):
-				r.joined, r.finished = false, nil // The next agenda ends it.
+				r.joined, r.admitted, r.finished = false, nil, nil // The next agenda ends it.
 			case !errors.Is(err, publish.ErrBaseMoved): // A new order follows.
 				l.Log.Warn("cannot carry out an order", "run", r.id, "error", err)
 			}
@@ -213,11 +220,12 @@ func knownFields(answer *pb.Answer) *pb.Answer {
 // keep stores a result. The answer crosses afterwards, so any later leader can honour its state.
 func (l *Leader) keep(r *run) {
 	finished, expired := r.finished, expiredResults(r.results)
+	answered := acceptance.WithAnswer(r.answered, finished.result.Answer)
 	l.errand(r, func(ctx context.Context) (func(), error) {
-		err := finished.save(ctx, l.Area.Store, r.id, expired)
+		err := finished.save(ctx, l.Area.Store, r.id, expired, acceptance.Entry(answered))
 		return func() {
 			r.results = slices.DeleteFunc(r.results, func(result *records.Result) bool { return slices.Contains(expired, result) })
-			r.results = append(r.results, finished.result)
+			r.results, r.answered = append(r.results, finished.result), answered
 			r.finished, r.lastState = nil, namedState{finished.result.Answer.State, finished.state}
 		}, err
 	})

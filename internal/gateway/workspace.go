@@ -96,12 +96,12 @@ type outcome struct {
 	failure         string
 }
 
-// save stores the outcome, and deletes some older ones in the same write.
-func (o *outcome) save(ctx context.Context, s store.Store, run string, expired []*records.Result) error {
+// save stores the outcome and the run's count of answers, and deletes some older outcomes, in one write.
+func (o *outcome) save(ctx context.Context, s store.Store, run string, expired []*records.Result, answered store.Entry) error {
 	id := o.result.Answer.State
 	change := store.Change{
 		If:  []store.Condition{publish.Joined(run)},
-		Put: []store.Entry{store.Record(resultKey(run, id), o.result), {Key: stateKey(run, id), Value: o.state}},
+		Put: []store.Entry{store.Record(resultKey(run, id), o.result), {Key: stateKey(run, id), Value: o.state}, answered},
 	}
 	if o.result.HasPlan {
 		change.Put = append(change.Put, store.Entry{Key: planKey(run, id), Value: compress(o.planJSON)})

@@ -54,8 +54,9 @@ func (w *world) desk(replica *process) coordinator.Desk {
 	return coordinator.Desk{Ledger: w.ledger(), Limits: w.limits, Clock: w.clocks(replica, nil).Now, Random: w.Uint64}
 }
 
-// load gives the coordinator its grid and each area its file.
+// load gives the coordinator its grid, and each area its file and its ties.
 func (w *world) load() {
+	w.acceptTies("", toy.Grid(w.areaNames()...))
 	w.do(func() {
 		errs := []error{w.desk(&process{}).LoadGrid(ctx, toy.Grid(w.areaNames()...))}
 		for _, g := range w.areas {

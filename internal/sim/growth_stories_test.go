@@ -22,6 +22,7 @@ func (w *world) admit(name string) *group {
 			w.sleep(pollEvery)
 		}
 	})
+	w.acceptTies("", toy.Grid(w.areaNames()...))
 	return g
 }
 

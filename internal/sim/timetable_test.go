@@ -70,6 +70,7 @@ func (w *world) startTimetable() {
 		tie.LimitMw = slices.Repeat(tie.LimitMw[:1], int(grid.Periods))
 		tie.ReverseLimitMw = tie.LimitMw
 	}
+	w.acceptTies("", grid)
 	w.runFor(period/4 - w.now) // By every clock, the first slot is then that of period 1.
 	w.do(func() {
 		if err := w.desk(&process{}).LoadGrid(ctx, grid); err != nil {

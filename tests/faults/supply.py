@@ -6,7 +6,13 @@ from pathlib import Path
 
 import grpc
 from tieline.study import load_study, scenario_names
-from tieline.v1 import coordinator_pb2, coordinator_pb2_grpc, gateway_pb2, gateway_pb2_grpc
+from tieline.v1 import (
+    acceptance_pb2,
+    coordinator_pb2,
+    coordinator_pb2_grpc,
+    gateway_pb2,
+    gateway_pb2_grpc,
+)
 
 
 def channel(cluster: Path, area: str | None) -> grpc.Channel:
@@ -34,7 +40,10 @@ def main(folder: Path) -> None:
         for area, text in (study.patch_json if scenario else study.area_json).items():
             with channel(folder / "cluster", area) as gateway:
                 data = gateway_pb2.LoadAreaRequest(scenario=scenario, json=text)
-                gateway_pb2_grpc.GatewayServiceStub(gateway).LoadArea(data)
+                own = gateway_pb2_grpc.GatewayServiceStub(gateway)
+                own.LoadArea(data)
+                grids = {scenario: study.grid.message()}
+                own.AcceptTies(acceptance_pb2.AcceptTiesRequest(grids=grids))
 
 
 if __name__ == "__main__":

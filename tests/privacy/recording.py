@@ -16,6 +16,7 @@ from tieline.client import BadRequestError, Coordinator, Gateway, results
 from tieline.cluster import Cluster, processes
 from tieline.study import load_study, read_result
 from tieline.v1 import border_pb2 as border
+from tieline.v1.acceptance_pb2 import WhatIfCap
 from tieline.v1.coordinator_pb2 import Run
 
 from tests.catalogue.handmade import unit_document
@@ -115,6 +116,8 @@ class _Script:
         results.save_run(cluster.access(), runs["day-ahead"], result := cluster.folder / "result")
         self.recording.north_cost = audit(study, read_result(result)).area_costs["north"] or 0
         runs["what-if"] = self._run(what_if=True)
+        self.north.cap_what_ifs(WhatIfCap(most=0))
+        runs["declined"] = self._run(what_if=True)
         for scenario in ("bad-patch", "stuck-unit", "short-area", "raising-solver"):
             runs[scenario] = self._run(scenario=scenario)
         runs["lumpy-unit"] = self._run_until("lumpy-unit", border.Task.KIND_CONFIRM)

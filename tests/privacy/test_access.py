@@ -61,6 +61,10 @@ AT_GATEWAY = {
         "GetSchedule",
         "GetPlan",
         "GetFailure",
+        "AcceptTies",
+        "CapWhatIfs",
+        "GetAcceptance",
+        "ListAnswered",
         "GetStatus",
     )
 } | {

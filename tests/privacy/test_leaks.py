@@ -67,6 +67,7 @@ def test_the_recording_covers_every_kind_of_ending(recording: Recording) -> None
         "day-ahead": (Run.OUTCOME_COMMITTED, 0),
         "intraday": (Run.OUTCOME_COMMITTED, 0),
         "what-if": (Run.OUTCOME_EVALUATED, 0),
+        "declined": (Run.OUTCOME_REFUSED, Run.REFUSAL_DECLINED),
         "bad-patch": (Run.OUTCOME_REFUSED, Run.REFUSAL_BAD_INPUT),
         "stuck-unit": (Run.OUTCOME_REFUSED, Run.REFUSAL_NO_AGREEMENT),
         "short-area": (Run.OUTCOME_REFUSED, Run.REFUSAL_NO_AGREEMENT),

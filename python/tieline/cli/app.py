@@ -5,6 +5,7 @@ from collections.abc import Callable
 import typer
 
 from tieline.cli import (
+    acceptance,
     conform,
     demo,
     login,
@@ -36,6 +37,7 @@ PANELS: dict[str, tuple[Callable[..., None], ...]] = {
         revisions.outage,
         scenarios.scenarios,
     ),
+    "What your area answers": (acceptance.accepted, acceptance.answered, acceptance.what_ifs),
     "Clusters": (nodes.up, nodes.status, nodes.load, nodes.down, nodes.worker, demo.demo),
     "Studies": (
         studies.generate,

@@ -77,6 +77,8 @@ def load(
             raise BadRequestError(f"{study}: this cluster's study is {cluster.settings.study}")
         if checked := loading.changed_study(cluster):
             loading.load_checked(cluster, checked)
+        else:
+            loading.accept_study(cluster)
         loading.load_scenarios(cluster)
         study, parts = Path(cluster.settings.study), ["grid", *cluster.areas]
     elif study:

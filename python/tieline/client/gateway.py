@@ -1,9 +1,11 @@
 """An area's gateway, as that area's operator sees it."""
 
+from collections.abc import Mapping
+
 from tieline.client.coordinator import PATIENCE_S
 from tieline.client.endpoint import Endpoint
 from tieline.client.replicas import Replicas
-from tieline.v1 import coordinator_pb2
+from tieline.v1 import acceptance_pb2, coordinator_pb2
 from tieline.v1 import gateway_pb2 as pb
 from tieline.v1.gateway_pb2_grpc import GatewayServiceStub
 
@@ -62,6 +64,26 @@ class Gateway(Replicas[GatewayServiceStub]):
         """The text of the error that the area met in a run. The coordinator never sees it."""
         request = pb.GetFailureRequest(run=run_id)
         return self.call(lambda stub: stub.GetFailure, request, self._patience_s).text
+
+    def accept_ties(
+        self, grids: Mapping[str, coordinator_pb2.Grid], *, keep_earlier: bool = False
+    ) -> None:
+        """Accepts the area's ties in grid.json, under the empty name, and in scenarios' grids."""
+        request = acceptance_pb2.AcceptTiesRequest(grids=grids, keep_earlier=keep_earlier)
+        self.call(lambda stub: stub.AcceptTies, request, self._patience_s)
+
+    def cap_what_ifs(self, cap: acceptance_pb2.WhatIfCap | None) -> acceptance_pb2.Acceptance:
+        request = acceptance_pb2.CapWhatIfsRequest(cap=cap)
+        return self.call(lambda stub: stub.CapWhatIfs, request, self._patience_s).acceptance
+
+    def acceptance(self) -> acceptance_pb2.Acceptance:
+        request = acceptance_pb2.GetAcceptanceRequest()
+        return self.call(lambda stub: stub.GetAcceptance, request, self._patience_s).acceptance
+
+    def answered(self, limit: int = 0) -> list[acceptance_pb2.AnsweredRun]:
+        """The runs that the area answered or declined, newest first."""
+        request = acceptance_pb2.ListAnsweredRequest(limit=limit)
+        return list(self.call(lambda stub: stub.ListAnswered, request, self._patience_s).runs)
 
     def status(self) -> coordinator_pb2.GetStatusResponse:
         request = coordinator_pb2.GetStatusRequest()

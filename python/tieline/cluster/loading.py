@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from tieline import files
-from tieline.client import Access, BadRequestError, Coordinator, Gateway
+from tieline.client import Access, BadRequestError, Coordinator, Gateway, accepting
 from tieline.client.results import ask_gateways
 from tieline.cluster.layout import Cluster
 
@@ -80,13 +80,23 @@ def load_checked(cluster: Cluster, checked: CheckedStudy) -> None:
         # The grid goes first, because the coordinator may refuse it. But no run may meet a new tie
         # before the areas at its ends know of it.
         loaded = _Loaded.read(cluster)
+        # Until the coordinator has the new grid, a run may be on either.
+        accepting.accept(cluster.access(), {"": checked.study.grid.message()}, keep_earlier=True)
         if areas_first := loaded.study and not set(ties) <= set(loaded.ties):
             _load_areas(cluster, checked.study.area_json)
         with Coordinator(cluster.endpoint()) as coordinator:
             coordinator.load_grid(checked.study.grid.message())
         if not areas_first:
             _load_areas(cluster, checked.study.area_json)
+        accept_study(cluster)
         _Loaded(checked.digest, dict.fromkeys(loaded.scenarios, ""), ties).write(cluster)
+
+
+def accept_study(cluster: Cluster) -> None:
+    """Has every area accept the ties in the study's public files, and no others."""
+    folder = Path(cluster.settings.study)
+    if (folder / "grid.json").exists():
+        accepting.accept(cluster.access(), accepting.public_grids(folder))
 
 
 def load_scenarios(cluster: Cluster) -> None:
@@ -125,6 +135,7 @@ def load_scenario(cluster: Cluster, name: str) -> None:
         loaded.write(cluster)
         # The coordinator goes last, because that is what makes a scenario known.
         _load_areas(cluster, checked.study.patch_json, name)
+        accepting.accept(cluster.access(), {name: checked.study.grid.message()})
         with Coordinator(cluster.endpoint()) as coordinator:
             coordinator.load_scenario(name, checked.study.grid_patch)
         loaded.scenarios[name] = checked.digest
@@ -149,21 +160,24 @@ def delete_scenario(access: Access, name: str) -> None:
         with Coordinator(access.endpoint()) as coordinator:
             coordinator.delete_scenario(name)
     ask_gateways(access, access.areas, lambda gateway, _: gateway.delete_scenario(name))
+    accepting.withdraw(access, name)
 
 
 def load_own_part(access: Access, folder: Path) -> list[str]:
     """Loads an area's files or else the grid, and says which it was.
 
-    The scenarios become those of the folder: the others are deleted.
+    The scenarios become those of the folder: the others are deleted. An area also accepts the ties
+    in the public files, and does only that if the folder has no private ones.
     """
     from tieline.client import revising
     from tieline.study import load_study, scenario_names
     from tieline.study.documents import Source
 
     # Bad input must be found before anything is loaded.
-    names = scenario_names(folder)
-    study, *scenarios = [load_study(folder, name, access.areas) for name in [None, *names]]
-    for area in access.areas:
+    names, areas = scenario_names(folder), access.areas if (folder / "areas").exists() else []
+    study, *scenarios = [load_study(folder, name, areas) for name in [None, *names]]
+    accepting.accept(access, {each.scenario: each.grid.message() for each in [study, *scenarios]})
+    for area in areas:
         with Gateway(access.endpoint(area)) as gateway:
             revising.replace_file(gateway, Source(f"areas/{area}.json", study.area_json[area]))
             for scenario in scenarios:
@@ -175,7 +189,7 @@ def load_own_part(access: Access, folder: Path) -> list[str]:
             for scenario in scenarios:
                 coordinator.load_scenario(scenario.scenario, scenario.grid_patch)
             _delete_all_but(coordinator, names)
-    return access.areas or ["grid"]
+    return areas or ["accepted ties" if access.areas else "grid"]
 
 
 def _delete_all_but(group: Coordinator | Gateway, kept: list[str]) -> None:

@@ -601,6 +601,7 @@ class Report(_message.Message):
     ANSWER_FIELD_NUMBER: _builtins.int
     VOTE_FIELD_NUMBER: _builtins.int
     RECOLLECTION_FIELD_NUMBER: _builtins.int
+    DECLINE_FIELD_NUMBER: _builtins.int
     epoch: _builtins.int
     """The epoch of the Instruction that this replies to, and its sequence."""
     sequence: _builtins.int
@@ -611,6 +612,8 @@ class Report(_message.Message):
     def answer(self) -> Global___Answer: ...
     @_builtins.property
     def recollection(self) -> Global___Recollection: ...
+    @_builtins.property
+    def decline(self) -> Global___Decline: ...
     def __init__(
         self,
         *,
@@ -620,16 +623,77 @@ class Report(_message.Message):
         answer: Global___Answer | None = ...,
         vote: Global___Vote.ValueType = ...,
         recollection: Global___Recollection | None = ...,
+        decline: Global___Decline | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "receipt", b"receipt", "recollection", b"recollection", "vote", b"vote"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "receipt", b"receipt", "recollection", b"recollection", "vote", b"vote"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "epoch", b"epoch", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "vote", b"vote"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "epoch", b"epoch", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "vote", b"vote"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["receipt", "answer", "vote", "recollection"]  # noqa: Y015
+    _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["receipt", "answer", "vote", "recollection", "decline"]  # noqa: Y015
     _WhichOneofArgType_body: _TypeAlias = _typing.Literal["body", b"body"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_body) -> _WhichOneofReturnType_body | None: ...
 
 Global___Report: _TypeAlias = Report  # noqa: Y015
+
+@_typing.final
+class Decline(_message.Message):
+    """Decline replies to an Order that the area's operator has not agreed to answer. It depends only on
+    the Brief and on what the operator has accepted, and so says nothing of the area's model.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    class _Cause:
+        ValueType = _typing.NewType("ValueType", _builtins.int)
+        V: _TypeAlias = ValueType  # noqa: Y015
+
+    class _CauseEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Decline._Cause.ValueType], _builtins.type):
+        DESCRIPTOR: _descriptor.EnumDescriptor
+        CAUSE_UNSPECIFIED: Decline._Cause.ValueType  # 0
+        CAUSE_NOTHING_ACCEPTED: Decline._Cause.ValueType  # 1
+        """The operator has yet to load grid.json."""
+        CAUSE_MALFORMED: Decline._Cause.ValueType  # 2
+        """The Brief is one that no valid grid gives, such as one that lists a tie twice."""
+        CAUSE_OTHER_PERIODS: Decline._Cause.ValueType  # 3
+        """The number or the length of the periods is not that of the accepted files."""
+        CAUSE_UNKNOWN_TIE: Decline._Cause.ValueType  # 4
+        """The accepted files have no tie with this name and these ends."""
+        CAUSE_WIDER_LIMIT: Decline._Cause.ValueType  # 5
+        CAUSE_WHAT_IF_CAP: Decline._Cause.ValueType  # 6
+        """The area answers no what-ifs, or has answered as many as its cap allows."""
+
+    class Cause(_Cause, metaclass=_CauseEnumTypeWrapper): ...
+    CAUSE_UNSPECIFIED: Decline.Cause.ValueType  # 0
+    CAUSE_NOTHING_ACCEPTED: Decline.Cause.ValueType  # 1
+    """The operator has yet to load grid.json."""
+    CAUSE_MALFORMED: Decline.Cause.ValueType  # 2
+    """The Brief is one that no valid grid gives, such as one that lists a tie twice."""
+    CAUSE_OTHER_PERIODS: Decline.Cause.ValueType  # 3
+    """The number or the length of the periods is not that of the accepted files."""
+    CAUSE_UNKNOWN_TIE: Decline.Cause.ValueType  # 4
+    """The accepted files have no tie with this name and these ends."""
+    CAUSE_WIDER_LIMIT: Decline.Cause.ValueType  # 5
+    CAUSE_WHAT_IF_CAP: Decline.Cause.ValueType  # 6
+    """The area answers no what-ifs, or has answered as many as its cap allows."""
+
+    CAUSE_FIELD_NUMBER: _builtins.int
+    TIE_FIELD_NUMBER: _builtins.int
+    cause: Global___Decline.Cause.ValueType
+    tie: _builtins.int
+    """For an unknown tie or a wider limit: its index in the Brief."""
+    def __init__(
+        self,
+        *,
+        cause: Global___Decline.Cause.ValueType = ...,
+        tie: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cause", b"cause", "tie", b"tie"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Decline: _TypeAlias = Decline  # noqa: Y015
 
 @_typing.final
 class Receipt(_message.Message):

@@ -327,6 +327,8 @@ class Run(_message.Message):
         """The coordinator met an error of its own, or was restored from a backup."""
         REFUSAL_HORIZON_MOVED: Run._Refusal.ValueType  # 7
         """Another run moved the horizon on, past the one that this run was for."""
+        REFUSAL_DECLINED: Run._Refusal.ValueType  # 12
+        """The operator of the area at fault has not accepted the run's ties, or has capped what-ifs."""
 
     class Refusal(_Refusal, metaclass=_RefusalEnumTypeWrapper): ...
     REFUSAL_UNSPECIFIED: Run.Refusal.ValueType  # 0
@@ -340,6 +342,8 @@ class Run(_message.Message):
     """The coordinator met an error of its own, or was restored from a backup."""
     REFUSAL_HORIZON_MOVED: Run.Refusal.ValueType  # 7
     """Another run moved the horizon on, past the one that this run was for."""
+    REFUSAL_DECLINED: Run.Refusal.ValueType  # 12
+    """The operator of the area at fault has not accepted the run's ties, or has capped what-ifs."""
 
     ID_FIELD_NUMBER: _builtins.int
     REQUEST_FIELD_NUMBER: _builtins.int

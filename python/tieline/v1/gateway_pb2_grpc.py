@@ -3,6 +3,7 @@
 import grpc
 import warnings
 
+from tieline.v1 import acceptance_pb2 as tieline_dot_v1_dot_acceptance__pb2
 from tieline.v1 import coordinator_pb2 as tieline_dot_v1_dot_coordinator__pb2
 from tieline.v1 import gateway_pb2 as tieline_dot_v1_dot_gateway__pb2
 
@@ -66,6 +67,26 @@ class GatewayServiceStub:
                 request_serializer=tieline_dot_v1_dot_gateway__pb2.GetFailureRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_gateway__pb2.GetFailureResponse.FromString,
                 _registered_method=True)
+        self.AcceptTies = channel.unary_unary(
+                '/tieline.v1.GatewayService/AcceptTies',
+                request_serializer=tieline_dot_v1_dot_acceptance__pb2.AcceptTiesRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_acceptance__pb2.AcceptTiesResponse.FromString,
+                _registered_method=True)
+        self.CapWhatIfs = channel.unary_unary(
+                '/tieline.v1.GatewayService/CapWhatIfs',
+                request_serializer=tieline_dot_v1_dot_acceptance__pb2.CapWhatIfsRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_acceptance__pb2.CapWhatIfsResponse.FromString,
+                _registered_method=True)
+        self.GetAcceptance = channel.unary_unary(
+                '/tieline.v1.GatewayService/GetAcceptance',
+                request_serializer=tieline_dot_v1_dot_acceptance__pb2.GetAcceptanceRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_acceptance__pb2.GetAcceptanceResponse.FromString,
+                _registered_method=True)
+        self.ListAnswered = channel.unary_unary(
+                '/tieline.v1.GatewayService/ListAnswered',
+                request_serializer=tieline_dot_v1_dot_acceptance__pb2.ListAnsweredRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_acceptance__pb2.ListAnsweredResponse.FromString,
+                _registered_method=True)
         self.GetStatus = channel.unary_unary(
                 '/tieline.v1.GatewayService/GetStatus',
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.GetStatusRequest.SerializeToString,
@@ -119,6 +140,34 @@ class GatewayServiceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def AcceptTies(self, request, context):
+        """AcceptTies says which ties, and how wide, the area answers for. It declines any other run.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def CapWhatIfs(self, request, context):
+        """CapWhatIfs limits how many what-ifs the area answers from now on.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def GetAcceptance(self, request, context):
+        """GetAcceptance reads the accepted ties and the cap.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ListAnswered(self, request, context):
+        """ListAnswered lists the runs that the area has answered or declined.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def GetStatus(self, request, context):
         """GetStatus succeeds once this replica has caught up and its group has a leader.
         """
@@ -158,6 +207,26 @@ def add_GatewayServiceServicer_to_server(servicer, server):
                     servicer.GetFailure,
                     request_deserializer=tieline_dot_v1_dot_gateway__pb2.GetFailureRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_gateway__pb2.GetFailureResponse.SerializeToString,
+            ),
+            'AcceptTies': grpc.unary_unary_rpc_method_handler(
+                    servicer.AcceptTies,
+                    request_deserializer=tieline_dot_v1_dot_acceptance__pb2.AcceptTiesRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_acceptance__pb2.AcceptTiesResponse.SerializeToString,
+            ),
+            'CapWhatIfs': grpc.unary_unary_rpc_method_handler(
+                    servicer.CapWhatIfs,
+                    request_deserializer=tieline_dot_v1_dot_acceptance__pb2.CapWhatIfsRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_acceptance__pb2.CapWhatIfsResponse.SerializeToString,
+            ),
+            'GetAcceptance': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetAcceptance,
+                    request_deserializer=tieline_dot_v1_dot_acceptance__pb2.GetAcceptanceRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_acceptance__pb2.GetAcceptanceResponse.SerializeToString,
+            ),
+            'ListAnswered': grpc.unary_unary_rpc_method_handler(
+                    servicer.ListAnswered,
+                    request_deserializer=tieline_dot_v1_dot_acceptance__pb2.ListAnsweredRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_acceptance__pb2.ListAnsweredResponse.SerializeToString,
             ),
             'GetStatus': grpc.unary_unary_rpc_method_handler(
                     servicer.GetStatus,
@@ -328,6 +397,114 @@ class GatewayService:
             '/tieline.v1.GatewayService/GetFailure',
             tieline_dot_v1_dot_gateway__pb2.GetFailureRequest.SerializeToString,
             tieline_dot_v1_dot_gateway__pb2.GetFailureResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def AcceptTies(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.GatewayService/AcceptTies',
+            tieline_dot_v1_dot_acceptance__pb2.AcceptTiesRequest.SerializeToString,
+            tieline_dot_v1_dot_acceptance__pb2.AcceptTiesResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def CapWhatIfs(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.GatewayService/CapWhatIfs',
+            tieline_dot_v1_dot_acceptance__pb2.CapWhatIfsRequest.SerializeToString,
+            tieline_dot_v1_dot_acceptance__pb2.CapWhatIfsResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def GetAcceptance(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.GatewayService/GetAcceptance',
+            tieline_dot_v1_dot_acceptance__pb2.GetAcceptanceRequest.SerializeToString,
+            tieline_dot_v1_dot_acceptance__pb2.GetAcceptanceResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ListAnswered(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.GatewayService/ListAnswered',
+            tieline_dot_v1_dot_acceptance__pb2.ListAnsweredRequest.SerializeToString,
+            tieline_dot_v1_dot_acceptance__pb2.ListAnsweredResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -5,6 +5,7 @@ A gateway's API for its own area's operator. None of this leaves the area."""
 
 from collections import abc as _abc
 from grpc import aio as _aio
+from tieline.v1 import acceptance_pb2 as _acceptance_pb2
 from tieline.v1 import coordinator_pb2 as _coordinator_pb2
 from tieline.v1 import gateway_pb2 as _gateway_pb2
 import abc as _abc_1
@@ -46,6 +47,14 @@ class GatewayServiceStub:
     """GetPlan reads the area's plan for a version or for an evaluated what-if."""
     GetFailure: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetFailureRequest, _gateway_pb2.GetFailureResponse]
     """GetFailure reads the text of the error that this area met in a run."""
+    AcceptTies: _grpc.UnaryUnaryMultiCallable[_acceptance_pb2.AcceptTiesRequest, _acceptance_pb2.AcceptTiesResponse]
+    """AcceptTies says which ties, and how wide, the area answers for. It declines any other run."""
+    CapWhatIfs: _grpc.UnaryUnaryMultiCallable[_acceptance_pb2.CapWhatIfsRequest, _acceptance_pb2.CapWhatIfsResponse]
+    """CapWhatIfs limits how many what-ifs the area answers from now on."""
+    GetAcceptance: _grpc.UnaryUnaryMultiCallable[_acceptance_pb2.GetAcceptanceRequest, _acceptance_pb2.GetAcceptanceResponse]
+    """GetAcceptance reads the accepted ties and the cap."""
+    ListAnswered: _grpc.UnaryUnaryMultiCallable[_acceptance_pb2.ListAnsweredRequest, _acceptance_pb2.ListAnsweredResponse]
+    """ListAnswered lists the runs that the area has answered or declined."""
     GetStatus: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]
     """GetStatus succeeds once this replica has caught up and its group has a leader."""
 
@@ -66,6 +75,14 @@ class GatewayServiceAsyncStub(GatewayServiceStub):
     """GetPlan reads the area's plan for a version or for an evaluated what-if."""
     GetFailure: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetFailureRequest, _gateway_pb2.GetFailureResponse]  # type: ignore[assignment]
     """GetFailure reads the text of the error that this area met in a run."""
+    AcceptTies: _aio.UnaryUnaryMultiCallable[_acceptance_pb2.AcceptTiesRequest, _acceptance_pb2.AcceptTiesResponse]  # type: ignore[assignment]
+    """AcceptTies says which ties, and how wide, the area answers for. It declines any other run."""
+    CapWhatIfs: _aio.UnaryUnaryMultiCallable[_acceptance_pb2.CapWhatIfsRequest, _acceptance_pb2.CapWhatIfsResponse]  # type: ignore[assignment]
+    """CapWhatIfs limits how many what-ifs the area answers from now on."""
+    GetAcceptance: _aio.UnaryUnaryMultiCallable[_acceptance_pb2.GetAcceptanceRequest, _acceptance_pb2.GetAcceptanceResponse]  # type: ignore[assignment]
+    """GetAcceptance reads the accepted ties and the cap."""
+    ListAnswered: _aio.UnaryUnaryMultiCallable[_acceptance_pb2.ListAnsweredRequest, _acceptance_pb2.ListAnsweredResponse]  # type: ignore[assignment]
+    """ListAnswered lists the runs that the area has answered or declined."""
     GetStatus: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]  # type: ignore[assignment]
     """GetStatus succeeds once this replica has caught up and its group has a leader."""
 
@@ -119,6 +136,38 @@ class GatewayServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_gateway_pb2.GetFailureResponse, _abc.Awaitable[_gateway_pb2.GetFailureResponse]]:
         """GetFailure reads the text of the error that this area met in a run."""
+
+    @_abc_1.abstractmethod
+    def AcceptTies(
+        self,
+        request: _acceptance_pb2.AcceptTiesRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_acceptance_pb2.AcceptTiesResponse, _abc.Awaitable[_acceptance_pb2.AcceptTiesResponse]]:
+        """AcceptTies says which ties, and how wide, the area answers for. It declines any other run."""
+
+    @_abc_1.abstractmethod
+    def CapWhatIfs(
+        self,
+        request: _acceptance_pb2.CapWhatIfsRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_acceptance_pb2.CapWhatIfsResponse, _abc.Awaitable[_acceptance_pb2.CapWhatIfsResponse]]:
+        """CapWhatIfs limits how many what-ifs the area answers from now on."""
+
+    @_abc_1.abstractmethod
+    def GetAcceptance(
+        self,
+        request: _acceptance_pb2.GetAcceptanceRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_acceptance_pb2.GetAcceptanceResponse, _abc.Awaitable[_acceptance_pb2.GetAcceptanceResponse]]:
+        """GetAcceptance reads the accepted ties and the cap."""
+
+    @_abc_1.abstractmethod
+    def ListAnswered(
+        self,
+        request: _acceptance_pb2.ListAnsweredRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_acceptance_pb2.ListAnsweredResponse, _abc.Awaitable[_acceptance_pb2.ListAnsweredResponse]]:
+        """ListAnswered lists the runs that the area has answered or declined."""
 
     @_abc_1.abstractmethod
     def GetStatus(

@@ -270,6 +270,72 @@ func (Answer_Status) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{4, 0}
 }
 
+type Decline_Cause int32
+
+const (
+	Decline_CAUSE_UNSPECIFIED Decline_Cause = 0
+	// The operator has yet to load grid.json.
+	Decline_CAUSE_NOTHING_ACCEPTED Decline_Cause = 1
+	// The Brief is one that no valid grid gives, such as one that lists a tie twice.
+	Decline_CAUSE_MALFORMED Decline_Cause = 2
+	// The number or the length of the periods is not that of the accepted files.
+	Decline_CAUSE_OTHER_PERIODS Decline_Cause = 3
+	// The accepted files have no tie with this name and these ends.
+	Decline_CAUSE_UNKNOWN_TIE Decline_Cause = 4
+	Decline_CAUSE_WIDER_LIMIT Decline_Cause = 5
+	// The area answers no what-ifs, or has answered as many as its cap allows.
+	Decline_CAUSE_WHAT_IF_CAP Decline_Cause = 6
+)
+
+// Enum value maps for Decline_Cause.
+var (
+	Decline_Cause_name = map[int32]string{
+		0: "CAUSE_UNSPECIFIED",
+		1: "CAUSE_NOTHING_ACCEPTED",
+		2: "CAUSE_MALFORMED",
+		3: "CAUSE_OTHER_PERIODS",
+		4: "CAUSE_UNKNOWN_TIE",
+		5: "CAUSE_WIDER_LIMIT",
+		6: "CAUSE_WHAT_IF_CAP",
+	}
+	Decline_Cause_value = map[string]int32{
+		"CAUSE_UNSPECIFIED":      0,
+		"CAUSE_NOTHING_ACCEPTED": 1,
+		"CAUSE_MALFORMED":        2,
+		"CAUSE_OTHER_PERIODS":    3,
+		"CAUSE_UNKNOWN_TIE":      4,
+		"CAUSE_WIDER_LIMIT":      5,
+		"CAUSE_WHAT_IF_CAP":      6,
+	}
+)
+
+func (x Decline_Cause) Enum() *Decline_Cause {
+	p := new(Decline_Cause)
+	*p = x
+	return p
+}
+
+func (x Decline_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Decline_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_v1_border_proto_enumTypes[4].Descriptor()
+}
+
+func (Decline_Cause) Type() protoreflect.EnumType {
+	return &file_tieline_v1_border_proto_enumTypes[4]
+}
+
+func (x Decline_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Decline_Cause.Descriptor instead.
+func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11, 0}
+}
+
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
 type Tie struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1261,6 +1327,7 @@ type Report struct {
 	//	*Report_Answer
 	//	*Report_Vote
 	//	*Report_Recollection
+	//	*Report_Decline
 	Body          isReport_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1353,6 +1420,15 @@ func (x *Report) GetRecollection() *Recollection {
 	return nil
 }
 
+func (x *Report) GetDecline() *Decline {
+	if x != nil {
+		if x, ok := x.Body.(*Report_Decline); ok {
+			return x.Decline
+		}
+	}
+	return nil
+}
+
 type isReport_Body interface {
 	isReport_Body()
 }
@@ -1373,6 +1449,10 @@ type Report_Recollection struct {
 	Recollection *Recollection `protobuf:"bytes,6,opt,name=recollection,proto3,oneof"`
 }
 
+type Report_Decline struct {
+	Decline *Decline `protobuf:"bytes,12,opt,name=decline,proto3,oneof"`
+}
+
 func (*Report_Receipt) isReport_Body() {}
 
 func (*Report_Answer) isReport_Body() {}
@@ -1380,6 +1460,63 @@ func (*Report_Answer) isReport_Body() {}
 func (*Report_Vote) isReport_Body() {}
 
 func (*Report_Recollection) isReport_Body() {}
+
+func (*Report_Decline) isReport_Body() {}
+
+// Decline replies to an Order that the area's operator has not agreed to answer. It depends only on
+// the Brief and on what the operator has accepted, and so says nothing of the area's model.
+type Decline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause Decline_Cause          `protobuf:"varint,1,opt,name=cause,proto3,enum=tieline.v1.Decline_Cause" json:"cause,omitempty"`
+	// For an unknown tie or a wider limit: its index in the Brief.
+	Tie           uint32 `protobuf:"varint,2,opt,name=tie,proto3" json:"tie,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decline) Reset() {
+	*x = Decline{}
+	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decline) ProtoMessage() {}
+
+func (x *Decline) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decline.ProtoReflect.Descriptor instead.
+func (*Decline) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Decline) GetCause() Decline_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Decline_CAUSE_UNSPECIFIED
+}
+
+func (x *Decline) GetTie() uint32 {
+	if x != nil {
+		return x.Tie
+	}
+	return 0
+}
 
 // Receipt replies to an Agenda. The coordinator repeats each unanswered order that is not listed.
 type Receipt struct {
@@ -1394,7 +1531,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	mi := &file_tieline_v1_border_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1543,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	mi := &file_tieline_v1_border_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1556,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -1447,7 +1584,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1596,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1609,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -1504,7 +1641,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1653,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1666,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -1578,7 +1715,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1727,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1740,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -1659,7 +1796,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1808,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1821,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -1711,7 +1848,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1860,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1873,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -1785,7 +1922,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1934,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1947,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -1839,7 +1976,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1988,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +2001,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -1995,15 +2132,27 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aPrepare\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12&\n" +
-	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\"\x89\x02\n" +
+	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\"\xba\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
 	"\areceipt\x18\x03 \x01(\v2\x13.tieline.v1.ReceiptH\x00R\areceipt\x12,\n" +
 	"\x06answer\x18\x04 \x01(\v2\x12.tieline.v1.AnswerH\x00R\x06answer\x12&\n" +
 	"\x04vote\x18\x05 \x01(\x0e2\x10.tieline.v1.VoteH\x00R\x04vote\x12>\n" +
-	"\frecollection\x18\x06 \x01(\v2\x18.tieline.v1.RecollectionH\x00R\frecollectionB\x06\n" +
-	"\x04body\"E\n" +
+	"\frecollection\x18\x06 \x01(\v2\x18.tieline.v1.RecollectionH\x00R\frecollection\x12/\n" +
+	"\adecline\x18\f \x01(\v2\x13.tieline.v1.DeclineH\x00R\adeclineB\x06\n" +
+	"\x04body\"\xfc\x01\n" +
+	"\aDecline\x12/\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\x19.tieline.v1.Decline.CauseR\x05cause\x12\x10\n" +
+	"\x03tie\x18\x02 \x01(\rR\x03tie\"\xad\x01\n" +
+	"\x05Cause\x12\x15\n" +
+	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16CAUSE_NOTHING_ACCEPTED\x10\x01\x12\x13\n" +
+	"\x0fCAUSE_MALFORMED\x10\x02\x12\x17\n" +
+	"\x13CAUSE_OTHER_PERIODS\x10\x03\x12\x15\n" +
+	"\x11CAUSE_UNKNOWN_TIE\x10\x04\x12\x15\n" +
+	"\x11CAUSE_WIDER_LIMIT\x10\x05\x12\x15\n" +
+	"\x11CAUSE_WHAT_IF_CAP\x10\x06\"E\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\"J\n" +
@@ -2060,69 +2209,73 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_border_proto_rawDescData
 }
 
-var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
 	(Task_Kind)(0),           // 2: tieline.v1.Task.Kind
 	(Answer_Status)(0),       // 3: tieline.v1.Answer.Status
-	(*Tie)(nil),              // 4: tieline.v1.Tie
-	(*Flow)(nil),             // 5: tieline.v1.Flow
-	(*Brief)(nil),            // 6: tieline.v1.Brief
-	(*Task)(nil),             // 7: tieline.v1.Task
-	(*Answer)(nil),           // 8: tieline.v1.Answer
-	(*PlanKey)(nil),          // 9: tieline.v1.PlanKey
-	(*Instruction)(nil),      // 10: tieline.v1.Instruction
-	(*Agenda)(nil),           // 11: tieline.v1.Agenda
-	(*Order)(nil),            // 12: tieline.v1.Order
-	(*Prepare)(nil),          // 13: tieline.v1.Prepare
-	(*Report)(nil),           // 14: tieline.v1.Report
-	(*Receipt)(nil),          // 15: tieline.v1.Receipt
-	(*Inquiry)(nil),          // 16: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 17: tieline.v1.Decisions
-	(*Version)(nil),          // 18: tieline.v1.Version
-	(*Recall)(nil),           // 19: tieline.v1.Recall
-	(*Recollection)(nil),     // 20: tieline.v1.Recollection
-	(*Holding)(nil),          // 21: tieline.v1.Holding
-	(*Decisions_Ending)(nil), // 22: tieline.v1.Decisions.Ending
+	(Decline_Cause)(0),       // 4: tieline.v1.Decline.Cause
+	(*Tie)(nil),              // 5: tieline.v1.Tie
+	(*Flow)(nil),             // 6: tieline.v1.Flow
+	(*Brief)(nil),            // 7: tieline.v1.Brief
+	(*Task)(nil),             // 8: tieline.v1.Task
+	(*Answer)(nil),           // 9: tieline.v1.Answer
+	(*PlanKey)(nil),          // 10: tieline.v1.PlanKey
+	(*Instruction)(nil),      // 11: tieline.v1.Instruction
+	(*Agenda)(nil),           // 12: tieline.v1.Agenda
+	(*Order)(nil),            // 13: tieline.v1.Order
+	(*Prepare)(nil),          // 14: tieline.v1.Prepare
+	(*Report)(nil),           // 15: tieline.v1.Report
+	(*Decline)(nil),          // 16: tieline.v1.Decline
+	(*Receipt)(nil),          // 17: tieline.v1.Receipt
+	(*Inquiry)(nil),          // 18: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 19: tieline.v1.Decisions
+	(*Version)(nil),          // 20: tieline.v1.Version
+	(*Recall)(nil),           // 21: tieline.v1.Recall
+	(*Recollection)(nil),     // 22: tieline.v1.Recollection
+	(*Holding)(nil),          // 23: tieline.v1.Holding
+	(*Decisions_Ending)(nil), // 24: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
-	4,  // 1: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
+	5,  // 1: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
 	2,  // 2: tieline.v1.Task.kind:type_name -> tieline.v1.Task.Kind
 	3,  // 3: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	11, // 4: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	12, // 5: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	17, // 6: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	19, // 7: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	6,  // 8: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	7,  // 9: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	13, // 10: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	9,  // 11: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	5,  // 12: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	15, // 13: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	8,  // 14: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	12, // 4: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	13, // 5: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	19, // 6: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	21, // 7: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	7,  // 8: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	8,  // 9: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	14, // 10: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	10, // 11: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	6,  // 12: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	17, // 13: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	9,  // 14: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
 	0,  // 15: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	20, // 16: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	18, // 17: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	22, // 18: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	9,  // 19: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	5,  // 20: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	21, // 21: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	21, // 22: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	18, // 23: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	4,  // 24: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	9,  // 25: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	14, // 26: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	16, // 27: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	10, // 28: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	17, // 29: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	28, // [28:30] is the sub-list for method output_type
-	26, // [26:28] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	22, // 16: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	16, // 17: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	4,  // 18: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	20, // 19: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	24, // 20: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	10, // 21: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	6,  // 22: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	23, // 23: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	23, // 24: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	20, // 25: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	5,  // 26: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	10, // 27: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	15, // 28: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	18, // 29: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	11, // 30: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	19, // 31: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	30, // [30:32] is the sub-list for method output_type
+	28, // [28:30] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -2146,14 +2299,15 @@ func file_tieline_v1_border_proto_init() {
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
 		(*Report_Recollection)(nil),
+		(*Report_Decline)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   19,
+			NumEnums:      5,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -153,19 +153,22 @@ const (
 	Run_REFUSAL_COORDINATOR_FAILED Run_Refusal = 6
 	// Another run moved the horizon on, past the one that this run was for.
 	Run_REFUSAL_HORIZON_MOVED Run_Refusal = 7
+	// The operator of the area at fault has not accepted the run's ties, or has capped what-ifs.
+	Run_REFUSAL_DECLINED Run_Refusal = 12
 )
 
 // Enum value maps for Run_Refusal.
 var (
 	Run_Refusal_name = map[int32]string{
-		0: "REFUSAL_UNSPECIFIED",
-		1: "REFUSAL_DEADLINE",
-		2: "REFUSAL_NO_AGREEMENT",
-		3: "REFUSAL_CANCELLED",
-		4: "REFUSAL_BAD_INPUT",
-		5: "REFUSAL_AREA_FAILED",
-		6: "REFUSAL_COORDINATOR_FAILED",
-		7: "REFUSAL_HORIZON_MOVED",
+		0:  "REFUSAL_UNSPECIFIED",
+		1:  "REFUSAL_DEADLINE",
+		2:  "REFUSAL_NO_AGREEMENT",
+		3:  "REFUSAL_CANCELLED",
+		4:  "REFUSAL_BAD_INPUT",
+		5:  "REFUSAL_AREA_FAILED",
+		6:  "REFUSAL_COORDINATOR_FAILED",
+		7:  "REFUSAL_HORIZON_MOVED",
+		12: "REFUSAL_DECLINED",
 	}
 	Run_Refusal_value = map[string]int32{
 		"REFUSAL_UNSPECIFIED":        0,
@@ -176,6 +179,7 @@ var (
 		"REFUSAL_AREA_FAILED":        5,
 		"REFUSAL_COORDINATOR_FAILED": 6,
 		"REFUSAL_HORIZON_MOVED":      7,
+		"REFUSAL_DECLINED":           12,
 	}
 )
 
@@ -2309,7 +2313,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\fSTAGE_COMMIT\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
-	"\rSTAGE_PUBLISH\x10\x06\"\x8e\b\n" +
+	"\rSTAGE_PUBLISH\x10\x06\"\xa4\b\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.tieline.v1.SubmitRunRequestR\arequest\x128\n" +
@@ -2333,7 +2337,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x15\n" +
 	"\x11OUTCOME_EVALUATED\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_REFUSED\x10\x03\"\xd4\x01\n" +
+	"\x0fOUTCOME_REFUSED\x10\x03\"\xea\x01\n" +
 	"\aRefusal\x12\x17\n" +
 	"\x13REFUSAL_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REFUSAL_DEADLINE\x10\x01\x12\x18\n" +
@@ -2342,7 +2346,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x11REFUSAL_BAD_INPUT\x10\x04\x12\x17\n" +
 	"\x13REFUSAL_AREA_FAILED\x10\x05\x12\x1e\n" +
 	"\x1aREFUSAL_COORDINATOR_FAILED\x10\x06\x12\x19\n" +
-	"\x15REFUSAL_HORIZON_MOVED\x10\a\"\x82\x02\n" +
+	"\x15REFUSAL_HORIZON_MOVED\x10\a\x12\x14\n" +
+	"\x10REFUSAL_DECLINED\x10\f\"\x82\x02\n" +
 	"\tTimetable\x12C\n" +
 	"\x10day_ahead_closes\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x0edayAheadCloses\x12A\n" +
 	"\x0fday_ahead_takes\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rdayAheadTakes\x12@\n" +

@@ -468,7 +468,7 @@ var File_tieline_v1_gateway_proto protoreflect.FileDescriptor
 const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18tieline/v1/gateway.proto\x12\n" +
-	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/worker.proto\"]\n" +
+	"tieline.v1\x1a\x1btieline/v1/acceptance.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/worker.proto\"]\n" +
 	"\x0fLoadAreaRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x12\x1a\n" +
@@ -492,7 +492,7 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x11GetFailureRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"(\n" +
 	"\x12GetFailureResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text2\x9c\x04\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text2\xdf\x06\n" +
 	"\x0eGatewayService\x12E\n" +
 	"\bLoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12B\n" +
 	"\aGetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n" +
@@ -500,7 +500,13 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\vGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12B\n" +
 	"\aGetPlan\x12\x1a.tieline.v1.GetPlanRequest\x1a\x1b.tieline.v1.GetPlanResponse\x12K\n" +
 	"\n" +
-	"GetFailure\x12\x1d.tieline.v1.GetFailureRequest\x1a\x1e.tieline.v1.GetFailureResponse\x12H\n" +
+	"GetFailure\x12\x1d.tieline.v1.GetFailureRequest\x1a\x1e.tieline.v1.GetFailureResponse\x12K\n" +
+	"\n" +
+	"AcceptTies\x12\x1d.tieline.v1.AcceptTiesRequest\x1a\x1e.tieline.v1.AcceptTiesResponse\x12K\n" +
+	"\n" +
+	"CapWhatIfs\x12\x1d.tieline.v1.CapWhatIfsRequest\x1a\x1e.tieline.v1.CapWhatIfsResponse\x12T\n" +
+	"\rGetAcceptance\x12 .tieline.v1.GetAcceptanceRequest\x1a!.tieline.v1.GetAcceptanceResponse\x12Q\n" +
+	"\fListAnswered\x12\x1f.tieline.v1.ListAnsweredRequest\x1a .tieline.v1.ListAnsweredResponse\x12H\n" +
 	"\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseB\x92\x01\n" +
 	"\x0ecom.tieline.v1B\fGatewayProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
 	"Tieline.V1\xca\x02\n" +
@@ -531,10 +537,18 @@ var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*GetInputsResponse)(nil),     // 8: tieline.v1.GetInputsResponse
 	(*ListScenariosRequest)(nil),  // 9: tieline.v1.ListScenariosRequest
 	(*GetScheduleRequest)(nil),    // 10: tieline.v1.GetScheduleRequest
-	(*GetStatusRequest)(nil),      // 11: tieline.v1.GetStatusRequest
-	(*ListScenariosResponse)(nil), // 12: tieline.v1.ListScenariosResponse
-	(*GetScheduleResponse)(nil),   // 13: tieline.v1.GetScheduleResponse
-	(*GetStatusResponse)(nil),     // 14: tieline.v1.GetStatusResponse
+	(*AcceptTiesRequest)(nil),     // 11: tieline.v1.AcceptTiesRequest
+	(*CapWhatIfsRequest)(nil),     // 12: tieline.v1.CapWhatIfsRequest
+	(*GetAcceptanceRequest)(nil),  // 13: tieline.v1.GetAcceptanceRequest
+	(*ListAnsweredRequest)(nil),   // 14: tieline.v1.ListAnsweredRequest
+	(*GetStatusRequest)(nil),      // 15: tieline.v1.GetStatusRequest
+	(*ListScenariosResponse)(nil), // 16: tieline.v1.ListScenariosResponse
+	(*GetScheduleResponse)(nil),   // 17: tieline.v1.GetScheduleResponse
+	(*AcceptTiesResponse)(nil),    // 18: tieline.v1.AcceptTiesResponse
+	(*CapWhatIfsResponse)(nil),    // 19: tieline.v1.CapWhatIfsResponse
+	(*GetAcceptanceResponse)(nil), // 20: tieline.v1.GetAcceptanceResponse
+	(*ListAnsweredResponse)(nil),  // 21: tieline.v1.ListAnsweredResponse
+	(*GetStatusResponse)(nil),     // 22: tieline.v1.GetStatusResponse
 }
 var file_tieline_v1_gateway_proto_depIdxs = []int32{
 	8,  // 0: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
@@ -544,16 +558,24 @@ var file_tieline_v1_gateway_proto_depIdxs = []int32{
 	10, // 4: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
 	4,  // 5: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
 	6,  // 6: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
-	11, // 7: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	1,  // 8: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
-	3,  // 9: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
-	12, // 10: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	13, // 11: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	5,  // 12: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
-	7,  // 13: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
-	14, // 14: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	8,  // [8:15] is the sub-list for method output_type
-	1,  // [1:8] is the sub-list for method input_type
+	11, // 7: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
+	12, // 8: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
+	13, // 9: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
+	14, // 10: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
+	15, // 11: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	1,  // 12: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
+	3,  // 13: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
+	16, // 14: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	17, // 15: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	5,  // 16: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
+	7,  // 17: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
+	18, // 18: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
+	19, // 19: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
+	20, // 20: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
+	21, // 21: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
+	22, // 22: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	12, // [12:23] is the sub-list for method output_type
+	1,  // [1:12] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name
@@ -564,6 +586,7 @@ func file_tieline_v1_gateway_proto_init() {
 	if File_tieline_v1_gateway_proto != nil {
 		return
 	}
+	file_tieline_v1_acceptance_proto_init()
 	file_tieline_v1_coordinator_proto_init()
 	file_tieline_v1_worker_proto_init()
 	file_tieline_v1_gateway_proto_msgTypes[4].OneofWrappers = []any{

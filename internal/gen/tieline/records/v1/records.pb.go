@@ -547,6 +547,51 @@ func (x *Inputs) GetBrief() *v1.Brief {
 	return nil
 }
 
+// WhatIfStarts has the times at which an area began the what-ifs that count against its cap.
+type WhatIfStarts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs        []int64                `protobuf:"varint,1,rep,packed,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WhatIfStarts) Reset() {
+	*x = WhatIfStarts{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WhatIfStarts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WhatIfStarts) ProtoMessage() {}
+
+func (x *WhatIfStarts) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WhatIfStarts.ProtoReflect.Descriptor instead.
+func (*WhatIfStarts) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WhatIfStarts) GetUnixMs() []int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return nil
+}
+
 // Result is a gateway's note of a finished job. The state and the plan are stored beside it.
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -563,7 +608,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +620,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +633,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetJob() string {
@@ -644,7 +689,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +701,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +714,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Prepared) GetHolding() *v1.Holding {
@@ -725,7 +770,9 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\tarea_gzip\x18\x01 \x01(\fR\bareaGzip\x12\x1d\n" +
 	"\n" +
 	"patch_gzip\x18\x02 \x01(\fR\tpatchGzip\x12'\n" +
-	"\x05brief\x18\x03 \x01(\v2\x11.tieline.v1.BriefR\x05brief\"\xb0\x01\n" +
+	"\x05brief\x18\x03 \x01(\v2\x11.tieline.v1.BriefR\x05brief\"'\n" +
+	"\fWhatIfStarts\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x03(\x03R\x06unixMs\"\xb0\x01\n" +
 	"\x06Result\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -750,7 +797,7 @@ func file_tieline_records_v1_records_proto_rawDescGZIP() []byte {
 	return file_tieline_records_v1_records_proto_rawDescData
 }
 
-var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*Counter)(nil),               // 0: tieline.records.v1.Counter
 	(*Presence)(nil),              // 1: tieline.records.v1.Presence
@@ -761,36 +808,37 @@ var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*Checkpoint)(nil),            // 6: tieline.records.v1.Checkpoint
 	(*Login)(nil),                 // 7: tieline.records.v1.Login
 	(*Inputs)(nil),                // 8: tieline.records.v1.Inputs
-	(*Result)(nil),                // 9: tieline.records.v1.Result
-	(*Prepared)(nil),              // 10: tieline.records.v1.Prepared
-	(*v1.Run)(nil),                // 11: tieline.v1.Run
-	(*v1.PlanKey)(nil),            // 12: tieline.v1.PlanKey
-	(*v1.Timetable)(nil),          // 13: tieline.v1.Timetable
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
-	(*v1.Grid)(nil),               // 15: tieline.v1.Grid
-	(*v1.Price)(nil),              // 16: tieline.v1.Price
-	(*v1.Flow)(nil),               // 17: tieline.v1.Flow
-	(*v1.Progress)(nil),           // 18: tieline.v1.Progress
-	(*v1.Brief)(nil),              // 19: tieline.v1.Brief
-	(*v1.Answer)(nil),             // 20: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 21: tieline.v1.Holding
+	(*WhatIfStarts)(nil),          // 9: tieline.records.v1.WhatIfStarts
+	(*Result)(nil),                // 10: tieline.records.v1.Result
+	(*Prepared)(nil),              // 11: tieline.records.v1.Prepared
+	(*v1.Run)(nil),                // 12: tieline.v1.Run
+	(*v1.PlanKey)(nil),            // 13: tieline.v1.PlanKey
+	(*v1.Timetable)(nil),          // 14: tieline.v1.Timetable
+	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(*v1.Grid)(nil),               // 16: tieline.v1.Grid
+	(*v1.Price)(nil),              // 17: tieline.v1.Price
+	(*v1.Flow)(nil),               // 18: tieline.v1.Flow
+	(*v1.Progress)(nil),           // 19: tieline.v1.Progress
+	(*v1.Brief)(nil),              // 20: tieline.v1.Brief
+	(*v1.Answer)(nil),             // 21: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 22: tieline.v1.Holding
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
-	11, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
-	12, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	13, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
-	14, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
-	15, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	16, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	12, // 6: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	17, // 7: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	12, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
+	13, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
+	14, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	15, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	16, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	17, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	13, // 6: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	18, // 7: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
 	4,  // 8: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	18, // 9: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	18, // 10: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	14, // 11: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	19, // 12: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	20, // 13: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	21, // 14: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	19, // 9: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	19, // 10: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	15, // 11: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	20, // 12: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	21, // 13: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	22, // 14: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -809,7 +857,7 @@ func file_tieline_records_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_records_v1_records_proto_rawDesc), len(file_tieline_records_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

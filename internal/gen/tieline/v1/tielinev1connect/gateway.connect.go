@@ -50,6 +50,18 @@ const (
 	// GatewayServiceGetFailureProcedure is the fully-qualified name of the GatewayService's GetFailure
 	// RPC.
 	GatewayServiceGetFailureProcedure = "/tieline.v1.GatewayService/GetFailure"
+	// GatewayServiceAcceptTiesProcedure is the fully-qualified name of the GatewayService's AcceptTies
+	// RPC.
+	GatewayServiceAcceptTiesProcedure = "/tieline.v1.GatewayService/AcceptTies"
+	// GatewayServiceCapWhatIfsProcedure is the fully-qualified name of the GatewayService's CapWhatIfs
+	// RPC.
+	GatewayServiceCapWhatIfsProcedure = "/tieline.v1.GatewayService/CapWhatIfs"
+	// GatewayServiceGetAcceptanceProcedure is the fully-qualified name of the GatewayService's
+	// GetAcceptance RPC.
+	GatewayServiceGetAcceptanceProcedure = "/tieline.v1.GatewayService/GetAcceptance"
+	// GatewayServiceListAnsweredProcedure is the fully-qualified name of the GatewayService's
+	// ListAnswered RPC.
+	GatewayServiceListAnsweredProcedure = "/tieline.v1.GatewayService/ListAnswered"
 	// GatewayServiceGetStatusProcedure is the fully-qualified name of the GatewayService's GetStatus
 	// RPC.
 	GatewayServiceGetStatusProcedure = "/tieline.v1.GatewayService/GetStatus"
@@ -69,6 +81,14 @@ type GatewayServiceClient interface {
 	GetPlan(context.Context, *v1.GetPlanRequest) (*v1.GetPlanResponse, error)
 	// GetFailure reads the text of the error that this area met in a run.
 	GetFailure(context.Context, *v1.GetFailureRequest) (*v1.GetFailureResponse, error)
+	// AcceptTies says which ties, and how wide, the area answers for. It declines any other run.
+	AcceptTies(context.Context, *v1.AcceptTiesRequest) (*v1.AcceptTiesResponse, error)
+	// CapWhatIfs limits how many what-ifs the area answers from now on.
+	CapWhatIfs(context.Context, *v1.CapWhatIfsRequest) (*v1.CapWhatIfsResponse, error)
+	// GetAcceptance reads the accepted ties and the cap.
+	GetAcceptance(context.Context, *v1.GetAcceptanceRequest) (*v1.GetAcceptanceResponse, error)
+	// ListAnswered lists the runs that the area has answered or declined.
+	ListAnswered(context.Context, *v1.ListAnsweredRequest) (*v1.ListAnsweredResponse, error)
 	// GetStatus succeeds once this replica has caught up and its group has a leader.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 }
@@ -120,6 +140,30 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(gatewayServiceMethods.ByName("GetFailure")),
 			connect.WithClientOptions(opts...),
 		),
+		acceptTies: connect.NewClient[v1.AcceptTiesRequest, v1.AcceptTiesResponse](
+			httpClient,
+			baseURL+GatewayServiceAcceptTiesProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("AcceptTies")),
+			connect.WithClientOptions(opts...),
+		),
+		capWhatIfs: connect.NewClient[v1.CapWhatIfsRequest, v1.CapWhatIfsResponse](
+			httpClient,
+			baseURL+GatewayServiceCapWhatIfsProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("CapWhatIfs")),
+			connect.WithClientOptions(opts...),
+		),
+		getAcceptance: connect.NewClient[v1.GetAcceptanceRequest, v1.GetAcceptanceResponse](
+			httpClient,
+			baseURL+GatewayServiceGetAcceptanceProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("GetAcceptance")),
+			connect.WithClientOptions(opts...),
+		),
+		listAnswered: connect.NewClient[v1.ListAnsweredRequest, v1.ListAnsweredResponse](
+			httpClient,
+			baseURL+GatewayServiceListAnsweredProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("ListAnswered")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[v1.GetStatusRequest, v1.GetStatusResponse](
 			httpClient,
 			baseURL+GatewayServiceGetStatusProcedure,
@@ -137,6 +181,10 @@ type gatewayServiceClient struct {
 	getSchedule   *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
 	getPlan       *connect.Client[v1.GetPlanRequest, v1.GetPlanResponse]
 	getFailure    *connect.Client[v1.GetFailureRequest, v1.GetFailureResponse]
+	acceptTies    *connect.Client[v1.AcceptTiesRequest, v1.AcceptTiesResponse]
+	capWhatIfs    *connect.Client[v1.CapWhatIfsRequest, v1.CapWhatIfsResponse]
+	getAcceptance *connect.Client[v1.GetAcceptanceRequest, v1.GetAcceptanceResponse]
+	listAnswered  *connect.Client[v1.ListAnsweredRequest, v1.ListAnsweredResponse]
 	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 }
 
@@ -194,6 +242,42 @@ func (c *gatewayServiceClient) GetFailure(ctx context.Context, req *v1.GetFailur
 	return nil, err
 }
 
+// AcceptTies calls tieline.v1.GatewayService.AcceptTies.
+func (c *gatewayServiceClient) AcceptTies(ctx context.Context, req *v1.AcceptTiesRequest) (*v1.AcceptTiesResponse, error) {
+	response, err := c.acceptTies.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CapWhatIfs calls tieline.v1.GatewayService.CapWhatIfs.
+func (c *gatewayServiceClient) CapWhatIfs(ctx context.Context, req *v1.CapWhatIfsRequest) (*v1.CapWhatIfsResponse, error) {
+	response, err := c.capWhatIfs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetAcceptance calls tieline.v1.GatewayService.GetAcceptance.
+func (c *gatewayServiceClient) GetAcceptance(ctx context.Context, req *v1.GetAcceptanceRequest) (*v1.GetAcceptanceResponse, error) {
+	response, err := c.getAcceptance.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAnswered calls tieline.v1.GatewayService.ListAnswered.
+func (c *gatewayServiceClient) ListAnswered(ctx context.Context, req *v1.ListAnsweredRequest) (*v1.ListAnsweredResponse, error) {
+	response, err := c.listAnswered.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetStatus calls tieline.v1.GatewayService.GetStatus.
 func (c *gatewayServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -217,6 +301,14 @@ type GatewayServiceHandler interface {
 	GetPlan(context.Context, *v1.GetPlanRequest) (*v1.GetPlanResponse, error)
 	// GetFailure reads the text of the error that this area met in a run.
 	GetFailure(context.Context, *v1.GetFailureRequest) (*v1.GetFailureResponse, error)
+	// AcceptTies says which ties, and how wide, the area answers for. It declines any other run.
+	AcceptTies(context.Context, *v1.AcceptTiesRequest) (*v1.AcceptTiesResponse, error)
+	// CapWhatIfs limits how many what-ifs the area answers from now on.
+	CapWhatIfs(context.Context, *v1.CapWhatIfsRequest) (*v1.CapWhatIfsResponse, error)
+	// GetAcceptance reads the accepted ties and the cap.
+	GetAcceptance(context.Context, *v1.GetAcceptanceRequest) (*v1.GetAcceptanceResponse, error)
+	// ListAnswered lists the runs that the area has answered or declined.
+	ListAnswered(context.Context, *v1.ListAnsweredRequest) (*v1.ListAnsweredResponse, error)
 	// GetStatus succeeds once this replica has caught up and its group has a leader.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 }
@@ -264,6 +356,30 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithSchema(gatewayServiceMethods.ByName("GetFailure")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceAcceptTiesHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceAcceptTiesProcedure,
+		svc.AcceptTies,
+		connect.WithSchema(gatewayServiceMethods.ByName("AcceptTies")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayServiceCapWhatIfsHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceCapWhatIfsProcedure,
+		svc.CapWhatIfs,
+		connect.WithSchema(gatewayServiceMethods.ByName("CapWhatIfs")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayServiceGetAcceptanceHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceGetAcceptanceProcedure,
+		svc.GetAcceptance,
+		connect.WithSchema(gatewayServiceMethods.ByName("GetAcceptance")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayServiceListAnsweredHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceListAnsweredProcedure,
+		svc.ListAnswered,
+		connect.WithSchema(gatewayServiceMethods.ByName("ListAnswered")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gatewayServiceGetStatusHandler := connect.NewUnaryHandlerSimple(
 		GatewayServiceGetStatusProcedure,
 		svc.GetStatus,
@@ -284,6 +400,14 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceGetPlanHandler.ServeHTTP(w, r)
 		case GatewayServiceGetFailureProcedure:
 			gatewayServiceGetFailureHandler.ServeHTTP(w, r)
+		case GatewayServiceAcceptTiesProcedure:
+			gatewayServiceAcceptTiesHandler.ServeHTTP(w, r)
+		case GatewayServiceCapWhatIfsProcedure:
+			gatewayServiceCapWhatIfsHandler.ServeHTTP(w, r)
+		case GatewayServiceGetAcceptanceProcedure:
+			gatewayServiceGetAcceptanceHandler.ServeHTTP(w, r)
+		case GatewayServiceListAnsweredProcedure:
+			gatewayServiceListAnsweredHandler.ServeHTTP(w, r)
 		case GatewayServiceGetStatusProcedure:
 			gatewayServiceGetStatusHandler.ServeHTTP(w, r)
 		default:
@@ -317,6 +441,22 @@ func (UnimplementedGatewayServiceHandler) GetPlan(context.Context, *v1.GetPlanRe
 
 func (UnimplementedGatewayServiceHandler) GetFailure(context.Context, *v1.GetFailureRequest) (*v1.GetFailureResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.GetFailure is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) AcceptTies(context.Context, *v1.AcceptTiesRequest) (*v1.AcceptTiesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.AcceptTies is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) CapWhatIfs(context.Context, *v1.CapWhatIfsRequest) (*v1.CapWhatIfsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.CapWhatIfs is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) GetAcceptance(context.Context, *v1.GetAcceptanceRequest) (*v1.GetAcceptanceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.GetAcceptance is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) ListAnswered(context.Context, *v1.ListAnsweredRequest) (*v1.ListAnsweredResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.ListAnswered is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {

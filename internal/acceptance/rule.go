@@ -1,0 +1,149 @@
+// Package acceptance decides which runs an area answers, and lists those that it has answered.
+//
+// An area's answers trace its cost curve over the range of flows that its ties allow. With an invented
+// tie of a million MW that would be the whole curve. So an area answers only for the ties and limits
+// in the public files that its own operator has loaded. See docs/acceptance.md.
+package acceptance
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+const (
+	// maxNameBytes is the coordinator's limit too. It bounds what a brief can put in the list.
+	maxNameBytes = 200
+	// largestMW is the study files' limit too.
+	largestMW = 1e15
+)
+
+// Objection is why a gateway declines an order. The Decline crosses the border, and the text stays.
+type Objection struct {
+	Decline *pb.Decline
+	Text    string
+}
+
+func object(cause pb.Decline_Cause, tie int, format string, args ...any) *Objection {
+	return &Objection{&pb.Decline{Cause: cause, Tie: uint32(tie)}, fmt.Sprintf(format, args...)}
+}
+
+// widest returns a tie's largest limits from a period on. Neither is below 0, so that a tie whose
+// file forces a flow can still be closed.
+func widest(tie *pb.Tie, from int) *pb.TieLimits_Tie {
+	w := &pb.TieLimits_Tie{Name: tie.Name, FromArea: tie.FromArea, ToArea: tie.ToArea}
+	for _, mw := range tie.LimitMw[from:] {
+		w.LimitMw, w.ForcedMw = max(w.LimitMw, mw), max(w.ForcedMw, -mw)
+	}
+	for _, mw := range tie.ReverseLimitMw[from:] {
+		w.ReverseLimitMw, w.ForcedMw = max(w.ReverseLimitMw, mw), max(w.ForcedMw, -mw)
+	}
+	return w
+}
+
+// limitsOf returns the widest limits in a well-formed brief. The periods that an intraday run keeps
+// do not count, since the area gives no answer for them.
+func limitsOf(brief *pb.Brief) *pb.TieLimits {
+	limits := &pb.TieLimits{Scenario: brief.Scenario, Periods: brief.Periods, PeriodMs: brief.PeriodMs}
+	for _, tie := range brief.Ties {
+		limits.Ties = append(limits.Ties, widest(tie, int(brief.FromPeriod)))
+	}
+	return limits
+}
+
+// malformed says what is wrong with a brief that no valid grid gives, or returns "". Comparing limits
+// would not stop such a brief: a tie that is listed twice, for example, carries twice its limit.
+func malformed(brief *pb.Brief) string {
+	if len(brief.Run) > maxNameBytes || len(brief.Scenario) > maxNameBytes {
+		return "the name of the run or of its scenario is too long"
+	}
+	if brief.FromPeriod >= brief.Periods {
+		return fmt.Sprintf("it starts in period %d of %d", brief.FromPeriod, brief.Periods)
+	}
+	for i, tie := range brief.Ties {
+		if i > 0 && brief.Ties[i-1].Name >= tie.Name {
+			return fmt.Sprintf("tie %.200q is listed twice, or out of order", tie.Name)
+		}
+		if !wellFormed(tie, int(brief.Periods)) {
+			return fmt.Sprintf("tie %.200q does not have a range of flows, in finite numbers, for each period", tie.Name)
+		}
+	}
+	return ""
+}
+
+func wellFormed(tie *pb.Tie, periods int) bool {
+	if len(tie.LimitMw) != periods || len(tie.ReverseLimitMw) != periods || len(tie.RampMw) != 0 && len(tie.RampMw) != periods {
+		return false
+	}
+	for period, limit := range tie.LimitMw {
+		if limit < -tie.ReverseLimitMw[period] {
+			return false
+		}
+	}
+	numbers := slices.Concat(tie.LimitMw, tie.ReverseLimitMw, tie.RampMw, []float64{tie.GetFlowT0Mw()})
+	return !slices.ContainsFunc(numbers, func(mw float64) bool { return !(math.Abs(mw) <= largestMW) }) // Written so that a NaN fails.
+}
+
+// check compares the limits that a run asks for with the accepted files. `past` names the ties that
+// an intraday run may list, closed, only because they carried power in the periods that it keeps.
+func check(asked *pb.TieLimits, files []*pb.TieLimits, past []string) *Objection {
+	if !slices.ContainsFunc(files, func(file *pb.TieLimits) bool { return file.Scenario == "" }) {
+		return object(pb.Decline_CAUSE_NOTHING_ACCEPTED, 0, "no ties have been accepted: run `tieline load`")
+	}
+	var accepted *pb.TieLimits
+	for _, file := range files {
+		if (file.Scenario == "" || file.Scenario == asked.Scenario) && file.Periods == asked.Periods && file.PeriodMs == asked.PeriodMs {
+			accepted = union(accepted, file)
+		}
+	}
+	if accepted == nil {
+		return object(pb.Decline_CAUSE_OTHER_PERIODS, 0, "the accepted files do not have %d periods of %d ms", asked.Periods, asked.PeriodMs)
+	}
+	for i, tie := range asked.Ties {
+		limits := find(accepted, tie)
+		switch {
+		case limits == nil && closed(tie) && slices.Contains(past, tie.Name):
+		case limits == nil:
+			return object(pb.Decline_CAUSE_UNKNOWN_TIE, i, "no tie %.200q from %.200q to %.200q has been accepted", tie.Name, tie.FromArea, tie.ToArea)
+		case tie.LimitMw > limits.LimitMw:
+			return object(pb.Decline_CAUSE_WIDER_LIMIT, i, "tie %s: limit_mw is %.10g, and %.10g has been accepted", tie.Name, tie.LimitMw, limits.LimitMw)
+		case tie.ReverseLimitMw > limits.ReverseLimitMw:
+			return object(pb.Decline_CAUSE_WIDER_LIMIT, i, "tie %s: reverse_limit_mw is %.10g, and %.10g has been accepted",
+				tie.Name, tie.ReverseLimitMw, limits.ReverseLimitMw)
+		}
+	}
+	return nil
+}
+
+func closed(tie *pb.TieLimits_Tie) bool { return tie.LimitMw == 0 && tie.ReverseLimitMw == 0 }
+
+// find returns the tie with the same name and the same ends, the same way round, or nil.
+func find(limits *pb.TieLimits, tie *pb.TieLimits_Tie) *pb.TieLimits_Tie {
+	for _, other := range limits.Ties {
+		if other.Name == tie.Name && other.FromArea == tie.FromArea && other.ToArea == tie.ToArea {
+			return other
+		}
+	}
+	return nil
+}
+
+// union returns the later limits, widened to cover the earlier ones, which may be nil.
+func union(earlier, later *pb.TieLimits) *pb.TieLimits {
+	both := &pb.TieLimits{Scenario: later.Scenario, Periods: later.Periods, PeriodMs: later.PeriodMs}
+	for _, tie := range slices.Concat(earlier.GetTies(), later.Ties) {
+		wide := find(both, tie)
+		if wide == nil {
+			wide = &pb.TieLimits_Tie{Name: tie.Name, FromArea: tie.FromArea, ToArea: tie.ToArea}
+			both.Ties = append(both.Ties, wide)
+		}
+		wide.LimitMw, wide.ReverseLimitMw = max(wide.LimitMw, tie.LimitMw), max(wide.ReverseLimitMw, tie.ReverseLimitMw)
+		wide.ForcedMw = max(wide.ForcedMw, tie.ForcedMw)
+	}
+	slices.SortStableFunc(both.Ties, byName)
+	return both
+}
+
+func byName(a, b *pb.TieLimits_Tie) int { return strings.Compare(a.Name, b.Name) }

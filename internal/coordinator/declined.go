@@ -1,0 +1,29 @@
+package coordinator
+
+import (
+	"fmt"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// declineReason says why an area will not answer a run, and what can be done about it.
+func declineReason(area string, brief *pb.Brief, decline *pb.Decline) string {
+	const load = "its operator must run `tieline load` on the public files of this run"
+	tie := "a tie"
+	if int(decline.Tie) < len(brief.Ties) {
+		tie = "tie " + brief.Ties[decline.Tie].Name
+	}
+	switch decline.Cause {
+	case pb.Decline_CAUSE_NOTHING_ACCEPTED:
+		return fmt.Sprintf("%s has accepted no ties yet: %s", area, load)
+	case pb.Decline_CAUSE_OTHER_PERIODS:
+		return fmt.Sprintf("%s has not accepted a grid with these periods: %s", area, load)
+	case pb.Decline_CAUSE_UNKNOWN_TIE:
+		return fmt.Sprintf("%s has not accepted %s between these areas: %s, or the run must do without the tie", area, tie, load)
+	case pb.Decline_CAUSE_WIDER_LIMIT:
+		return fmt.Sprintf("%s has not accepted so wide a limit on %s: %s, or the limit must be narrowed", area, tie, load)
+	case pb.Decline_CAUSE_WHAT_IF_CAP:
+		return area + " answers no more what-ifs for now: try later, or ask its operator to raise its cap with `tieline what-ifs`"
+	}
+	return area + " declined an order that it found malformed: its operator can see why with `tieline answered`"
+}

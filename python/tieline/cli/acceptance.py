@@ -1,0 +1,148 @@
+"""`accepted`, `answered` and `what-ifs`: what an area answers for, and what it has answered."""
+
+import json
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from datetime import timedelta
+from itertools import groupby
+from pathlib import Path
+from typing import Annotated, Any
+
+from typer import Option
+
+from tieline.cli import options
+from tieline.cli.exits import tell
+from tieline.client import Access, BadRequestError, Gateway
+from tieline.v1.acceptance_pb2 import Acceptance, AnsweredRun, TieLimits, WhatIfCap
+
+
+def accepted(folder: options.Dir, area: options.Area = None, as_json: options.Json = False) -> None:
+    """Show the ties and limits that your area answers for. `load` changes them."""
+    with _own_gateway(folder, area) as gateway:
+        files = gateway.acceptance().files
+    lines = [
+        f"{f'Scenario {file.scenario}' if file.scenario else 'grid.json'}: {_limits_text(file)}"
+        for file in files
+    ]
+    tell(
+        "\n".join(lines)
+        or "No ties have been accepted, so no run is answered: run `tieline load`.",
+        {"files": [{"scenario": file.scenario or None, "ties": _ties(file)} for file in files]},
+        as_json=as_json,
+    )
+
+
+def answered(
+    folder: options.Dir,
+    area: options.Area = None,
+    limit: Annotated[int, Option(min=1, max=1_000_000, help="How many to list.")] = 20,
+    as_json: options.Json = False,
+) -> None:
+    """List the newest runs that your area answered or declined, with their limits and calls."""
+    with _own_gateway(folder, area) as gateway:
+        runs = gateway.answered(limit)
+    if as_json:
+        print(json.dumps({"runs": [_report(run) for run in runs]}))
+    else:
+        print("\n".join(map(_summary, runs)) or "No run has reached this area.")
+
+
+def what_ifs(
+    folder: options.Dir,
+    area: options.Area = None,
+    most: Annotated[
+        int | None, Option(metavar="N", min=0, max=1000, help="Answer at most so many in --per.")
+    ] = None,
+    per: Annotated[str, Option(metavar="TIME", help="The time that --most is for.")] = "24h",
+    refuse: Annotated[bool, Option("--refuse", help="Answer none.")] = False,
+    allow: Annotated[bool, Option("--allow", help="Answer all, as at first.")] = False,
+    as_json: options.Json = False,
+) -> None:
+    """Cap or refuse the what-ifs that your area answers. With no option, show the cap."""
+    if (choices := (most is not None) + refuse + allow) > 1:
+        raise BadRequestError("--most, --refuse and --allow: give only one")
+    cap = WhatIfCap(most=most or 0)
+    cap.per.FromTimedelta(timedelta(seconds=options.seconds("--per", per)))
+    with _own_gateway(folder, area) as gateway:
+        now = gateway.cap_what_ifs(None if allow else cap) if choices else gateway.acceptance()
+    tell(*_cap(now), as_json=as_json)
+
+
+@contextmanager
+def _own_gateway(folder: Path, area: str | None) -> Iterator[Gateway]:
+    access = Access.open(folder)
+    with Gateway(access.endpoint(access.own_area(area))) as gateway:
+        yield gateway
+
+
+def _cap(acceptance: Acceptance) -> tuple[str, dict[str, object]]:
+    cap = acceptance.what_if_cap
+    if not acceptance.HasField("what_if_cap"):
+        return "Every what-if is answered.", {"most": None, "per_s": None}
+    if not cap.most:
+        return "No what-if is answered.", {"most": 0, "per_s": None}
+    per = cap.per.ToTimedelta()
+    text = f"The cap on what-ifs is {cap.most} in any {per}."
+    return text, {"most": cap.most, "per_s": per.total_seconds()}
+
+
+def _ties(limits: TieLimits) -> dict[str, dict[str, Any]]:
+    return {
+        tie.name: {
+            "from": tie.from_area,
+            "to": tie.to_area,
+            "limit_mw": tie.limit_mw,
+            "reverse_limit_mw": tie.reverse_limit_mw,
+            "forced_mw": tie.forced_mw,
+        }
+        for tie in limits.ties
+    }
+
+
+def _report(run: AnsweredRun) -> dict[str, object]:
+    return {
+        "number": run.number,
+        "run": run.run,
+        "received": run.received.ToJsonString(),
+        "scenario": run.scenario or None,
+        "what_if": run.what_if,
+        "from_period": run.from_period,
+        "ties": _ties(run.limits),
+        "calls": run.calls,
+        "short_periods": list(run.short_periods),
+        "no_schedule": run.no_schedule,
+        "declined": run.declined or None,
+    }
+
+
+def _summary(run: AnsweredRun) -> str:
+    facts = [
+        f"{run.run}: {run.calls} calls",
+        "what-if" * run.what_if,
+        run.scenario and f"scenario {run.scenario}",
+        f"from period {run.from_period}" if run.from_period else "",
+        f"short in periods {_ranges(run.short_periods)}" if run.short_periods else "",
+        "no schedule at any flows" * run.no_schedule,
+    ]
+    lines = [
+        ", ".join(filter(None, facts)),
+        _limits_text(run.limits) if run.HasField("limits") else "",
+        run.declined and f"DECLINED: {run.declined}",
+    ]
+    return "\n    ".join(filter(None, lines))
+
+
+def _limits_text(limits: TieLimits) -> str:
+    ties = (
+        f"{tie.name} from {-tie.reverse_limit_mw or 0:,.10g} to {tie.limit_mw:,.10g} MW"
+        + (f" ({tie.forced_mw:,.10g} forced)" if tie.forced_mw else "")
+        for tie in limits.ties
+    )
+    return "; ".join(ties) or "no ties"
+
+
+def _ranges(periods: Iterable[int]) -> str:
+    """2, 3, 4 and 7 give "2-4 7"."""
+    groups = groupby(enumerate(periods), lambda pair: pair[1] - pair[0])
+    stretches = ([period for _, period in group] for _, group in groups)
+    return " ".join(f"{s[0]}-{s[-1]}" if len(s) > 1 else str(s[0]) for s in stretches)
