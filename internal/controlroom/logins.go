@@ -12,13 +12,14 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"tieline/internal/connlimit"
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/identity"
 	"tieline/internal/input"
+	"tieline/internal/rpc"
 	"tieline/internal/store"
 )
 
@@ -27,6 +28,8 @@ const (
 	longestLifetime = 7 * 24 * time.Hour
 	// loginsKept bounds what one organisation can store. Another login ends its oldest.
 	loginsKept = 100
+	// loginWork is the cost of a write that every replica must sync, in records read. It allows an area five a second.
+	loginWork = 380
 )
 
 // logins issues and checks logins. They are in the store, so every replica knows them. A login is
@@ -35,7 +38,7 @@ type logins struct {
 	store   store.Store
 	verify  func([]*x509.Certificate) (identity.Identity, error)
 	now     func() time.Time
-	guesses *rate.Limiter
+	guesses *connlimit.Pace
 
 	mu    sync.Mutex
 	known map[string]session // by key
@@ -44,7 +47,7 @@ type logins struct {
 func newLogins(s store.Store, verify func([]*x509.Certificate) (identity.Identity, error), now func() time.Time) *logins {
 	return &logins{
 		store: s, verify: verify, now: now,
-		guesses: rate.NewLimiter(guessesPerSecond, guessesPerSecond), known: map[string]session{},
+		guesses: connlimit.NewPace(guessesPerSecond), known: map[string]session{},
 	}
 }
 
@@ -52,6 +55,9 @@ func (s *Service) CreateLogin(ctx context.Context, request *pb.CreateLoginReques
 	lifetime := cmp.Or(request.Lifetime.AsDuration(), usualLifetime)
 	if lifetime < 0 || lifetime > longestLifetime {
 		return nil, input.Errorf("lifetime: must be positive and at most %v, not %v", longestLifetime, lifetime)
+	}
+	if err := rpc.Charge(ctx, loginWork); err != nil {
+		return nil, err
 	}
 	pages := s.pages(ctx)
 	if len(pages) == 0 {

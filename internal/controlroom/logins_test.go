@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tieline/internal/identity"
@@ -77,7 +78,7 @@ func (g *group) logIn(holder identity.Identity, lifetime time.Duration) string {
 func (g *group) expect(login string, after time.Duration, want error) {
 	g.Helper()
 	g.now = g.now.Add(after)
-	if _, err := g.other.check(g.Context(), login); !errors.Is(err, want) {
+	if _, err := g.other.check(g.Context(), "honest", login); !errors.Is(err, want) {
 		g.Fatalf("got %v, want %v", err, want)
 	}
 }
@@ -85,7 +86,7 @@ func (g *group) expect(login string, after time.Duration, want error) {
 func TestALoginHoldsAtEveryReplicaUntilItExpires(t *testing.T) {
 	g := newGroup(t)
 	login := g.logIn(north, time.Minute)
-	if s, err := g.other.check(t.Context(), login); err != nil || s.holder != north {
+	if s, err := g.other.check(t.Context(), "honest", login); err != nil || s.holder != north {
 		t.Fatalf("the holder is %v: %v", s.holder, err)
 	}
 	g.expect(login+"x", 0, errNoLogin)
@@ -149,16 +150,31 @@ func TestTheStoreHoldsNoSecret(t *testing.T) {
 }
 
 func TestGuessesAreRationedAndLockNobodyOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, began := newGroup(t), time.Now()
+		known, fresh := g.logIn(north, time.Hour), g.logIn(north, time.Hour)
+		g.expect(known, 0, nil)
+		g.reads = 0
+		for range 10 * guessesPerSecond {
+			go g.other.check(t.Context(), "stranger", "guess")
+			synctest.Wait()
+		}
+		if g.reads > guessesPerSecond {
+			t.Errorf("guesses caused %d reads at one instant", g.reads)
+		}
+		if g.expect(known, recheckInterval, nil); time.Since(began) > 0 {
+			t.Error("a known login waited")
+		}
+		if g.expect(fresh, 0, nil); time.Since(began) > 3*time.Second/guessesPerSecond {
+			t.Errorf("a new login from another address waited for %v", time.Since(began))
+		}
+	})
+}
+
+func TestALoginThatIsNoLongerUsedIsForgotten(t *testing.T) {
 	g := newGroup(t)
-	login := g.logIn(north, time.Hour)
-	g.expect(login, 0, nil)
-	g.reads = 0
-	for range 10 * guessesPerSecond {
-		_, _ = g.other.check(t.Context(), "guess")
+	g.expect(g.logIn(north, time.Hour), 0, nil)
+	if g.expect(g.logIn(north, time.Hour), 2*sessionMemory, nil); len(g.other.known) != 1 {
+		t.Errorf("%d logins are in memory", len(g.other.known))
 	}
-	if g.reads > guessesPerSecond {
-		t.Errorf("guesses caused %d reads at one instant", g.reads)
-	}
-	g.other.guesses.SetLimit(0)
-	g.expect(login, recheckInterval, nil)
 }

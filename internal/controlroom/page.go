@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
+	"tieline/internal/connlimit"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/identity"
 	"tieline/internal/rpc"
@@ -78,7 +79,7 @@ func loginOf(r *http.Request) string {
 // guarded serves those who have a login, and writes errors as the API does.
 func (p *page) guarded(serve func(http.ResponseWriter, *http.Request, session) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		s, err := p.logins.check(r.Context(), loginOf(r))
+		s, err := p.logins.check(r.Context(), connlimit.Source(r.RemoteAddr), loginOf(r))
 		if err == nil {
 			err = serve(w, r, s)
 		}

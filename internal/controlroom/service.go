@@ -91,7 +91,11 @@ func (s *Service) GetOverview(ctx context.Context, _ *pb.GetOverviewRequest) (*p
 }
 
 func (s *Service) ListVersions(ctx context.Context, request *pb.ListVersionsRequest) (*pb.ListVersionsResponse, error) {
-	runs, err := s.Ledger.Committed(ctx, request.Before, int(min(cmp.Or(request.Limit, versionsListed), maxVersionsListed)))
+	limit := int(min(cmp.Or(request.Limit, versionsListed), maxVersionsListed))
+	if err := rpc.Charge(ctx, limit); err != nil {
+		return nil, err
+	}
+	runs, err := s.Ledger.Committed(ctx, request.Before, limit)
 	Redact(identity.FromContext(ctx).Area, runs...)
 	return &pb.ListVersionsResponse{Runs: runs}, err
 }

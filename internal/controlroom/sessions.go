@@ -18,7 +18,11 @@ const (
 	recheckInterval = 2 * time.Second
 	// recheckPatience is how long a known login waits for a store that may have lost its majority.
 	recheckPatience = 500 * time.Millisecond
-	// guessesPerSecond bounds the reads that someone without a login can cause.
+	// sessionMemory is how long an unused login is remembered. Without an end, an area could fill the
+	// replica's memory with logins that the store has long since dropped.
+	sessionMemory = 10 * time.Minute
+	// guessesPerSecond bounds the reads that someone without a login can cause. The first use of a real
+	// login looks like a guess, so callers share them by their addresses.
 	guessesPerSecond = 100
 )
 
@@ -39,11 +43,14 @@ type session struct {
 func (s session) expired(now time.Time) bool { return !now.Before(s.Expires.AsTime()) }
 
 // check returns a login's session, errNoLogin, or the reason why it cannot tell.
-func (l *logins) check(ctx context.Context, login string) (s session, err error) {
+func (l *logins) check(ctx context.Context, source, login string) (s session, err error) {
 	key, now := keyOf(login), l.now()
 	l.mu.Lock()
 	s = l.known[key]
 	l.mu.Unlock()
+	if s.Login == nil && l.guesses.Wait(ctx, source, 1) != nil {
+		return session{}, errBusy
+	}
 	if now.Sub(s.checked).Abs() >= recheckInterval { // The clock may have been set back.
 		if s, err = l.recheck(ctx, key, s.Login); err != nil {
 			return session{}, err
@@ -68,7 +75,7 @@ func (l *logins) recheck(ctx context.Context, key string, last *records.Login) (
 		return session{}, err
 	}
 	if last == nil {
-		maps.DeleteFunc(l.known, func(_ string, old session) bool { return old.expired(s.checked) })
+		maps.DeleteFunc(l.known, func(_ string, old session) bool { return s.checked.Sub(old.checked) > sessionMemory })
 	}
 	l.known[key] = s
 	return s, nil
@@ -78,9 +85,6 @@ func (l *logins) recheck(ctx context.Context, key string, last *records.Login) (
 // store is unavailable: that is when a dispatcher most needs to see the group's health.
 func (l *logins) read(ctx context.Context, key string, last *records.Login) (record *records.Login, err error) {
 	if last == nil {
-		if !l.guesses.AllowN(l.now(), 1) {
-			return nil, errBusy
-		}
 		err = store.Read(ctx, l.store, store.One(key, &record))
 		return record, err
 	}

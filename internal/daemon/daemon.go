@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"time"
 
 	"tieline/internal/config"
 	"tieline/internal/coordinator"
@@ -16,10 +15,8 @@ import (
 	"tieline/internal/identity"
 	"tieline/internal/monitor"
 	"tieline/internal/replica"
+	"tieline/internal/rpc"
 )
-
-// quiet is how long a caller may be silent before it is pinged, and then has to reply.
-const quiet = 10 * time.Second
 
 type service interface {
 	Handler() http.Handler
@@ -65,12 +62,7 @@ func Serve(ctx context.Context, node *config.Node, method coordinator.Method, lo
 
 // serveAPI runs the service, and takes its calls, until the context ends or the listener fails.
 func serveAPI(ctx context.Context, listener net.Listener, node *config.Node, r *replica.Replica, s service, log *slog.Logger) error {
-	server := &http.Server{
-		Handler:           trustService{node, r}.before(s.Handler()),
-		ReadHeaderTimeout: quiet,
-		HTTP2:             &http.HTTP2Config{SendPingTimeout: quiet, PingTimeout: quiet},
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-	}
+	server := rpc.NewServer(node.Credentials.Self, trustService{node, r}.before(s.Handler()), log)
 	ctx, stop := context.WithCancel(ctx)
 	served := make(chan error, 1)
 	go func() {

@@ -4,17 +4,15 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
-
-	"golang.org/x/net/netutil"
 
 	"tieline/internal/config"
+	"tieline/internal/connlimit"
 	"tieline/internal/identity"
 	"tieline/internal/monitor"
 )
 
-// mostProbes bounds the files and memory that callers without a certificate can take.
-const mostProbes = 32
+// These bound the files, and the reads of the store, that callers without a certificate can take.
+const mostProbes, probesPerSecond = 32, 200
 
 // serveMonitor serves probes and metrics until it is closed.
 func serveMonitor(node *config.Node, subject monitor.Subject) (io.Closer, error) {
@@ -22,11 +20,12 @@ func serveMonitor(node *config.Node, subject monitor.Subject) (io.Closer, error)
 	if err != nil {
 		return nil, fmt.Errorf("monitor.listen: %w", err)
 	}
-	server := &http.Server{
-		Handler:     monitor.Handler(withCredentials{subject, node.Credentials}, node.Monitor.Token),
-		ReadTimeout: quiet, WriteTimeout: quiet, IdleTimeout: quiet, MaxHeaderBytes: 16 << 10,
-	}
-	go server.Serve(netutil.LimitListener(listener, mostProbes)) // The replica's work goes on even if this fails.
+	listener = connlimit.Listen(listener, connlimit.Port{
+		Name: "monitor", Waiting: connlimit.Share(32, 1024), Handshaking: mostProbes, HandshakesPerSecond: probesPerSecond,
+		Handshake: connlimit.Anonymous(nil, connlimit.Class{Connections: mostProbes, BytesPerSecond: 1 << 20}),
+	})
+	server := newAnonymousServer(monitor.Handler(withCredentials{subject, node.Credentials}, node.Monitor.Token), probesPerSecond)
+	go server.Serve(listener) // The replica's work goes on even if this fails.
 	return server, nil
 }
 

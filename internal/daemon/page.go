@@ -7,15 +7,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"time"
-
-	"golang.org/x/net/netutil"
 
 	"tieline/internal/config"
+	"tieline/internal/connlimit"
 )
 
-// mostBrowserConnections keeps strangers from using up the files that the replica needs.
-const mostBrowserConnections = 2000
+// pageRequestsPerSecond is room for 2,000 open pages, which ask twice a second.
+const pageRequestsPerSecond = 4000
 
 // servePage serves the control room until it is closed.
 func servePage(node *config.Node, page http.Handler, log *slog.Logger) (io.Closer, error) {
@@ -27,17 +25,17 @@ func servePage(node *config.Node, page http.Handler, log *slog.Logger) (io.Close
 	if err != nil {
 		return nil, fmt.Errorf("page.listen: %w", err)
 	}
-	listener = netutil.LimitListener(listener, mostBrowserConnections)
-	server := &http.Server{
-		Handler: page, TLSConfig: secure, ReadTimeout: quiet, WriteTimeout: time.Minute, IdleTimeout: quiet,
-		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-	}
-	// The replica's work goes on even if these fail.
 	if node.Page.Plain() {
-		go server.Serve(listener)
-	} else {
-		go server.ServeTLS(listener, "", "")
+		secure = nil
 	}
+	browsers := connlimit.Class{Connections: connlimit.Share(8, 2000), BytesPerSecond: 4 << 20}
+	listener = connlimit.Listen(listener, connlimit.Port{
+		Name: "page", Waiting: connlimit.Share(16, 1024), Handshaking: connlimit.Share(32, 512), HandshakesPerSecond: 500,
+		Handshake: connlimit.Anonymous(secure, browsers),
+	})
+	server := newAnonymousServer(page, pageRequestsPerSecond)
+	server.ErrorLog = slog.NewLogLogger(log.Handler(), slog.LevelDebug)
+	go server.Serve(listener) // The replica's work goes on even if this fails.
 	return server, nil
 }
 
@@ -51,6 +49,7 @@ func pageTLS(node *config.Node) (*tls.Config, error) {
 	_, err := certificate()
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS13,
+		NextProtos:     []string{"h2", "http/1.1"},
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate() },
 	}, err
 }

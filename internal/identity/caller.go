@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"net"
 	"net/http"
 )
 
@@ -24,6 +25,13 @@ func Middleware(next http.Handler) http.Handler {
 		ctx := context.WithValue(NewContext(r.Context(), id), chainKey{}, r.TLS.PeerCertificates)
 		next.ServeHTTP(w, r.WithContext(ctx))
 	})
+}
+
+// OfConnection returns the caller on a connection that Listener or PeerListener has accepted.
+func OfConnection(conn net.Conn) Identity {
+	state := conn.(*tls.Conn).ConnectionState()
+	id, _ := caller(&state) // The handshake has checked it.
+	return id
 }
 
 func caller(state *tls.ConnectionState) (Identity, bool) {

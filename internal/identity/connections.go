@@ -81,33 +81,6 @@ func (c *Credentials) CloseExpired(now time.Time) {
 	c.closeWhere(func(other *shown) bool { return now.After(other.chain[0].NotAfter) })
 }
 
-type listener struct {
-	net.Listener
-	owner     *Credentials
-	admit     func(Identity) bool
-	protocols []string
-}
-
-// Listener admits any identity of a trusted party. What each may then do is for the handlers to
-// decide: see Middleware.
-func (c *Credentials) Listener(plain net.Listener) net.Listener {
-	return listener{plain, c, func(Identity) bool { return true }, []string{"h2", "http/1.1"}}
-}
-
-// PeerListener admits only the replicas of this replica's own group.
-func (c *Credentials) PeerListener(plain net.Listener) net.Listener {
-	return listener{plain, c, c.Self.SameGroup, nil}
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	plain, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	accepted := &conn{plain, l.owner}
-	return tls.Server(accepted, accepted.config(x509.ExtKeyUsageClientAuth, l.admit, l.protocols)), nil
-}
-
 // Dialer makes a connection, as for http.Transport.
 type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
 

@@ -77,6 +77,9 @@ func (id Identity) String() string {
 // Is reports whether the identity has one of the roles.
 func (id Identity) Is(roles ...Role) bool { return id.Role.in(roles...) }
 
+// IsNode reports whether the holder is a replica or a worker, and not a person.
+func (id Identity) IsNode() bool { return id.Is(Coordinator, Gateway, Worker) }
+
 // SameGroup reports whether both are replicas of one group.
 func (id Identity) SameGroup(other Identity) bool {
 	return id.Is(Coordinator, Gateway) && id.Role == other.Role && id.Area == other.Area

@@ -42,6 +42,10 @@ type Trust struct {
 	signed, signature []byte
 }
 
+// A chain is kept with its connection, and stored with a login. Ours are under 1 kB, and have a
+// second certificate during a rotation.
+const mostChainLinks, mostChainBytes = 3, 8 << 10
+
 // ErrNotSigned means that a trust file is not this party's.
 var ErrNotSigned = errors.New("it is not signed by this party's authority")
 
@@ -135,6 +139,9 @@ func (t *Trust) Verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (Ident
 	if len(chain) == 0 {
 		return Identity{}, errors.New("no certificate")
 	}
+	if err := checkSize(chain); err != nil {
+		return Identity{}, err
+	}
 	leaf := chain[0]
 	if len(leaf.URIs) != 1 {
 		return Identity{}, fmt.Errorf("the certificate has %d URIs, not one", len(leaf.URIs))
@@ -158,4 +165,15 @@ func (t *Trust) Verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (Ident
 		return Identity{}, fmt.Errorf("this certificate of %s has been revoked", id)
 	}
 	return id, nil
+}
+
+func checkSize(chain []*x509.Certificate) error {
+	size := 0
+	for _, link := range chain {
+		size += len(link.Raw)
+	}
+	if len(chain) > mostChainLinks || size > mostChainBytes {
+		return fmt.Errorf("the chain has %d certificates in %d bytes, and may have %d in %d", len(chain), size, mostChainLinks, mostChainBytes)
+	}
+	return nil
 }

@@ -51,6 +51,7 @@ func (r *Replica) servePeers() error {
 	r.peerServer = &http.Server{
 		Handler:           mux,
 		ReadHeaderTimeout: peerPatience,
+		MaxHeaderBytes:    8 << 10,
 		IdleTimeout:       5 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(r.log.Handler(), slog.LevelDebug),
 	}

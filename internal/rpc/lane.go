@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,11 +17,18 @@ import (
 	"tieline/internal/identity"
 )
 
-// What one certificate may ask of one procedure at one replica.
+// What one of the party's own people may ask of one procedure at one replica.
 const (
 	callsAtOnce    = 4
 	callsPerSecond = 500
 	callsOpen      = 1024
+)
+
+// The same for a worker. It has one call of each kind open, or two while it abandons the first.
+const (
+	workerCallsAtOnce    = 16
+	workerCallsPerSecond = 2000
+	workerCallsOpen      = 64
 )
 
 // ErrBusy means that a call was not begun because too many of its kind were ahead of it.
@@ -65,30 +73,55 @@ type turn struct {
 
 type turnKey struct{}
 
-// throttle gives each person's calls of each procedure a lane, so that a busy reader delays only
-// itself, and takes a bounded share of memory and processor. A call waits there before any of it is
-// read. The service's own nodes go straight through, and so do submissions, which have lanes by kind.
+// throttle gives each of the party's own people and workers a lane for each procedure, so that a
+// busy reader delays only itself, and takes a bounded share of memory and processor. Partners have
+// been through limitPartners. The group's own replicas go straight through, and so do submissions,
+// which have lanes by kind.
 func throttle(next http.Handler) http.Handler {
 	var lanes sync.Map
-	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller, arrived := identity.FromContext(r.Context()), time.Now()
-		if caller.Is(identity.Coordinator, identity.Gateway, identity.Worker) || r.URL.Path == api.CoordinatorServiceSubmitRunProcedure {
+		isReplica := caller.Is(identity.Coordinator, identity.Gateway)
+		if partnerOf(r.Context()) != nil || isReplica || r.URL.Path == api.CoordinatorServiceSubmitRunProcedure {
 			next.ServeHTTP(w, r)
 			return
 		}
-		lane, _ := lanes.LoadOrStore(fmt.Sprint(caller, r.URL.Path), NewLane(callsAtOnce, callsPerSecond, callsOpen))
-		waiting, cancel := context.WithTimeout(r.Context(), patience)
-		defer cancel()
-		err := lane.(*Lane).Serve(waiting, func(stepAside func()) {
-			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), turnKey{}, turn{arrived, stepAside})))
-		})
-		if err != nil {
-			err = withCode(err)
-			observe(r.URL.Path, err, time.Since(arrived))
-			_ = errorWriter.Write(w, r, err) // The caller has gone if this fails.
+		lane, _ := lanes.LoadOrStore(fmt.Sprint(caller, r.URL.Path), laneFor(caller))
+		if err := serveInTurn(lane.(*Lane), 0, w, r, next); err != nil {
+			refuse(w, r, r.URL.Path, err, arrived)
 		}
 	})
+}
+
+func laneFor(caller identity.Identity) *Lane {
+	if caller.Is(identity.Worker) {
+		return NewLane(workerCallsAtOnce, workerCallsPerSecond, workerCallsOpen)
+	}
+	return NewLane(callsAtOnce, callsPerSecond, callsOpen)
+}
+
+// serveInTurn has a call wait in a lane, and then for its budget, before any of it is read. It
+// returns an error if the call was not begun.
+func serveInTurn(lane *Lane, work int, w http.ResponseWriter, r *http.Request, next http.Handler) error {
+	arrived := time.Now()
+	waiting, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	var overspent error
+	busy := lane.Serve(waiting, func(stepAside func()) {
+		if overspent = Charge(waiting, work); overspent == nil {
+			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), turnKey{}, turn{arrived, stepAside})))
+		}
+	})
+	return cmp.Or(busy, overspent)
+}
+
+var errorWriter = connect.NewErrorWriter()
+
+// refuse answers a call that was not begun, and counts it under a label.
+func refuse(w http.ResponseWriter, r *http.Request, label string, err error, arrived time.Time) {
+	err = withCode(err)
+	observe(label, err, time.Since(arrived))
+	_ = errorWriter.Write(w, r, err) // The caller has gone if this fails.
 }
 
 // answerBy is when a call must be answered. Its time in a lane counts, and its wait for news does not.

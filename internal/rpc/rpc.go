@@ -38,7 +38,6 @@ type Policy map[string][]identity.Role
 // Guard lets a call through only if the policy admits the caller, before any of it is read. A
 // gateway gives its area, to which the caller must then belong; the coordinator gives "".
 func (p Policy) Guard(area string, next http.Handler) http.Handler {
-	errorWriter := connect.NewErrorWriter()
 	next = throttle(next)
 	return identity.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := identity.FromContext(r.Context())

@@ -26,9 +26,6 @@ import (
 	"tieline/internal/rpc"
 )
 
-// streamsPerArea leaves room for gateway leaders that have been replaced and do not know it yet.
-const streamsPerArea = 4
-
 var errTermOver = connect.NewError(connect.CodeUnavailable, errors.New("this replica no longer leads"))
 
 // border serves the gateways, and connects their streams to the machine of each term.
@@ -58,7 +55,6 @@ type session struct {
 
 type stream struct {
 	outbox rpc.Outbox[pb.Instruction]
-	end    context.CancelFunc
 }
 
 // lead serves one term.
@@ -114,10 +110,6 @@ func (s *session) send(area string, instruction *pb.Instruction) {
 }
 
 func (s *session) add(area string, added *stream) {
-	if streams := s.streams[area]; len(streams) >= streamsPerArea {
-		streams[0].end()
-		s.remove(area, streams[0])
-	}
 	s.streams[area] = append(s.streams[area], added)
 	s.machine.Attend(area)
 }
@@ -171,7 +163,7 @@ func (b *border) Attend(ctx context.Context, wire *connect.BidiStream[pb.Report,
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	defer context.AfterFunc(s.ctx, end)()
-	attending := &stream{outbox: rpc.NewOutbox[pb.Instruction](), end: end}
+	attending := &stream{outbox: rpc.NewOutbox[pb.Instruction]()}
 	s.loop.Do(func() { s.add(area, attending) })
 	defer s.loop.Do(func() { s.remove(area, attending) })
 	go func() {
@@ -195,5 +187,11 @@ func (b *border) Inquire(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decision
 	if len(inquiry.Runs) > publish.MaxRunsPerInquiry {
 		return nil, input.Errorf("runs: at most %d", publish.MaxRunsPerInquiry)
 	}
-	return b.ledger.Decisions(ctx, identity.FromContext(ctx).Area, inquiry)
+	if err := rpc.Charge(ctx, len(inquiry.Runs)); err != nil {
+		return nil, err
+	}
+	decisions, err := b.ledger.Decisions(ctx, identity.FromContext(ctx).Area, inquiry)
+	// These have been read already, so the caller must not escape the charge by hanging up.
+	_ = rpc.Charge(context.WithoutCancel(ctx), len(decisions.GetVersions()))
+	return decisions, err
 }

@@ -28,7 +28,7 @@ import (
 
 const (
 	maxRequestBytes = 16 << 20
-	// maxInquiryBytes is far lower because an area may have any number of inquiries under way.
+	// maxInquiryBytes is far lower because an area may have many inquiries under way.
 	maxInquiryBytes = 64 << 10
 	runsListed      = 100
 	maxRunsListed   = 1000
@@ -174,7 +174,11 @@ func (s *Service) GetRun(ctx context.Context, request *pb.GetRunRequest) (*pb.Ge
 }
 
 func (s *Service) ListRuns(ctx context.Context, request *pb.ListRunsRequest) (*pb.ListRunsResponse, error) {
-	runs, err := s.desk.Ledger.Runs(ctx, int(min(cmp.Or(request.Limit, runsListed), maxRunsListed)))
+	limit := int(min(cmp.Or(request.Limit, runsListed), maxRunsListed))
+	if err := rpc.Charge(ctx, limit); err != nil {
+		return nil, err
+	}
+	runs, err := s.desk.Ledger.Runs(ctx, limit)
 	controlroom.Redact(identity.FromContext(ctx).Area, runs...)
 	return &pb.ListRunsResponse{Runs: runs}, err
 }
