@@ -154,22 +154,30 @@ func handshakes(_ *cluster, r replica) func(context.Context, int) error {
 }
 
 func onConnection(ctx context.Context, address string, use func(net.Conn)) error {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := dial(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
-	_ = conn.(*net.TCPConn).SetLinger(0) // or this machine would run out of ports
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	use(conn)
 	return nil
 }
 
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(*source)}}
+	conn, err := dialer.DialContext(ctx, network, address)
+	if err == nil {
+		_ = conn.(*net.TCPConn).SetLinger(0) // or this machine would run out of ports
+	}
+	return conn, err
+}
+
 // newClient calls one replica, whatever the URL, and pads each call's headers.
 func newClient(certificate tls.Certificate, r replica, paddingBytes int) *http.Client {
 	return &http.Client{Transport: padder{r.Listen.API, strings.Repeat("x", paddingBytes), &http.Transport{
-		TLSClientConfig:   &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{certificate}},
-		ForceAttemptHTTP2: true, IdleConnTimeout: time.Second,
+		TLSClientConfig: &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{certificate}},
+		DialContext:     dial, ForceAttemptHTTP2: true, IdleConnTimeout: time.Second,
 	}}}
 }
 

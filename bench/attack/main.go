@@ -22,6 +22,7 @@ var (
 	repeats     = flag.Int("repeats", 3, "runs alone before each attack, and as many under it")
 	lead        = flag.Duration("lead", 5*time.Second, "how long an attack lasts before the first run")
 	deadline    = flag.Duration("deadline", time.Minute, "of each run")
+	source      = flag.String("source", "127.0.0.1", "the attacker's own loopback address. The honest parties have 127.0.0.1")
 	honestCores = flag.String("honest-cores", "", "run `tieline run` on these, as for taskset -c")
 )
 
@@ -36,7 +37,7 @@ func main() {
 		log.Fatal(err)
 	}
 	timeRuns(1) // so that all the timed runs start warm
-	fmt.Println("attack: median (worst) s alone, under it, ratio; failed runs; tries; epochs; most MB, files, store MB of a replica, before>during")
+	fmt.Println("attack: median (worst) s alone, under it, ratio, ratio as reported; failed runs; tries; epochs; most MB, files, store MB of a replica, before>during")
 	for name := range strings.SplitSeq(*only, ",") {
 		attack, known := attacks[name]
 		if !known {
@@ -57,36 +58,42 @@ func measure(c *cluster, name string, attack attack) {
 	under := timeRuns(*repeats)
 	stop()
 	during := <-peak
-	fmt.Printf("%s: %v, %v, x%.2f; %d; %d; +%d; %d>%d, %d>%d, %d>%d\n",
-		name, alone, under, under.median()/alone.median(), alone.failed+under.failed, <-tries, c.epoch()-epoch,
+	fmt.Printf("%s: %v, %v, x%.2f, x%.2f; %d; %d; +%d; %d>%d, %d>%d, %d>%d\n",
+		name, alone, under, median(under.stopwatch)/median(alone.stopwatch), median(under.reported)/median(alone.reported),
+		alone.failed+under.failed, <-tries, c.epoch()-epoch,
 		before.residentMB, during.residentMB, before.files, during.files, before.storeMB, during.storeMB)
 }
 
 // patience is how long a command may take beyond its run's deadline.
 const patience = 15 * time.Second
 
-// timings are by a stopwatch, so they include the command's own connections to the coordinator.
+// timings are in seconds. The stopwatch includes the command's start, and its new connections to
+// the coordinator. What a run reports begins at its submission.
 type timings struct {
-	seconds []float64 // sorted
-	failed  int
+	stopwatch, reported []float64
+	failed              int
 }
 
-func (t timings) median() float64 { return t.seconds[len(t.seconds)/2] }
+func median(seconds []float64) float64 { return slices.Sorted(slices.Values(seconds))[len(seconds)/2] }
 
 func (t timings) String() string {
-	return fmt.Sprintf("%.2f (%.2f)", t.median(), slices.Max(t.seconds))
+	return fmt.Sprintf("%.2f (%.2f)", median(t.stopwatch), slices.Max(t.stopwatch))
 }
 
 func timeRuns(count int) (t timings) {
 	for range count {
 		began := time.Now()
-		var report struct{ Outcome string }
-		if tieline(&report, "run", "--deadline", fmt.Sprint(deadline.Seconds(), "s")); report.Outcome != "committed" {
-			t.failed++
+		var report struct {
+			Outcome string
+			Seconds float64
 		}
-		t.seconds = append(t.seconds, time.Since(began).Seconds())
+		tieline(&report, "run", "--deadline", fmt.Sprint(deadline.Seconds(), "s"))
+		took := time.Since(began).Seconds()
+		if report.Outcome != "committed" {
+			t.failed, report.Seconds = t.failed+1, took
+		}
+		t.stopwatch, t.reported = append(t.stopwatch, took), append(t.reported, report.Seconds)
 	}
-	slices.Sort(t.seconds)
 	return t
 }
 
