@@ -107,7 +107,7 @@ func (c *cluster) usage() (most usage) {
 		_, resident, _ := strings.Cut(string(status), "VmRSS:")
 		_, _ = fmt.Sscan(resident, &residentKB) // A replica that has died has none.
 		files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", r.PID))
-		_ = filepath.Walk(r.DataDir, func(_ string, file fs.FileInfo, err error) error {
+		_ = filepath.Walk(r.DataDir+"/", func(_ string, file fs.FileInfo, err error) error {
 			if err == nil {
 				storeBytes += file.Size()
 			}

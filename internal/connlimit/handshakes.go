@@ -3,6 +3,8 @@ package connlimit
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 )
 
@@ -13,6 +15,9 @@ func ServeTLS(conn net.Conn, config *tls.Config, takeTurn func() error) (*tls.Co
 	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, takeTurn() }
 	secure := tls.Server(conn, config)
 	err := secure.Handshake()
+	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
+		_, _ = io.WriteString(conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis is an HTTP request to an HTTPS server.\n")
+	}
 	if err != nil {
 		_ = secure.Close()
 	}

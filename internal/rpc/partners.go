@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -11,7 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/identity"
 	"tieline/internal/input"
 )
@@ -35,7 +36,7 @@ const (
 const (
 	connectionCallsAtOnce = 8
 	connectionCallsOpen   = 64
-	connectionStreamsOpen = 4 // of which one is served
+	connectionStreamsOpen = 4 // of each kind, of which one is served
 )
 
 var errCompressed = input.Errorf("a request to another party must not be compressed")
@@ -50,7 +51,9 @@ type budget struct {
 // partnerConnection is in the context of each call that a partner makes.
 type partnerConnection struct {
 	*budget
-	calls, streams *Lane
+	calls *Lane
+	// streams has a lane for each procedure that is a stream.
+	streams map[string]*Lane
 }
 
 type partnerKey struct{}
@@ -78,11 +81,14 @@ func markPartners(self identity.Identity) func(context.Context, net.Conn) contex
 }
 
 func (b *budget) newConnection() *partnerConnection {
-	return &partnerConnection{
-		budget:  b,
-		calls:   NewLane(connectionCallsAtOnce, callsPerSecond, connectionCallsOpen),
-		streams: NewLane(1, callsPerSecond, connectionStreamsOpen),
+	c := &partnerConnection{b, NewLane(connectionCallsAtOnce, callsPerSecond, connectionCallsOpen), map[string]*Lane{}}
+	border := pb.File_tieline_v1_border_proto.Services().ByName("BorderService")
+	for i := range border.Methods().Len() {
+		if method := border.Methods().Get(i); method.IsStreamingClient() {
+			c.streams[fmt.Sprintf("/%s/%s", border.FullName(), method.Name())] = NewLane(1, callsPerSecond, connectionStreamsOpen)
+		}
 	}
+	return c
 }
 
 func newBudget(caller identity.Identity) *budget {
@@ -122,9 +128,9 @@ func (p *partnerConnection) serve(w http.ResponseWriter, r *http.Request, next h
 	if isCompressed(r) {
 		return errCompressed
 	}
-	if r.URL.Path == api.BorderServiceAttendProcedure {
+	if lane := p.streams[r.URL.Path]; lane != nil {
 		r.Body = pacedBody{r.Body, r.Context(), p.reads}
-		return serveInTurn(p.streams, p.callWork, w, r, next)
+		return serveInTurn(lane, p.callWork, w, r, next)
 	}
 	r.Body = http.MaxBytesReader(w, r.Body, mostCallBytes)
 	// An answer that is never read would otherwise stay in memory. This fails only on a closed connection.
