@@ -32,7 +32,7 @@ type listed struct {
 }
 
 type replica struct {
-	listed
+	listed `json:"-"`
 	// These are from its node.json.
 	Listen        struct{ API, Peer string }
 	Page, Monitor struct{ Listen string }
@@ -107,7 +107,7 @@ func (c *cluster) usage() (most usage) {
 		_, resident, _ := strings.Cut(string(status), "VmRSS:")
 		_, _ = fmt.Sscan(resident, &residentKB) // A replica that has died has none.
 		files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", r.PID))
-		_ = filepath.Walk(r.DataDir+"/", func(_ string, file fs.FileInfo, err error) error {
+		_ = filepath.Walk(r.DataDir, func(_ string, file fs.FileInfo, err error) error {
 			if err == nil {
 				storeBytes += file.Size()
 			}
