@@ -3,6 +3,7 @@ package daemon_test
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/identity"
 	"tieline/internal/identity/identitytest"
+	"tieline/internal/release"
 	"tieline/internal/replica"
 	"tieline/internal/replica/replicatest"
 	"tieline/internal/sim/toy"
@@ -98,9 +100,16 @@ func dial[Client any](
 	area, g := members[0].Area, &group[Client]{}
 	credentials := c.authorities.Credentials(identity.Identity{Area: area, Role: role, Name: "test"})
 	for _, member := range members {
-		g.clients = append(g.clients, newClient(credentials.HTTPClient(area), "https://"+member.Self().API, connect.WithGRPC()))
+		g.clients = append(g.clients, newClient(stamping{credentials.HTTPClient(area)}, "https://"+member.Self().API, connect.WithGRPC()))
 	}
 	return g
+}
+
+// stamping names this build's protocol in each call.
+type stamping struct{ *http.Client }
+
+func (s stamping) Do(request *http.Request) (*http.Response, error) {
+	return s.Client.Do(release.Stamped(request, request.URL.Host))
 }
 
 // call goes round the replicas until one gives an answer that is final.

@@ -29,7 +29,7 @@ func (t trustService) before(next http.Handler) http.Handler {
 		roles = []identity.Role{identity.Dispatcher, identity.Reader}
 	}
 	_, exchange := api.NewTrustServiceHandler(t, rpc.Options(maxTrustRequestBytes))
-	exchange = rpc.Policy{api.TrustServiceExchangeTrustProcedure: roles}.Guard(t.node.Area, exchange)
+	exchange = rpc.Policy{api.TrustServiceExchangeTrustProcedure: roles}.Guard(t.node.Area, nil, exchange)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == api.TrustServiceExchangeTrustProcedure {
 			exchange.ServeHTTP(w, r)

@@ -42,6 +42,14 @@ type Identity struct {
 	Name string
 }
 
+// Title names the holder in a message for people.
+func (id Identity) Title() string {
+	if id.Area == "" {
+		return fmt.Sprintf("the coordination service's %s %s", id.Role, id.Name)
+	}
+	return fmt.Sprintf("%s's %s %s", id.Area, id.Role, id.Name)
+}
+
 // Parse reads an identity from a certificate's URI.
 func Parse(uri string) (Identity, error) {
 	path, ours := strings.CutPrefix(uri, scheme)

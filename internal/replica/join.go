@@ -1,11 +1,15 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
+	"tieline/internal/release"
 	"tieline/internal/replica/disk"
 	"tieline/internal/replica/rejoin"
 )
@@ -51,7 +55,7 @@ func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*et
 	evidence.Previous, evidence.Latest = evidence.Latest, survey
 	plan, err := rejoin.Decide(*evidence)
 	if err != nil {
-		return nil, r.wait(err, "failed_calls", fmt.Sprint(failedCalls))
+		return nil, r.wait(cmp.Or(mismatchAmong(failedCalls), err), "failed_calls", fmt.Sprint(failedCalls))
 	}
 	image, err := r.obtain(ctx, plan, own)
 	if err != nil {
@@ -61,6 +65,21 @@ func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*et
 	r.log.Info("joining the group", "state_from", plan.Source,
 		"had_entry", own.Log.Last().Index, "has_entry", image.Log.Last().Index, "override", evidence.Override)
 	return r.installAndStart(image)
+}
+
+// mismatchAmong says who must upgrade, if members gave no report because they have another protocol.
+func mismatchAmong(failedCalls []error) error {
+	var mismatches []string
+	for _, err := range failedCalls {
+		if errors.Is(err, release.ErrTurnedAway) {
+			mismatches = append(mismatches, err.Error())
+		}
+	}
+	if len(mismatches) == 0 {
+		return nil
+	}
+	slices.Sort(mismatches) // So that the same reason is logged only once.
+	return errors.New(strings.Join(mismatches, "; "))
 }
 
 func (r *Replica) inspectDisk() error {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tieline/internal/config"
+	"tieline/internal/release"
 	"tieline/internal/replica/disk"
 	"tieline/internal/replica/rejoin"
 )
@@ -90,6 +91,9 @@ func (p peers) post(ctx context.Context, member, path string) (io.ReadCloser, er
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		reason, _ := io.ReadAll(response.Body)
+		if err := release.Recognise(string(bytes.TrimSpace(reason)), p.group.Self, member); err != nil {
+			return nil, err
+		}
 		return nil, fmt.Errorf("%s answered: %s", member, bytes.TrimSpace(reason))
 	}
 	return response.Body, nil

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 
+	"tieline/internal/identity"
 	"tieline/internal/release"
 	"tieline/internal/replica/disk"
 	"tieline/internal/replica/rejoin"
@@ -49,7 +50,7 @@ func (r *Replica) servePeers() error {
 	mux.Handle("POST "+clockPath, fallible(r.serveClock))
 	mux.Handle("/", fallible(r.serveRaft))
 	r.peerServer = &http.Server{
-		Handler:           mux,
+		Handler:           r.ofOurProtocol(mux),
 		ReadHeaderTimeout: peerPatience,
 		MaxHeaderBytes:    8 << 10,
 		IdleTimeout:       5 * time.Minute,
@@ -59,13 +60,20 @@ func (r *Replica) servePeers() error {
 	return nil
 }
 
+// ofOurProtocol turns away a member whose build cannot work with this one.
+func (r *Replica) ofOurProtocol(next http.Handler) http.Handler {
+	return identity.Middleware(fallible(func(w http.ResponseWriter, request *http.Request) error {
+		err := release.Check(request, identity.FromContext(request.Context()).Name, r.node.Name)
+		if err == nil {
+			next.ServeHTTP(w, request)
+		}
+		return err
+	}))
+}
+
 func fallible(serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) {
-		err := release.Check(request)
-		if err == nil {
-			err = serve(w, request)
-		}
-		if err != nil {
+		if err := serve(w, request); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	}

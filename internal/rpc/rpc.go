@@ -36,8 +36,9 @@ func Wait(request any) time.Duration {
 type Policy map[string][]identity.Role
 
 // Guard lets a call through only if the policy admits the caller, before any of it is read. A
-// gateway gives its area, to which the caller must then belong; the coordinator gives "".
-func (p Policy) Guard(area string, next http.Handler) http.Handler {
+// gateway gives its area, to which the caller must then belong; the coordinator gives "". Callers
+// of another protocol are turned away too, and noted in mismatches unless that is nil.
+func (p Policy) Guard(area string, mismatches *Mismatches, next http.Handler) http.Handler {
 	next = throttle(next)
 	return identity.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := identity.FromContext(r.Context())
@@ -46,8 +47,9 @@ func (p Policy) Guard(area string, next http.Handler) http.Handler {
 			_ = errorWriter.Write(w, r, denied) // The caller has gone if this fails.
 			return
 		}
-		if err := release.Check(r); err != nil {
-			_ = errorWriter.Write(w, r, connect.NewError(connect.CodeFailedPrecondition, err))
+		if err := release.Check(r, caller.Title(), groupTitle(area)); err != nil {
+			mismatches.note(caller, err)
+			_ = errorWriter.Write(w, r, mismatchError(caller, r, err))
 			return
 		}
 		next.ServeHTTP(w, r)

@@ -1,6 +1,7 @@
 """The client finds a replica that answers, and gives up honestly when there is none."""
 
 import socket
+import subprocess
 from collections.abc import Iterator
 from contextlib import closing
 from datetime import timedelta
@@ -8,8 +9,10 @@ from pathlib import Path
 
 import grpc
 import pytest
-from tieline.client import BadRequestError, Coordinator, Endpoint, UnavailableError
+from tieline.client import BadRequestError, Coordinator, Endpoint, MismatchError, UnavailableError
 from tieline.client import coordinator as coordinator_module
+from tieline.client.protocol import PROTOCOL
+from tieline.cluster.processes import program
 from tieline.v1 import coordinator_pb2 as pb
 
 from tests.client.servers import Servers
@@ -23,11 +26,11 @@ class Group:
         self.addresses: dict[str, str] = {}
         self.received: list[tuple[str, pb.SubmitRunRequest]] = []
 
-    def add(self, name: str, error: grpc.StatusCode | None = None) -> None:
+    def add(self, name: str, error: grpc.StatusCode | None = None, text: str = "") -> None:
         def submit(request: pb.SubmitRunRequest, call: grpc.ServicerContext) -> bytes:
             self.received.append((name, request))
             if error:
-                call.abort(error, f"so says {name}")
+                call.abort(error, text or f"so says {name}")
             return pb.SubmitRunResponse(run=pb.Run(id=name, request=request)).SerializeToString()
 
         methods: dict[str, grpc.RpcMethodHandler[pb.SubmitRunRequest, bytes]] = {
@@ -110,3 +113,20 @@ def test_a_client_whose_clock_is_ahead_follows_a_run_to_its_end(
         patch.setattr(client, "call", call)
         patch.setattr("time.monotonic", lambda: now_s)
         assert client.follow(run) == committed
+
+
+def test_a_replica_of_another_protocol_is_passed_over(group: Group) -> None:
+    refusal = (
+        "protocol 3 cannot work with release 0.1.0 (protocol 1): upgrade one protocol at a time"
+    )
+    group.add("old", grpc.StatusCode.FAILED_PRECONDITION, refusal)
+    with group.client() as client, pytest.raises(MismatchError, match=r"old: .* must be upgraded"):
+        client.submit(timedelta(minutes=1))
+    group.add("new")
+    with group.client() as client:
+        assert client.submit(timedelta(minutes=1)).id == "new"
+
+
+def test_the_daemon_has_the_clients_protocol() -> None:
+    version = subprocess.check_output([program("tielined"), "--version"], text=True)
+    assert f"(protocol {PROTOCOL})" in version

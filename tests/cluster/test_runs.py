@@ -8,6 +8,7 @@ from datetime import timedelta
 
 import pytest
 from tieline.client import Coordinator, Gateway
+from tieline.client.protocol import HEADER, PROTOCOL
 from tieline.cluster import Cluster
 from tieline.study import load_study
 from tieline.study.documents import Source
@@ -167,6 +168,7 @@ def test_curl_reads_the_schedule_only_with_a_certificate(rig: Rig) -> None:
     curl = [
         *("curl", "--silent", "--fail", "--noproxy", "*", "--cacert", f"{keys}/ca.pem"),
         *("--header", "Content-Type: application/json", "--data", "{}"),
+        *("--header", f"{HEADER}: {PROTOCOL}"),
         f"https://{address}/tieline.v1.CoordinatorService/GetSchedule",
     ]
     assert subprocess.run(curl, capture_output=True).returncode != 0

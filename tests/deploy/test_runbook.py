@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from tieline.area.audit import audit
 from tieline.client import Access, BadRequestError, Coordinator, Gateway, UnavailableError
+from tieline.client.protocol import PROTOCOL
 from tieline.client.trust import Trust
 from tieline.generate import Settings, generate
 from tieline.study import Result, load_study
@@ -194,7 +195,7 @@ def test_a_tie_and_then_an_area_are_added(service: Service) -> None:
 
 
 def test_a_rolling_upgrade_to_the_next_protocol(service: Service, tmp_path: Path) -> None:
-    future, flags = tmp_path / "tielined", "-X tieline/internal/release.protocol=2"
+    future, flags = tmp_path / "tielined", f"-X tieline/internal/release.protocol={PROTOCOL + 1}"
     build = ["go", "build", "-buildvcs=false", "-ldflags", flags, "-o", future, "./cmd/tielined"]
     environment = os.environ | {"CGO_ENABLED": "0"}
     subprocess.run(list(map(str, build)), check=True, env=environment, timeout=DEADLINE_S)
@@ -203,7 +204,9 @@ def test_a_rolling_upgrade_to_the_next_protocol(service: Service, tmp_path: Path
             for name in who.replicas:
                 who.party("status")
                 who.restart_as_systemd_would(name, future)
-            assert all("protocol 2" in r["release"] for r in who.party("status")["replicas"])
+            assert all(
+                f"protocol {PROTOCOL + 1}" in r["release"] for r in who.party("status")["replicas"]
+            )
 
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")

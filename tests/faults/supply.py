@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 import grpc
+from tieline.client.protocol import stamped
 from tieline.study import load_study, scenario_names
 from tieline.v1 import (
     acceptance_pb2,
@@ -22,7 +23,7 @@ def channel(cluster: Path, area: str | None) -> grpc.Channel:
     holder = "operator" if area else "dispatcher"
     files = ("ca.pem", f"{holder}.key", f"{holder}.pem")
     credentials = grpc.ssl_channel_credentials(*((folder / name).read_bytes() for name in files))
-    return grpc.secure_channel(address, credentials)
+    return stamped(grpc.secure_channel(address, credentials))
 
 
 def main(folder: Path) -> None:

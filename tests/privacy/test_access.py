@@ -11,6 +11,7 @@ from pathlib import Path
 import psutil
 import pytest
 import tieline.v1
+from tieline.client.protocol import HEADER, PROTOCOL
 from tieline.cluster import Cluster, Node, processes
 from tieline.party.party import Party
 
@@ -156,7 +157,8 @@ def status(address: str | None, certificate: Path | None, path: str) -> int | No
     ) as call:
         call.connect()  # In TLS 1.3 the client's certificate is judged after this.
         try:
-            call.request("POST", path, b"{}", {"Content-Type": "application/json"})
+            headers = {"Content-Type": "application/json", HEADER: str(PROTOCOL)}
+            call.request("POST", path, b"{}", headers)
             return call.getresponse().status
         except (ssl.SSLError, ConnectionError):
             return None

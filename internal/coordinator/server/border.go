@@ -30,12 +30,13 @@ var errTermOver = connect.NewError(connect.CodeUnavailable, errors.New("this rep
 
 // border serves the gateways, and connects their streams to the machine of each term.
 type border struct {
-	node    *config.Node
-	replica *replica.Replica
-	ledger  publish.Ledger
-	method  coordinator.Method
-	limits  coordinator.Limits
-	log     *slog.Logger
+	node       *config.Node
+	replica    *replica.Replica
+	ledger     publish.Ledger
+	method     coordinator.Method
+	limits     coordinator.Limits
+	log        *slog.Logger
+	mismatches rpc.Mismatches
 
 	mu      sync.Mutex
 	current *session

@@ -113,7 +113,7 @@ func (s *Service) Handler() http.Handler {
 	_, inquiries := api.NewBorderServiceHandler(s.border, rpc.Options(maxInquiryBytes))
 	mux.Handle(api.BorderServiceInquireProcedure, inquiries)
 	mux.Handle(s.room.API())
-	return policy.Guard("", mux)
+	return policy.Guard("", &s.border.mismatches, mux)
 }
 
 // Page serves browsers.

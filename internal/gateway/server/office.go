@@ -34,6 +34,7 @@ type office struct {
 	node        *config.Node
 	coordinator *coordinatorGroup
 	log         *slog.Logger
+	mismatches  rpc.Mismatches
 	current     atomic.Pointer[session]
 }
 

@@ -69,7 +69,7 @@ func (s *Service) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(api.NewGatewayServiceHandler(s, rpc.Options(maxRequestBytes)))
 	mux.Handle(api.NewWorkerServiceHandler(s.office, rpc.Options(maxRequestBytes)))
-	return policy.Guard(s.node.Area, mux)
+	return policy.Guard(s.node.Area, &s.office.mismatches, mux)
 }
 
 // Run leads whenever this replica is elected, until the context ends.

@@ -46,6 +46,9 @@ func init() {
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
+		if errors.As(err, &otherRelease{}) {
+			os.Exit(otherReleaseStatus)
+		}
 		os.Exit(1)
 	}
 	os.Exit(0)
@@ -72,6 +75,9 @@ func checkDatabase(path string) (applied rejoin.Position, err error) {
 	output, err := checker.Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {
 		cause, _, _ := bytes.Cut(exit.Stderr, []byte("\n"))
+		if exit.ExitCode() == otherReleaseStatus {
+			return applied, fmt.Errorf("%w: %s", ErrOtherRelease, cause)
+		}
 		return applied, fmt.Errorf("%w: its database is damaged: %s", ErrUnusable, cause)
 	}
 	if err != nil { // it was killed, or never started, which says nothing of the disk
@@ -87,6 +93,9 @@ func readDatabase(path string) (applied rejoin.Position, err error) {
 		return applied, err
 	}
 	err = db.View(func(tx *bolt.Tx) error {
+		if err := checkProtocol(tx); err != nil {
+			return err
+		}
 		if err := tx.ForEach(checkBucket); err != nil {
 			return err
 		}

@@ -9,7 +9,7 @@ from tieline.client.access import Access
 from tieline.client.control_room import ControlRoom
 from tieline.client.coordinator import Coordinator
 from tieline.client.endpoint import Credentials, Endpoint
-from tieline.client.errors import BadRequestError, TurnedAwayError, UnavailableError
+from tieline.client.errors import BadRequestError, MismatchError, TurnedAwayError, UnavailableError
 from tieline.client.gateway import Gateway
 
 __all__ = [
@@ -20,6 +20,7 @@ __all__ = [
     "Credentials",
     "Endpoint",
     "Gateway",
+    "MismatchError",
     "TurnedAwayError",
     "UnavailableError",
 ]

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from datetime import datetime, timedelta
 
 from tieline.client.endpoint import Endpoint
-from tieline.client.errors import TurnedAwayError, UnavailableError
+from tieline.client.errors import MismatchError, TurnedAwayError, UnavailableError
 from tieline.client.replicas import HEDGE_S, Replicas
 from tieline.v1 import coordinator_pb2 as pb
 from tieline.v1.coordinator_pb2_grpc import CoordinatorServiceStub
@@ -72,7 +72,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         patience_s = min(self._patience_s, deadline.total_seconds() + GRACE_S)
         try:
             run = self.call(lambda stub: stub.SubmitRun, request, patience_s).run
-        except TurnedAwayError:
+        except (TurnedAwayError, MismatchError):
             raise
         except UnavailableError as error:
             raise _unknown_outcome(request, error) from None

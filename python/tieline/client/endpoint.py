@@ -7,6 +7,7 @@ from pathlib import Path
 import grpc
 
 from tieline.client.errors import BadRequestError
+from tieline.client.protocol import stamped
 
 _CHANNEL_OPTIONS = (
     # gRPC would back off for up to two minutes, and so miss a replica's return.
@@ -56,7 +57,7 @@ class Endpoint:
         """A mutual-TLS channel to each replica. None connects until it is used."""
         tls = grpc.ssl_channel_credentials(*self.credentials.read())
         return {
-            replica: grpc.secure_channel(address, tls, self._options(replica))
+            replica: stamped(grpc.secure_channel(address, tls, self._options(replica)))
             for replica, address in self.addresses.items()
         }
 

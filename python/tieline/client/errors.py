@@ -11,3 +11,7 @@ class UnavailableError(Exception):
 
 class TurnedAwayError(UnavailableError):
     """The service has all the runs of this kind that it will take. Submit again later."""
+
+
+class MismatchError(UnavailableError):
+    """Every replica has a protocol that cannot work with ours. Nothing has changed."""

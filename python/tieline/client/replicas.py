@@ -18,7 +18,8 @@ from typing import Any, Generic, Self, TypeVar
 import grpc
 
 from tieline.client.endpoint import Endpoint
-from tieline.client.errors import BadRequestError, TurnedAwayError, UnavailableError
+from tieline.client.errors import BadRequestError, MismatchError, TurnedAwayError, UnavailableError
+from tieline.client.protocol import mismatch
 
 Stub = TypeVar("Stub")
 Request = TypeVar("Request")
@@ -112,6 +113,7 @@ class _Race:
         self._resting_until = dict.fromkeys(replicas, 0.0)
         self._hedge_at = 0.0
         self._excuses: dict[str, str] = {}
+        self._may_match = set(replicas)
 
     def due(self) -> str | None:
         """The replica to ask now, if there is one."""
@@ -137,12 +139,16 @@ class _Race:
         try:
             return replica, self._open.pop(replica).result()
         except grpc.RpcError as error:
-            if error.code() in _FINAL_CODES:
+            if mismatch(error):  # Another replica may have been upgraded already.
+                self._may_match.discard(replica)
+            elif error.code() in _FINAL_CODES:
                 raise BadRequestError(error.details()) from None
             # An attempt that is still open may be the very one that took the last place.
             if error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED and not self._open:
                 raise TurnedAwayError(error.details()) from None
             self._excuses[replica] = excuse(error)
+            if not self._may_match:
+                raise MismatchError(self.excuses()) from None
         # While another attempt is open it may well succeed, so there is less hurry.
         self._resting_until[replica] = time.monotonic() + (self._hedge_s if self._open else RETRY_S)
         self._hedge_at = 0.0
@@ -164,7 +170,7 @@ class _Race:
 
 
 def excuse(error: grpc.RpcError) -> str:
-    details = error.details() or error.code().name
+    details = mismatch(error) or error.details() or error.code().name
     if "CERTIFICATE_VERIFY_FAILED" in details or "Hostname Verification" in details:
         return "its certificate is not one that we trust"
     if "TSI_DATA_CORRUPTED" in details:  # which is what gRPC makes of a TLS alert

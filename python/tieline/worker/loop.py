@@ -6,7 +6,7 @@ import time
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from typing import Any, NoReturn
 
-from tieline.client import BadRequestError, UnavailableError
+from tieline.client import BadRequestError, MismatchError, UnavailableError
 from tieline.v1 import worker_pb2 as pb
 from tieline.v1.border_pb2 import Task
 from tieline.worker import monitor, renewal
@@ -52,6 +52,9 @@ class Worker:
         while True:
             try:
                 self.step()
+            except MismatchError as error:
+                log.error("cannot work with the gateway", extra={"error": error})
+                time.sleep(_PAUSE_AFTER_ERROR_S)
             except UnavailableError as error:
                 log.warning("no gateway leads", extra={"error": error})
             except (BadRequestError, CrashedError) as error:

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"tieline/internal/release"
+
 	"tieline/tests/faults/record"
 )
 
@@ -85,7 +87,7 @@ func (r *renewing) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	return transport.RoundTrip(request)
+	return transport.RoundTrip(release.Stamped(request, request.URL.Host))
 }
 
 func (r *renewing) current() (*http.Transport, error) {
