@@ -44,24 +44,30 @@ type group[Client any] struct {
 }
 
 func startCluster(t testing.TB, method coordinator.Method, replicas int, grid *pb.Grid) *cluster {
-	c := &cluster{
-		TB: t, authorities: identitytest.New(t, grid.Areas...),
-		gateways: map[string]*group[api.GatewayServiceClient]{}, stop: map[[2]string]func(){},
-	}
-	coordinators := replicatest.Coordinator(t, c.authorities, replicas)
-	c.serve(coordinators, method)
-	c.coordinator = dial(c, coordinators, identity.Dispatcher, api.NewCoordinatorServiceClient)
-	for _, area := range grid.Areas {
-		members := replicatest.Gateway(t, c.authorities, replicas, area, coordinators)
-		c.serve(members, method)
-		c.gateways[area] = dial(c, members, identity.Operator, api.NewGatewayServiceClient)
-		workers := dial(c, members, identity.Worker, api.NewWorkerServiceClient)
-		c.background(func(ctx context.Context) { work(ctx, workers) })
-	}
+	c := serveCluster(t, method, replicas, grid.Areas, func(replicatest.Member) {})
 	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.LoadGrid, &pb.LoadGridRequest{Grid: grid}))(t)
 	for _, gateway := range c.gateways {
 		must(call(t.Context(), gateway, api.GatewayServiceClient.LoadArea, &pb.LoadAreaRequest{Json: []byte(`{"base":1}`)}))(t)
 		must(call(t.Context(), gateway, api.GatewayServiceClient.AcceptTies, &pb.AcceptTiesRequest{Grids: map[string]*pb.Grid{"": grid}}))(t)
+	}
+	return c
+}
+
+// serveCluster loads nothing. It calls `prepare` for each replica before that starts.
+func serveCluster(t testing.TB, method coordinator.Method, replicas int, areas []string, prepare func(replicatest.Member)) *cluster {
+	c := &cluster{
+		TB: t, authorities: identitytest.New(t, areas...),
+		gateways: map[string]*group[api.GatewayServiceClient]{}, stop: map[[2]string]func(){},
+	}
+	coordinators := replicatest.Coordinator(t, c.authorities, replicas)
+	c.serve(coordinators, method, prepare)
+	c.coordinator = dial(c, coordinators, identity.Dispatcher, api.NewCoordinatorServiceClient)
+	for _, area := range areas {
+		members := replicatest.Gateway(t, c.authorities, replicas, area, coordinators)
+		c.serve(members, method, prepare)
+		c.gateways[area] = dial(c, members, identity.Operator, api.NewGatewayServiceClient)
+		workers := dial(c, members, identity.Worker, api.NewWorkerServiceClient)
+		c.background(func(ctx context.Context) { work(ctx, workers) })
 	}
 	return c
 }
@@ -79,8 +85,9 @@ func (c *cluster) background(run func(context.Context)) (stop func()) {
 	return stop
 }
 
-func (c *cluster) serve(members []replicatest.Member, method coordinator.Method) {
+func (c *cluster) serve(members []replicatest.Member, method coordinator.Method, prepare func(replicatest.Member)) {
 	for _, member := range members {
+		prepare(member)
 		key := [2]string{member.Area, member.Name}
 		clock := replica.WithClock(func() time.Time {
 			ahead, _ := c.clocksAhead.LoadOrStore(key, time.Duration(0))
