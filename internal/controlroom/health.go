@@ -28,6 +28,13 @@ func (s *Service) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.Ge
 			health.Epoch, health.Areas = view.Epoch, view.Areas
 		}
 	}
+	for _, area := range health.Areas {
+		if area.Name == identity.FromContext(ctx).Area {
+			hearGateways(area, views)
+		} else {
+			area.Gateways = nil
+		}
+	}
 	for i, member := range members {
 		replica := &pb.GetHealthResponse_Replica{Name: member.Name, State: pb.GetHealthResponse_Replica_STATE_UNREACHABLE}
 		if view := views[i]; len(view.GetReplicas()) == 1 {
@@ -39,6 +46,21 @@ func (s *Service) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.Ge
 		health.Replicas = append(health.Replicas, replica)
 	}
 	return health, nil
+}
+
+// hearGateways counts an area's replica as heard if any replica of the coordinator hears it.
+func hearGateways(area *pb.GetHealthResponse_Area, views []*pb.GetHealthResponse) {
+	heard := map[string]bool{}
+	for _, view := range views {
+		for _, seen := range view.GetAreas() {
+			for _, gateway := range seen.Gateways {
+				heard[gateway.Name] = heard[gateway.Name] || seen.Name == area.Name && gateway.Heard
+			}
+		}
+	}
+	for _, gateway := range area.Gateways {
+		gateway.Heard = heard[gateway.Name]
+	}
 }
 
 // pages lists where the replicas that answer serve the page, this one first.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/pool"
@@ -89,6 +90,12 @@ func (l *Leader) Inputs(request *pb.GetInputsRequest) (func(context.Context) (*p
 
 // Workers returns the names of the workers that have been heard from lately.
 func (l *Leader) Workers() []string { return l.pool.Workers() }
+
+// lacksWorkers reports that no worker is in touch, once they have had the time to find a new leader.
+func (l *Leader) lacksWorkers() bool {
+	const timeToFind = 1500 * time.Millisecond
+	return !l.began.IsZero() && l.Host.Now().Sub(l.began) > timeToFind && len(l.Workers()) == 0
+}
 
 // Census counts the runs, workers and jobs, for monitoring.
 func (l *Leader) Census() pool.Census { return l.pool.Census() }

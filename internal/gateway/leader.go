@@ -50,6 +50,8 @@ type Leader struct {
 	agenda             *pb.Instruction
 	runs               []*run
 	pool               pool.Pool
+	// began is the time of the first Tick.
+	began time.Time
 
 	// See Ahead. Only lower epochs have been heard since oldEpochSince, unless it is zero.
 	lostVersion, lostEpoch error
@@ -71,6 +73,9 @@ func NewLeader(ctx context.Context, term Term) (*Leader, error) {
 
 // Tick says that time has passed. It is also what retries an errand that failed.
 func (l *Leader) Tick() {
+	if l.began.IsZero() {
+		l.began = l.Host.Now()
+	}
 	l.raiseEpoch()
 	l.follow(l.agenda)
 	l.advanceAll()
@@ -133,7 +138,7 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 		l.doubt(instruction)
 		return
 	}
-	agenda, receipt := instruction.GetAgenda(), &pb.Receipt{Ahead: l.lostVersion != nil}
+	agenda, receipt := instruction.GetAgenda(), &pb.Receipt{Ahead: l.lostVersion != nil, NoWorker: l.lacksWorkers()}
 	if !proto.Equal(agenda, l.agenda.GetAgenda()) {
 		l.following.Hasten()
 	}

@@ -97,7 +97,7 @@ func (l *Link) Distance(now time.Time) Distance {
 	}
 	slices.Sort(took)
 	without := func(longest int) time.Duration { return took[max(0, len(took)-1-longest)] }
-	wait := l.wait(now)
+	wait := l.Wait(now)
 	d := Distance{
 		Usual: min(max(without(max(2, int(usualShare*float64(len(took))))), wait-grace), Unreachable),
 		Worst: max(without(1), wait-grace),
@@ -108,7 +108,8 @@ func (l *Link) Distance(now time.Time) Distance {
 	return d
 }
 
-func (l *Link) wait(now time.Time) time.Duration {
+// Wait is how long the link has owed an answer.
+func (l *Link) Wait(now time.Time) time.Duration {
 	if l.waitingSince.IsZero() {
 		return 0
 	}

@@ -48,8 +48,12 @@ func Status(ctx context.Context, r *replica.Replica, reconciled store.Store) (re
 		return replica.Claim{}, nil, err
 	}
 	claim, err := r.LatestClaim(ctx)
-	if err == nil && (presence == nil || presence.Epoch != claim.Epoch) {
+	if err == nil && (presence == nil || presence.Epoch != claim.Epoch || claim.Leader != r.LeaderName()) {
 		err = errors.New("the group is changing its leader")
+	}
+	// A leader that has become unfit leaves its last list behind, if no replica can take over.
+	if unfit := r.LeaderUnfit(); unfit != nil {
+		err = unfit
 	}
 	return claim, presence.GetNames(), err
 }

@@ -69,6 +69,29 @@ func (l *Links[Answer]) Answered(name string, answer Answer) (pause time.Duratio
 	return l.links.Pause(now, l.calm)
 }
 
+// Count returns how many nodes have been probed, and not forgotten.
+func (l *Links[Answer]) Count() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.links)
+}
+
+// Distances returns those of all the links, for nodes that come and go. It forgets those that have gone.
+func (l *Links[Answer]) Distances() (distances []placement.Distance) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	for name, link := range l.links {
+		if link.Wait(now) > placement.Unreachable {
+			delete(l.links, name)
+			delete(l.answers, name)
+		} else {
+			distances = append(distances, link.Distance(now))
+		}
+	}
+	return distances
+}
+
 // Result returns what is known of the link to a node. One that has never answered is cut.
 func (l *Links[Answer]) Result(name string) Result[Answer] {
 	l.mu.Lock()

@@ -9,12 +9,19 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"tieline/internal/placement"
 	"tieline/internal/probe"
 )
 
 // peerProbePause is how often a member asks each of the others for its position.
 const peerProbePause = 250 * time.Millisecond
+
+var handovers = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "tieline_handovers_total", Help: "Times that this replica handed over, because it was unfit or another was better placed.",
+})
 
 // candidacy is what decides whether this replica should lead its group.
 type candidacy struct {
@@ -61,7 +68,7 @@ func (r *Replica) Position() (own placement.Position) {
 		own.Unfit = err.Error()
 	}
 	var others []placement.Distance
-	for _, name := range r.peers.others() {
+	for _, name := range r.Others() {
 		others = append(others, r.Peer(name).Distance)
 	}
 	own.Majority = placement.ToMajority(others)
@@ -75,6 +82,9 @@ func (r *Replica) Position() (own placement.Position) {
 	return own
 }
 
+// Others returns the names of the group's other members.
+func (r *Replica) Others() []string { return r.peers.others() }
+
 // Peer returns how far another member is, and the position that it last gave.
 func (r *Replica) Peer(name string) probe.Result[placement.Position] {
 	return r.candidacy.peers.Result(name)
@@ -86,6 +96,19 @@ func (r *Replica) LeaderName() string {
 		return r.group.NameOf(e.server.Lead())
 	}
 	return ""
+}
+
+// LeaderUnfit returns an error if the member that holds raft's leadership says that it must not lead.
+func (r *Replica) LeaderUnfit() error {
+	leader := r.LeaderName()
+	why := r.Peer(leader).Answer.Unfit
+	if leader == r.node.Name {
+		why = r.Position().Unfit
+	}
+	if why == "" {
+		return nil
+	}
+	return fmt.Errorf("%s is unfit to lead, and no replica has taken over: %s", leader, why)
 }
 
 func (r *Replica) servePosition(w http.ResponseWriter, _ *http.Request) error {
@@ -138,6 +161,7 @@ func (r *Replica) handOver(ctx context.Context, e *etcd, successor string, own p
 		r.log.Warn("handing over failed", "successor", successor, "cause", err)
 		r.candidacy.succession.Failed(successor)
 	} else {
+		handovers.Inc()
 		r.candidacy.succession.HandedOver(time.Now(), own)
 	}
 }

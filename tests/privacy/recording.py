@@ -172,8 +172,12 @@ def _decode(request: Half, response: Half) -> Iterator[Message]:
         yield border.Inquiry.FromString(request.body)
         if (":status", "200") in response.headers:
             yield border.Decisions.FromString(response.body)
+    elif path == "/tieline.v1.BorderService/Locate":
+        yield border.LocateRequest.FromString(request.body)
+        if (":status", "200") in response.headers:
+            yield border.LeaderDistance.FromString(response.body)
     else:
-        assert path == "/tieline.v1.BorderService/Attend"
+        assert path in ("/tieline.v1.BorderService/Attend", "/tieline.v1.BorderService/Relay")
         for flags, payload in _envelopes(request.body):
             assert flags == 0
             yield border.Report.FromString(payload)

@@ -33,6 +33,8 @@ VIEWERS = READERS | {"area/north/operator", "area/south/operator"}
 # Who may make each call. The gateway that is tried is the north's.
 AT_COORDINATOR = {
     "BorderService/Attend": GATEWAYS,
+    "BorderService/Relay": GATEWAYS | {"coordination/coordinator"},
+    "BorderService/Locate": GATEWAYS,
     "BorderService/Inquire": GATEWAYS,
     "CoordinatorService/LoadGrid": DISPATCHERS,
     "CoordinatorService/LoadScenario": DISPATCHERS,
@@ -70,7 +72,7 @@ AT_GATEWAY = {
     )
 } | {
     f"WorkerService/{method}": {"area/north/worker"}
-    for method in ("TakeJob", "GetInputs", "KeepJob", "FinishJob")
+    for method in ("TakeJob", "GetInputs", "KeepJob", "FinishJob", "Probe")
 }
 AT_GATEWAY["TrustService/ExchangeTrust"] = {"area/north/operator", "area/north/worker"}
 # What a library might serve unasked, and other spellings of a private call.
@@ -93,6 +95,7 @@ PEER_PATHS = [
     "/tieline/transfer",
     "/tieline/override",
     "/tieline/trust",
+    "/tieline/position",
     "/raft",
     "/members",
 ]

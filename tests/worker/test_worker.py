@@ -71,6 +71,10 @@ class ScriptedGateway(WorkerServiceServicer):
         self.renewed.append(request.job)
         return pb.KeepJobResponse(wanted=request.job not in self.unwanted)
 
+    def Probe(self, request: pb.ProbeRequest, context: object) -> pb.ProbeResponse:
+        time.sleep(0.2)
+        return pb.ProbeResponse()
+
     def FinishJob(
         self, request: pb.FinishJobRequest, context: grpc.ServicerContext
     ) -> pb.FinishJobResponse:

@@ -9,25 +9,43 @@ const isDisputed = ({ state }) => state === "STATE_CLOCK_DISPUTED";
 /** With more areas than this, those that are well are only dots. */
 const MOST_NAMED = 15;
 
-/** The areas that are known not to be attending. */
-export function awayAreas() {
-  const areas = isStale(state.healthAt) ? [] : (state.health?.areas ?? []);
-  return areas.filter((area) => area.state && !isSound(area)).map((area) => area.name);
+const knownAreas = () => (isStale(state.healthAt) ? [] : (state.health?.areas ?? []));
+
+/** The areas that are known to be unable to answer. */
+export const awayAreas = () =>
+  knownAreas()
+    .filter((area) => area.state && !isSound(area))
+    .map((area) => area.name);
+
+/** Why these areas cannot answer, in words that are true of them all. */
+export function whyAway(names) {
+  const lacksWorker = (area) => area.state === "STATE_NO_WORKER";
+  const areas = knownAreas().filter((area) => names.includes(area.name));
+  if (areas.every(lacksWorker)) return "without a worker";
+  return areas.some(lacksWorker) ? "unable to answer" : "not attending";
 }
+
+/** An area's operator is told of its own replicas, and of no others. */
+const unheard = (area) =>
+  (area.gateways ?? []).filter(({ heard }) => !heard).map(({ name }) => name);
+const isWeak = (area) => Boolean(area.relayedBy) || unheard(area).length > 0;
 
 /** How grave things are, and why in a few words. */
 export function healthSummary() {
   if (!state.health || isStale(state.healthAt)) return { level: "unknown", text: "Health unknown" };
   const { epoch, replicas, areas = [] } = state.health;
   const down = replicas.filter((replica) => !isSound(replica)).map((replica) => replica.name);
-  const away = awayAreas();
+  const [away, silent] = [awayAreas(), areas.flatMap(unheard)];
+  const relayed = areas.filter((area) => area.relayedBy).map((area) => area.name);
   const disputed = replicas.filter(isDisputed).map((replica) => replica.name);
   const clocks = `The clock of ${few(disputed, 2)} is disputed`;
   if (!epoch && disputed.length) return { level: "bad", text: clocks };
   if (!epoch) return { level: "bad", text: "The coordinator has no leader" };
-  if (away.length) return { level: "bad", text: `${few(away, 1)} not attending` };
+  if (away.length) return { level: "bad", text: `${few(away, 1)} ${whyAway(away)}` };
   if (disputed.length) return { level: "weak", text: clocks };
   if (down.length) return { level: "weak", text: `${few(down, 2)} down` };
+  if (silent.length) return { level: "weak", text: `${few(silent, 2)} not heard from` };
+  if (relayed.length) return { level: "weak", text: `${few(relayed, 1)} reached through a relay` };
   return { level: "good", text: `Coordinator and ${count(areas.length, "area")} in touch` };
 }
 
@@ -42,7 +60,11 @@ export function health() {
     <div class="scroll">
       <ul class="replicas">${replicas.map((replica) => replicaView(replica, known))}</ul>
       ${replicas.filter((replica) => known && replica.trouble).map(replicaTroubleView)}
+      ${areas.filter((area) => area.gateways).map((area) => gatewaysView(area, known))}
       ${areas.filter((area) => away.includes(area.name)).map(troubleView)}
+      ${knownAreas()
+        .filter((area) => area.relayedBy)
+        .map(relayView)}
       <ul class=${terse ? "dots" : "areas"}>${areas.map((area) => areaView(area, known, terse))}</ul>
     </div>
   </section>`;
@@ -58,19 +80,32 @@ const replicaView = (replica, known) =>
 const replicaTroubleView = ({ name, trouble }) =>
   html`<p class="refused"><b>${name}</b>: ${trouble}</p>`;
 
+const gatewaysView = ({ name, gateways }, known) =>
+  html`<ul class="replicas" aria-label="Replicas of ${name}">${gateways.map((gateway) => gatewayView(gateway, known))}</ul>`;
+
+const gatewayView = ({ name, heard }, known) =>
+  html`<li class="light ${known ? (heard ? "good" : "weak") : "unknown"}"
+    >${name}<small>${known ? (heard ? "in touch" : "not heard from") : "unknown"}</small></li>`;
+
+const relayView = ({ name, relayedBy }) =>
+  html`<p class="weak"><b>${name}</b> reaches the leader through ${relayedBy}</p>`;
+
 function areaView(area, known, terse) {
-  const level = known && area.state ? (isSound(area) ? "good" : "bad") : "unknown";
+  const sound = isWeak(area) ? "weak" : "good";
+  const level = known && area.state ? (isSound(area) ? sound : "bad") : "unknown";
   const hint = level === "good" ? `${area.name}: led by ${area.replica}` : area.name;
   return html`<li class="light ${level}" title=${hint}>${terse ? nothing : area.name}</li>`;
 }
 
 const TROUBLES = {
   STATE_SILENT: "is connected but silent",
+  STATE_NO_WORKER: "has no worker, and can answer no task",
   STATE_AHEAD: "remembers more than the coordinator, which must be restored",
 };
 
 function troubleView({ name, state, lastHeard }) {
   const how = TROUBLES[state] ?? "is not connected";
-  const since = lastHeard ? `, last heard ${duration(now() - Date.parse(lastHeard))} ago` : "";
+  const quiet = lastHeard && state !== "STATE_NO_WORKER";
+  const since = quiet ? `, last heard ${duration(now() - Date.parse(lastHeard))} ago` : "";
   return html`<p class="refused"><b>${name}</b> ${how}${since}</p>`;
 }

@@ -2,7 +2,7 @@
 
 import { TOLERANCE_MW } from "./detail.js";
 import { axis, line } from "./elements.js";
-import { awayAreas } from "./health.js";
+import { awayAreas, whyAway } from "./health.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { now, state, update } from "./state.js";
 import {
@@ -87,7 +87,7 @@ function waitingFor({ progress }) {
   const others = names.filter((name) => !away.includes(name));
   return html`<p class="waiting" title=${names.join(", ")}>
     ${names.length ? html`<span class="muted">Waiting for</span>` : nothing}
-    ${away.length ? html`<b class="refused">${few(away, 3)} (not attending)</b>` : nothing}
+    ${away.length ? html`<b class="refused">${few(away, 3)} (${whyAway(away)})</b>` : nothing}
     ${few(others, 2)}
   </p>`;
 }

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/identity"
 )
 
 // longestSilence is eight unanswered agendas.
@@ -17,12 +19,20 @@ type contact struct {
 	at      time.Time
 	// ahead is what its last report said. An area that is ahead sends little but receipts.
 	ahead bool
+	// noWorker is what its last receipt said.
+	noWorker bool
+}
+
+func (s *session) hear(gateway identity.Identity, report *pb.Report) {
+	receipt := report.GetReceipt()
+	noWorker := receipt.GetNoWorker() || receipt == nil && s.contacts[gateway.Area].noWorker
+	s.contacts[gateway.Area] = contact{gateway.Name, time.Now(), receipt.GetAhead(), noWorker}
 }
 
 // attendance returns this replica's epoch if it leads, and what it can see of each area.
 func (b *border) attendance() (epoch uint64, areas []*pb.GetHealthResponse_Area) {
 	for _, name := range b.node.Credentials.Areas() {
-		areas = append(areas, &pb.GetHealthResponse_Area{Name: name})
+		areas = append(areas, &pb.GetHealthResponse_Area{Name: name, Gateways: b.gatewayReplicas.describe(name)})
 	}
 	b.ifLeading(func(s *session) {
 		epoch = s.epoch
@@ -38,14 +48,41 @@ func (s *session) describe(area *pb.GetHealthResponse_Area) {
 	if heard {
 		area.Replica, area.LastHeard = last.replica, timestamppb.New(last.at)
 	}
-	switch {
-	case len(s.streams[area.Name]) == 0:
-		area.State = pb.GetHealthResponse_Area_STATE_ABSENT
-	case time.Since(last.at) > longestSilence:
-		area.State = pb.GetHealthResponse_Area_STATE_SILENT
+	area.State, area.RelayedBy = s.state(area.Name), s.relayOf(area.Name)
+}
+
+func (s *session) state(area string) pb.GetHealthResponse_Area_State {
+	switch last := s.contacts[area]; {
+	case len(s.streams[area]) == 0:
+		return pb.GetHealthResponse_Area_STATE_ABSENT
+	case !s.hears(area):
+		return pb.GetHealthResponse_Area_STATE_SILENT
 	case last.ahead:
-		area.State = pb.GetHealthResponse_Area_STATE_AHEAD
-	default:
-		area.State = pb.GetHealthResponse_Area_STATE_ATTENDING
+		return pb.GetHealthResponse_Area_STATE_AHEAD
+	case last.noWorker:
+		return pb.GetHealthResponse_Area_STATE_NO_WORKER
 	}
+	return pb.GetHealthResponse_Area_STATE_ATTENDING
+}
+
+// hears goes by the area's replies. A stream stays open for many seconds after its link has been cut.
+func (s *session) hears(area string) bool {
+	return len(s.streams[area]) > 0 && time.Since(s.contacts[area].at) <= longestSilence
+}
+
+func (s *session) attendingAreas() (areas []string) {
+	for area := range s.streams {
+		if s.state(area) == pb.GetHealthResponse_Area_STATE_ATTENDING {
+			areas = append(areas, area)
+		}
+	}
+	return areas
+}
+
+// relayOf returns the follower that relays for an area, if any does.
+func (s *session) relayOf(area string) (relay string) {
+	for _, stream := range s.streams[area] {
+		relay = cmp.Or(stream.relay, relay)
+	}
+	return relay
 }

@@ -4,12 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -37,6 +36,9 @@ type border struct {
 	limits     coordinator.Limits
 	log        *slog.Logger
 	mismatches rpc.Mismatches
+	// peers has a client for each replica of the group, in the order of its members.
+	peers           []*http.Client
+	gatewayReplicas gatewayReplicas
 
 	mu      sync.Mutex
 	current *session
@@ -56,6 +58,8 @@ type session struct {
 
 type stream struct {
 	outbox rpc.Outbox[pb.Instruction]
+	// relay is the follower that it comes through, if any.
+	relay string
 }
 
 // lead serves one term.
@@ -82,7 +86,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	present := presence.Register{Host: s.loop, Store: term, Epoch: term.Epoch}
 	s.loop.Run(func() {
 		s.machine.Tick()
-		present.Update(slices.Collect(maps.Keys(s.streams)))
+		present.Update(s.attendingAreas())
 	})
 	return nil
 }
@@ -152,10 +156,21 @@ func (b *border) await(ctx context.Context) *session {
 // Attend holds a gateway's stream open until this replica leads, so that a failover costs no time
 // for dialling, and then serves it for that term.
 func (b *border) Attend(ctx context.Context, wire *connect.BidiStream[pb.Report, pb.Instruction]) error {
+	if err := requireBinary(wire); err != nil {
+		return err
+	}
+	return b.serve(ctx, identity.FromContext(ctx), "", wire)
+}
+
+func requireBinary(wire *connect.BidiStream[pb.Report, pb.Instruction]) error {
 	if strings.Contains(wire.RequestHeader().Get("Content-Type"), "json") { // which would bypass frugalCodec
 		return connect.NewError(connect.CodeUnimplemented, errors.New("reports must be in binary"))
 	}
-	caller := identity.FromContext(ctx)
+	return nil
+}
+
+// serve connects a gateway's stream, which may come through a relay, to the machine of one term.
+func (b *border) serve(ctx context.Context, caller identity.Identity, relay string, wire *connect.BidiStream[pb.Report, pb.Instruction]) error {
 	area := caller.Area
 	s := b.await(ctx)
 	if s == nil {
@@ -164,7 +179,7 @@ func (b *border) Attend(ctx context.Context, wire *connect.BidiStream[pb.Report,
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	defer context.AfterFunc(s.ctx, end)()
-	attending := &stream{outbox: rpc.NewOutbox[pb.Instruction]()}
+	attending := &stream{outbox: rpc.NewOutbox[pb.Instruction](), relay: relay}
 	s.loop.Do(func() { s.add(area, attending) })
 	defer s.loop.Do(func() { s.remove(area, attending) })
 	go func() {
@@ -175,7 +190,7 @@ func (b *border) Attend(ctx context.Context, wire *connect.BidiStream[pb.Report,
 				return
 			}
 			s.loop.Do(func() {
-				s.contacts[area] = contact{caller.Name, time.Now(), report.GetReceipt().GetAhead()}
+				s.hear(caller, report)
 				s.machine.Receive(area, report)
 			})
 		}

@@ -11,6 +11,7 @@ import (
 	"tieline/internal/coordinator"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/monitor"
+	"tieline/internal/presence"
 )
 
 const publishing, whatIf = "publishing", "what_if"
@@ -58,6 +59,7 @@ func (s *Service) Ready(ctx context.Context) error {
 
 // Gauges implements monitor.Subject.
 func (s *Service) Gauges(gauge monitor.Gauge) {
+	presence.Gauges(s.replica, gauge)
 	leads := false
 	s.border.ifLeading(func(current *session) {
 		leads = true
@@ -70,7 +72,10 @@ func (s *Service) Gauges(gauge monitor.Gauge) {
 
 func (s *session) gauges(gauge monitor.Gauge, areas []string) {
 	for _, area := range areas {
-		gauge("area_attending", "Whether the area's gateway is connected.", monitor.Flag(len(s.streams[area]) > 0), "area", area)
+		canAnswer := s.state(area) == pb.GetHealthResponse_Area_STATE_ATTENDING
+		gauge("area_attending", "Whether the area's gateway has replied in the last 2 s.", monitor.Flag(s.hears(area)), "area", area)
+		gauge("area_can_answer", "Whether the area attends, and has a worker for a task.", monitor.Flag(canAnswer), "area", area)
+		gauge("area_relayed", "Whether a follower relays for the area.", monitor.Flag(s.relayOf(area) != ""), "area", area)
 	}
 	leader, reconciled := s.machine.(*coordinator.Leader)
 	if !reconciled {

@@ -62,6 +62,8 @@ var (
 		api.ControlRoomServiceCreateLoginProcedure:    viewers,
 		api.ControlRoomServiceGetHealthProcedure:      append(viewers, identity.Coordinator),
 		api.BorderServiceAttendProcedure:              gateways,
+		api.BorderServiceRelayProcedure:               append(gateways, identity.Coordinator),
+		api.BorderServiceLocateProcedure:              gateways,
 		api.BorderServiceInquireProcedure:             gateways,
 	}
 )
@@ -89,6 +91,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 		publishingLane: newSubmissionLane(), whatIfLane: newSubmissionLane(),
 		border: &border{
 			node: node, replica: r, ledger: ledger, method: method, limits: limits, log: log,
+			peers: rpc.CoordinatorClients(node), gatewayReplicas: gatewayReplicas{credentials: node.Credentials},
 			began: make(chan struct{}),
 		},
 	}
@@ -112,6 +115,7 @@ func (s *Service) Handler() http.Handler {
 		connect.WithCodec(frugalCodec{}), connect.WithCompressMinBytes(1<<10)))
 	_, inquiries := api.NewBorderServiceHandler(s.border, rpc.Options(maxInquiryBytes))
 	mux.Handle(api.BorderServiceInquireProcedure, inquiries)
+	mux.Handle(api.BorderServiceLocateProcedure, inquiries)
 	mux.Handle(s.room.API())
 	return policy.Guard("", &s.border.mismatches, mux)
 }
@@ -208,5 +212,8 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 		return nil, err
 	}
 	claim, names, err := presence.Status(ctx, s.replica, s.desk.Ledger.Store)
-	return &pb.GetStatusResponse{Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, AttendingAreas: names}, err
+	return &pb.GetStatusResponse{
+		Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, AttendingAreas: names,
+		Links: presence.Links(s.replica),
+	}, err
 }

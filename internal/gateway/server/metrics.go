@@ -5,6 +5,7 @@ import (
 
 	"tieline/internal/gateway"
 	"tieline/internal/monitor"
+	"tieline/internal/presence"
 )
 
 // Ready implements monitor.Subject.
@@ -15,10 +16,11 @@ func (s *Service) Ready(ctx context.Context) error {
 
 // Gauges implements monitor.Subject.
 func (s *Service) Gauges(gauge monitor.Gauge) {
+	presence.Gauges(s.replica, gauge)
 	current := s.office.current.Load()
 	err := current.do(func(l *gateway.Leader) error {
 		c := l.Census()
-		gauge("coordinator_heard", "Whether a stream to the coordinator's leader is open.", monitor.Flag(current.uplink.heard()))
+		gauge("coordinator_heard", "Whether the coordinator's leader has been heard in the last 2 s.", monitor.Flag(current.uplink.heard()))
 		gauge("area_runs", "Open runs that this area has joined.", float64(c.Runs))
 		gauge("unseated_runs", "Runs that wait for a worker to have room for them.", float64(c.UnseatedRuns))
 		gauge("waiting_jobs", "Solver calls that no worker has taken.", float64(c.WaitingJobs))

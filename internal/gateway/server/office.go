@@ -16,6 +16,7 @@ import (
 	"tieline/internal/machine"
 	"tieline/internal/pool"
 	"tieline/internal/presence"
+	"tieline/internal/probe"
 	"tieline/internal/publish"
 	"tieline/internal/replica"
 	"tieline/internal/rpc"
@@ -33,6 +34,7 @@ var (
 type office struct {
 	node        *config.Node
 	coordinator *coordinatorGroup
+	workerLinks *probe.Links[struct{}]
 	log         *slog.Logger
 	mismatches  rpc.Mismatches
 	current     atomic.Pointer[session]

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync"
 
 	"tieline/internal/archive"
 	"tieline/internal/config"
@@ -13,7 +14,9 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/identity"
+	"tieline/internal/placement"
 	"tieline/internal/presence"
+	"tieline/internal/probe"
 	"tieline/internal/publish"
 	"tieline/internal/replica"
 	"tieline/internal/rpc"
@@ -41,6 +44,7 @@ var (
 		api.WorkerServiceTakeJobProcedure:        workers,
 		api.WorkerServiceGetInputsProcedure:      workers,
 		api.WorkerServiceKeepJobProcedure:        workers,
+		api.WorkerServiceProbeProcedure:          workers,
 		api.WorkerServiceFinishJobProcedure:      workers,
 	}
 )
@@ -57,11 +61,16 @@ type Service struct {
 // NewService returns a service that does nothing until its Handler is served and it is Run.
 func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Service {
 	coordinator := dialCoordinator(node, log)
-	return &Service{
+	s := &Service{
 		node: node, replica: r,
 		area:   publish.Area{Store: archive.Behind(store.Reconciled(r), node), Inquire: coordinator.inquire},
-		office: &office{node: node, coordinator: coordinator, log: log},
+		office: &office{node: node, coordinator: coordinator, workerLinks: probe.NewLinks[struct{}](probePause), log: log},
 	}
+	r.LocateBy(func(own *placement.Position) {
+		own.Coordinator = placement.ToCoordinator(coordinator.routes())
+		own.Workers = placement.ToWorkers(s.office.workerLinks.Distances())
+	})
+	return s
 }
 
 // Handler serves the area's operator and workers, over gRPC and plain JSON.
@@ -73,7 +82,12 @@ func (s *Service) Handler() http.Handler {
 }
 
 // Run leads whenever this replica is elected, until the context ends.
-func (s *Service) Run(ctx context.Context) { s.replica.Lead(ctx, s.office.lead) }
+func (s *Service) Run(ctx context.Context) {
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	probing.Go(func() { s.office.coordinator.probe(ctx, s.replica.Ready) })
+	s.replica.Lead(ctx, s.office.lead)
+}
 
 func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {
 	return gateway.LoadArea(ctx, s.area.Store, s.node.Area, request)
@@ -106,5 +120,8 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 		return nil, err
 	}
 	claim, names, err := presence.Status(ctx, s.replica, s.area.Store)
-	return &pb.GetStatusResponse{Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, Workers: names}, err
+	return &pb.GetStatusResponse{
+		Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, Workers: names,
+		Links: presence.Links(s.replica),
+	}, err
 }

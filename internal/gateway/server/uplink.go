@@ -14,23 +14,29 @@ import (
 	"tieline/internal/config"
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/machine"
+	"tieline/internal/placement"
+	"tieline/internal/probe"
 	"tieline/internal/rpc"
 )
 
 const (
 	redialPause         = 100 * time.Millisecond
 	maxInstructionBytes = 64 << 20
+	// longestSilence is eight missed agendas.
+	longestSilence = 2 * time.Second
 )
 
-// coordinatorGroup is the coordinator's replicas as a gateway sees them. This file has the only
+// coordinatorGroup is the coordinator's replicas as a gateway sees them. Its methods make the only
 // calls that leave the area, and the gateway is their client: no error of its own can cross.
 type coordinatorGroup struct {
 	replicas []api.BorderServiceClient
+	links    *probe.Links[*pb.LeaderDistance]
 	log      *slog.Logger
 }
 
 func dialCoordinator(node *config.Node, log *slog.Logger) *coordinatorGroup {
-	group := &coordinatorGroup{log: log}
+	group := &coordinatorGroup{links: probe.NewLinks[*pb.LeaderDistance](probePause), log: log}
 	for _, client := range rpc.CoordinatorClients(node) {
 		group.replicas = append(group.replicas,
 			api.NewBorderServiceClient(client, rpc.CoordinatorURL, connect.WithReadMaxBytes(maxInstructionBytes)))
@@ -65,15 +71,17 @@ func (g *coordinatorGroup) inquire(ctx context.Context, inquiry *pb.Inquiry) (*p
 	return nil, fmt.Errorf("no replica of the coordinator answers: %v", errors.Join(errs...))
 }
 
-// uplink is one leader's streams, one to each replica of the coordinator.
+// uplink is one leader's streams, one to each replica of the coordinator, and at times a last one that
+// is relayed.
 type uplink struct {
 	*coordinatorGroup
 	// outboxes has one for each stream on which an instruction has come, which only a leader's do.
-	outboxes []atomic.Pointer[rpc.Outbox[pb.Report]]
+	outboxes  []atomic.Pointer[rpc.Outbox[pb.Report]]
+	lastHeard atomic.Pointer[time.Time]
 }
 
 func (g *coordinatorGroup) newUplink() *uplink {
-	return &uplink{g, make([]atomic.Pointer[rpc.Outbox[pb.Report]], len(g.replicas))}
+	return &uplink{coordinatorGroup: g, outboxes: make([]atomic.Pointer[rpc.Outbox[pb.Report]], len(g.replicas)+1)}
 }
 
 // send reaches every replica that believes it leads. Each ignores the reports for other epochs.
@@ -85,37 +93,61 @@ func (u *uplink) send(report *pb.Report) {
 	}
 }
 
-// heard reports whether a replica that believes it leads is connected.
+// heard reports whether a replica that believes it leads has spoken lately. A stream stays open for
+// many seconds after its link has been cut.
 func (u *uplink) heard() bool {
-	for i := range u.outboxes {
-		if u.outboxes[i].Load() != nil {
-			return true
-		}
-	}
-	return false
+	last := u.lastHeard.Load()
+	return last != nil && time.Since(*last) < longestSilence
 }
+
+// opener begins a stream: it is a client's Attend or Relay.
+type opener func(context.Context) (*connect.BidiStreamForClientSimple[pb.Report, pb.Instruction], error)
 
 // attend keeps the streams open until the context ends. It returns a function that waits for that.
 func (u *uplink) attend(ctx context.Context, receive func(*pb.Instruction)) (wait func()) {
 	var streams sync.WaitGroup
-	for i := range u.replicas {
-		streams.Go(func() {
-			for lastCode := connect.Code(0); ctx.Err() == nil; time.Sleep(redialPause) {
-				err := u.stream(ctx, i, receive)
-				if heard := u.outboxes[i].Swap(nil) != nil; heard || connect.CodeOf(err) != lastCode {
-					u.log.Info("no stream to a replica of the coordinator", "replica", i, "error", err)
-				}
-				lastCode = connect.CodeOf(err)
-			}
-		})
+	for i, replica := range u.replicas {
+		streams.Go(func() { u.keepOpen(ctx, i, replica.Attend, receive) })
 	}
+	streams.Go(func() { u.keepRouted(ctx, receive) })
 	return streams.Wait
 }
 
-func (u *uplink) stream(ctx context.Context, i int, receive func(*pb.Instruction)) error {
+// keepRouted keeps a relayed stream open whenever package placement calls for one.
+func (u *uplink) keepRouted(ctx context.Context, receive func(*pb.Instruction)) {
+	var routing placement.Routing
+	for ; ctx.Err() == nil; time.Sleep(machine.TickInterval) {
+		relay, wanted := routing.Relay(time.Now(), u.routes())
+		if !wanted {
+			continue
+		}
+		u.log.Warn("the coordinator's leader is cut off or slow, so a follower relays", "replica", relay)
+		relaying, stop := context.WithCancel(ctx)
+		var stream sync.WaitGroup
+		stream.Go(func() { u.keepOpen(relaying, len(u.replicas), u.replicas[relay].Relay, receive) })
+		for next := relay; wanted && next == relay && ctx.Err() == nil; next, wanted = routing.Relay(time.Now(), u.routes()) {
+			time.Sleep(machine.TickInterval)
+		}
+		stop()
+		stream.Wait()
+	}
+}
+
+// keepOpen dials the stream of one outbox again whenever it ends.
+func (u *uplink) keepOpen(ctx context.Context, i int, open opener, receive func(*pb.Instruction)) {
+	for lastCode := connect.Code(0); ctx.Err() == nil; time.Sleep(redialPause) {
+		err := u.stream(ctx, i, open, receive)
+		if heard := u.outboxes[i].Swap(nil) != nil; heard || connect.CodeOf(err) != lastCode {
+			u.log.Info("no stream to a replica of the coordinator", "replica", i, "error", err)
+		}
+		lastCode = connect.CodeOf(err)
+	}
+}
+
+func (u *uplink) stream(ctx context.Context, i int, open opener, receive func(*pb.Instruction)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	wire, err := u.replicas[i].Attend(ctx)
+	wire, err := open(ctx)
 	if err != nil {
 		return err
 	}
@@ -132,6 +164,7 @@ func (u *uplink) stream(ctx context.Context, i int, receive func(*pb.Instruction
 			return err
 		}
 		u.outboxes[i].Store(&outbox)
+		u.lastHeard.Store(new(time.Now()))
 		receive(instruction)
 	}
 }

@@ -1,6 +1,8 @@
 """How every node is, as far as the asker can see."""
 
+from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from tieline.client import Access, ControlRoom, Endpoint, Gateway, UnavailableError
@@ -10,6 +12,9 @@ from tieline.v1.control_room_pb2 import GetHealthResponse
 from tieline.v1.coordinator_pb2 import GetStatusResponse
 
 _PATIENCE_S = 5.0
+# A round trip that is worth an operator's attention.
+_SLOW_MS = 200
+_LINK_ENDS = {"coordinator": "the coordinator", "workers": "its workers"}
 
 _Replica, _Area = GetHealthResponse.Replica, GetHealthResponse.Area
 _REPLICA_STATES = {
@@ -22,19 +27,51 @@ _AREA_STATES = {
     _Area.STATE_SILENT: "silent",
     _Area.STATE_ABSENT: "absent",
     _Area.STATE_AHEAD: "ahead",
+    _Area.STATE_NO_WORKER: "no worker",
 }
 
 
 @dataclass
 class Health:
-    """A row for each node, and all that would hold up a run."""
+    """A row for each node, all that would hold up a run, and the faults that would not."""
 
     nodes: list[dict[str, object]] = field(default_factory=list)
     obstacles: list[str] = field(default_factory=list)
+    warnings: list[str] = field(default_factory=list)
 
     def add(self, name: str, role: str, area: str | None, state: str, **more: object) -> None:
         row = {"name": name, "role": role, "area": area, "pid": None, "address": None}
         self.nodes.append({**row, **more, "state": state})
+
+    def warn_of_links(self, replicas: Collection[GetStatusResponse], *, coordinator: bool) -> None:
+        """Leaves out the links whose other end is known to be down."""
+        up = {replica.node for replica in replicas} | ({"coordinator"} if coordinator else set())
+        for replica in replicas:
+            for link in replica.links:
+                if link.to not in up and not (link.to == "workers" and replica.workers):
+                    continue
+                end = _LINK_ENDS.get(link.to, link.to)
+                if link.cut:
+                    self.warnings.append(f"{replica.node} is cut off from {end}")
+                elif link.round_trip_ms >= _SLOW_MS:
+                    took = f"{link.round_trip_ms:.0f} ms"
+                    self.warnings.append(f"{replica.node} has round trips of {took} to {end}")
+
+    def warn_of_relays(self, seen: GetHealthResponse) -> None:
+        self.warnings += [
+            f"{area.name} reaches the coordinator's leader through {area.relayed_by}"
+            for area in seen.areas
+            if area.relayed_by
+        ]
+
+    def verdict(self) -> str:
+        if self.obstacles:
+            return "\n".join(self.warnings + self.obstacles)
+        if self.warnings or any(node["state"] not in ("leader", "ready") for node in self.nodes):
+            return "\n".join(
+                [*self.warnings, "The cluster can take a run, despite the faults above."]
+            )
+        return "The cluster can take a run."
 
 
 def of_local(cluster: Cluster) -> Health:
@@ -44,19 +81,26 @@ def of_local(cluster: Cluster) -> Health:
         state = seen.trouble(node) or ("leader" if seen.leads(node) else "ready")
         pid = seen.pids.get(node.name)
         health.add(node.name, node.role, node.area, state, pid=pid, address=node.api)
+    coordinator = seen.group(None)
+    health.warn_of_links(seen.statuses.values(), coordinator=coordinator is not None)
+    if coordinator and coordinator.leader in seen.statuses:
+        leader = cluster.endpoint().only(coordinator.leader)
+        with suppress(UnavailableError), ControlRoom(leader, _PATIENCE_S) as room:
+            health.warn_of_relays(room.health())
     return health
 
 
 def from_afar(access: Access) -> Health:
     """Our own area in full. Of another, the coordinator sees only the replica that leads."""
-    health = Health()
+    health, seen = Health(), GetHealthResponse()
     try:
         with ControlRoom(access.endpoint(), _PATIENCE_S) as room:
-            _add_coordinators_view(health, room.health(), access)
+            seen = room.health()
+        _add_coordinators_view(health, seen, access)
     except UnavailableError as error:
         health.obstacles.append(f"the coordinator cannot be reached: {error}")
     for area in access.areas:
-        _add_own_area(health, area, access.endpoint(area))
+        _add_own_area(health, area, access.endpoint(area), coordinator=bool(seen.epoch))
     return health
 
 
@@ -72,11 +116,14 @@ def _add_coordinators_view(health: Health, seen: GetHealthResponse, access: Acce
         state = _AREA_STATES.get(area.state, "unknown")
         if area.name not in access.areas:
             health.add(area.replica or area.name, "gateway", area.name, state)
-        if area.state != _Area.STATE_ATTENDING:
+        if area.state == _Area.STATE_NO_WORKER:
+            health.obstacles.append(f"{area.name} has no worker")
+        elif area.state != _Area.STATE_ATTENDING:
             health.obstacles.append(f"{area.name} is {state} at the coordinator")
+    health.warn_of_relays(seen)
 
 
-def _add_own_area(health: Health, area: str, endpoint: Endpoint) -> None:
+def _add_own_area(health: Health, area: str, endpoint: Endpoint, *, coordinator: bool) -> None:
     def ask(name: str) -> GetStatusResponse | str:
         try:
             with Gateway(endpoint.only(name), _PATIENCE_S) as replica:
@@ -86,12 +133,14 @@ def _add_own_area(health: Health, area: str, endpoint: Endpoint) -> None:
 
     with ThreadPoolExecutor() as pool:
         replies = dict(zip(endpoint.addresses, pool.map(ask, endpoint.addresses), strict=True))
-    ready = (reply for reply in replies.values() if not isinstance(reply, str))
+    ready = [reply for reply in replies.values() if not isinstance(reply, str)]
+    health.warn_of_links(ready, coordinator=coordinator)
     group = max(ready, key=lambda status: status.epoch, default=GetStatusResponse())
     for name, reply in replies.items():
         state = reply if isinstance(reply, str) else "leader" if name == group.leader else "ready"
         health.add(name, "gateway", area, state, address=endpoint.addresses[name])
     for worker in group.workers:
         health.add(worker, "worker", area, "ready")
-    if not group.workers:
-        health.obstacles.append(f"{area} has no {'worker' if group.node else 'ready replica'}")
+    lack = f"{area} has no {'worker' if group.node else 'ready replica'}"
+    if not group.workers and lack not in health.obstacles:
+        health.obstacles.append(lack)

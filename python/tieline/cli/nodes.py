@@ -1,6 +1,7 @@
 """`up`, `status`, `load`, `down` and `worker`."""
 
 import json
+from dataclasses import asdict
 from pathlib import Path
 from typing import Annotated
 
@@ -52,13 +53,13 @@ def status(folder: options.Dir, as_json: options.Json = False) -> None:
     else:
         seen = health.from_afar(Access.open(folder))
     if as_json:
-        print(json.dumps({"nodes": seen.nodes, "obstacles": seen.obstacles}))
+        print(json.dumps(asdict(seen)))
     else:
         from tieline.cli import screen
 
         shown = ("name", "pid", "address", "state")
         screen.show_table(seen.nodes, [key for key in shown if any(n[key] for n in seen.nodes)])
-        print("\n".join(seen.obstacles) or "The cluster can take a run.")
+        print(seen.verdict())
     raise Exit(Status.UNAVAILABLE if seen.obstacles else Status.DONE)
 
 

@@ -76,6 +76,10 @@ class Replicas(Generic[Stub]):
         self._endpoint, self._keys, self.channels = endpoint, keys, endpoint.channels()
         self._stubs = {name: self._stub(channel) for name, channel in self.channels.items()}
 
+    def stubs(self) -> list[Stub]:
+        """One for each replica, for a call that must reach that very one."""
+        return list(self._stubs.values())
+
     def call(
         self,
         method: Callable[[Stub], grpc.UnaryUnaryMultiCallable[Request, Response]],

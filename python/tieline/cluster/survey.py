@@ -65,10 +65,10 @@ class Survey:
         coordinator = self.group(None)
         for area in self.cluster.areas:
             if gateway := self.group(area):
-                if coordinator and area not in coordinator.attending_areas:
-                    yield Obstacle(area, f"{area} has not reached the coordinator")
                 if not gateway.workers:
                     yield Obstacle(area, f"{area} has no worker")
+                elif coordinator and area not in coordinator.attending_areas:
+                    yield Obstacle(area, f"{area} is not attending the coordinator")
 
 
 def survey(cluster: Cluster, running: Mapping[str, psutil.Process]) -> Survey:

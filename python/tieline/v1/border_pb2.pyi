@@ -703,10 +703,13 @@ class Receipt(_message.Message):
 
     ORDERS_IN_HAND_FIELD_NUMBER: _builtins.int
     AHEAD_FIELD_NUMBER: _builtins.int
+    NO_WORKER_FIELD_NUMBER: _builtins.int
     ahead: _builtins.bool
     """The area has seen a later epoch than the agenda's, or has a version that the ledger lacks. It
     learnt both from a coordinator, so this says nothing of its own.
     """
+    no_worker: _builtins.bool
+    """The area has no worker in touch, and so can answer no task. It never says how many it has."""
     @_builtins.property
     def orders_in_hand(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     def __init__(
@@ -714,14 +717,58 @@ class Receipt(_message.Message):
         *,
         orders_in_hand: _abc.Iterable[_builtins.int] | None = ...,
         ahead: _builtins.bool = ...,
+        no_worker: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "orders_in_hand", b"orders_in_hand"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Receipt: _TypeAlias = Receipt  # noqa: Y015
+
+@_typing.final
+class LocateRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___LocateRequest: _TypeAlias = LocateRequest  # noqa: Y015
+
+@_typing.final
+class LeaderDistance(_message.Message):
+    """LeaderDistance is how far a replica of the coordinator is from its leader."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    LEADS_FIELD_NUMBER: _builtins.int
+    USUAL_MS_FIELD_NUMBER: _builtins.int
+    WORST_MS_FIELD_NUMBER: _builtins.int
+    leads: _builtins.bool
+    usual_ms: _builtins.int
+    """Its recent round trips to the leader. They are 10,000 if it reaches none."""
+    worst_ms: _builtins.int
+    def __init__(
+        self,
+        *,
+        leads: _builtins.bool = ...,
+        usual_ms: _builtins.int = ...,
+        worst_ms: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["leads", b"leads", "usual_ms", b"usual_ms", "worst_ms", b"worst_ms"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___LeaderDistance: _TypeAlias = LeaderDistance  # noqa: Y015
 
 @_typing.final
 class Inquiry(_message.Message):

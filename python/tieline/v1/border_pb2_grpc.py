@@ -41,6 +41,16 @@ class BorderServiceStub:
                 request_serializer=tieline_dot_v1_dot_border__pb2.Report.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_border__pb2.Instruction.FromString,
                 _registered_method=True)
+        self.Relay = channel.stream_stream(
+                '/tieline.v1.BorderService/Relay',
+                request_serializer=tieline_dot_v1_dot_border__pb2.Report.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_border__pb2.Instruction.FromString,
+                _registered_method=True)
+        self.Locate = channel.unary_unary(
+                '/tieline.v1.BorderService/Locate',
+                request_serializer=tieline_dot_v1_dot_border__pb2.LocateRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_border__pb2.LeaderDistance.FromString,
+                _registered_method=True)
         self.Inquire = channel.unary_unary(
                 '/tieline.v1.BorderService/Inquire',
                 request_serializer=tieline_dot_v1_dot_border__pb2.Inquiry.SerializeToString,
@@ -61,6 +71,22 @@ class BorderServiceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def Relay(self, request_iterator, context):
+        """Relay is Attend by way of a follower, which passes the stream on to its leader. A gateway uses
+        it when its own link to the leader is cut or slow.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def Locate(self, request, context):
+        """Locate is called twice a second by every replica of a gateway, at every replica of the
+        coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def Inquire(self, request, context):
         """Inquire is a linearizable read, at any replica, of what has been decided.
         """
@@ -75,6 +101,16 @@ def add_BorderServiceServicer_to_server(servicer, server):
                     servicer.Attend,
                     request_deserializer=tieline_dot_v1_dot_border__pb2.Report.FromString,
                     response_serializer=tieline_dot_v1_dot_border__pb2.Instruction.SerializeToString,
+            ),
+            'Relay': grpc.stream_stream_rpc_method_handler(
+                    servicer.Relay,
+                    request_deserializer=tieline_dot_v1_dot_border__pb2.Report.FromString,
+                    response_serializer=tieline_dot_v1_dot_border__pb2.Instruction.SerializeToString,
+            ),
+            'Locate': grpc.unary_unary_rpc_method_handler(
+                    servicer.Locate,
+                    request_deserializer=tieline_dot_v1_dot_border__pb2.LocateRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_border__pb2.LeaderDistance.SerializeToString,
             ),
             'Inquire': grpc.unary_unary_rpc_method_handler(
                     servicer.Inquire,
@@ -111,6 +147,60 @@ class BorderService:
             '/tieline.v1.BorderService/Attend',
             tieline_dot_v1_dot_border__pb2.Report.SerializeToString,
             tieline_dot_v1_dot_border__pb2.Instruction.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def Relay(request_iterator,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.stream_stream(
+            request_iterator,
+            target,
+            '/tieline.v1.BorderService/Relay',
+            tieline_dot_v1_dot_border__pb2.Report.SerializeToString,
+            tieline_dot_v1_dot_border__pb2.Instruction.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def Locate(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.BorderService/Locate',
+            tieline_dot_v1_dot_border__pb2.LocateRequest.SerializeToString,
+            tieline_dot_v1_dot_border__pb2.LeaderDistance.FromString,
             options,
             channel_credentials,
             insecure,

@@ -43,6 +43,14 @@ class BorderServiceStub:
     """Attend stays open from a gateway's leader to every replica of the coordinator, and whichever
     leads gives instructions on it. Messages may be lost, repeated or reordered without harm.
     """
+    Relay: _grpc.StreamStreamMultiCallable[_border_pb2.Report, _border_pb2.Instruction]
+    """Relay is Attend by way of a follower, which passes the stream on to its leader. A gateway uses
+    it when its own link to the leader is cut or slow.
+    """
+    Locate: _grpc.UnaryUnaryMultiCallable[_border_pb2.LocateRequest, _border_pb2.LeaderDistance]
+    """Locate is called twice a second by every replica of a gateway, at every replica of the
+    coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
+    """
     Inquire: _grpc.UnaryUnaryMultiCallable[_border_pb2.Inquiry, _border_pb2.Decisions]
     """Inquire is a linearizable read, at any replica, of what has been decided."""
 
@@ -56,6 +64,14 @@ class BorderServiceAsyncStub(BorderServiceStub):
     Attend: _aio.StreamStreamMultiCallable[_border_pb2.Report, _border_pb2.Instruction]  # type: ignore[assignment]
     """Attend stays open from a gateway's leader to every replica of the coordinator, and whichever
     leads gives instructions on it. Messages may be lost, repeated or reordered without harm.
+    """
+    Relay: _aio.StreamStreamMultiCallable[_border_pb2.Report, _border_pb2.Instruction]  # type: ignore[assignment]
+    """Relay is Attend by way of a follower, which passes the stream on to its leader. A gateway uses
+    it when its own link to the leader is cut or slow.
+    """
+    Locate: _aio.UnaryUnaryMultiCallable[_border_pb2.LocateRequest, _border_pb2.LeaderDistance]  # type: ignore[assignment]
+    """Locate is called twice a second by every replica of a gateway, at every replica of the
+    coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
     """
     Inquire: _aio.UnaryUnaryMultiCallable[_border_pb2.Inquiry, _border_pb2.Decisions]  # type: ignore[assignment]
     """Inquire is a linearizable read, at any replica, of what has been decided."""
@@ -73,6 +89,26 @@ class BorderServiceServicer(metaclass=_abc_1.ABCMeta):
     ) -> _typing.Union[_abc.Iterator[_border_pb2.Instruction], _abc.AsyncIterator[_border_pb2.Instruction]]:
         """Attend stays open from a gateway's leader to every replica of the coordinator, and whichever
         leads gives instructions on it. Messages may be lost, repeated or reordered without harm.
+        """
+
+    @_abc_1.abstractmethod
+    def Relay(
+        self,
+        request_iterator: _MaybeAsyncIterator[_border_pb2.Report],
+        context: _ServicerContext,
+    ) -> _typing.Union[_abc.Iterator[_border_pb2.Instruction], _abc.AsyncIterator[_border_pb2.Instruction]]:
+        """Relay is Attend by way of a follower, which passes the stream on to its leader. A gateway uses
+        it when its own link to the leader is cut or slow.
+        """
+
+    @_abc_1.abstractmethod
+    def Locate(
+        self,
+        request: _border_pb2.LocateRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_border_pb2.LeaderDistance, _abc.Awaitable[_border_pb2.LeaderDistance]]:
+        """Locate is called twice a second by every replica of a gateway, at every replica of the
+        coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
         """
 
     @_abc_1.abstractmethod

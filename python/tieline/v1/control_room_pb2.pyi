@@ -320,7 +320,7 @@ class GetHealthResponse(_message.Message):
 
     @_typing.final
     class Area(_message.Message):
-        """Area is a gateway's group. Only its leader dials out, so that is all that can be seen of it."""
+        """Area is a gateway's group, as far as the coordinator can see it."""
 
         DESCRIPTOR: _descriptor.Descriptor
 
@@ -338,6 +338,8 @@ class GetHealthResponse(_message.Message):
             STATE_ABSENT: GetHealthResponse.Area._State.ValueType  # 3
             STATE_AHEAD: GetHealthResponse.Area._State.ValueType  # 4
             """It remembers a later epoch or version than the coordinator has, and can take part in no run."""
+            STATE_NO_WORKER: GetHealthResponse.Area._State.ValueType  # 5
+            """Its gateway attends, but has no worker to answer a task."""
 
         class State(_State, metaclass=_StateEnumTypeWrapper): ...
         STATE_UNSPECIFIED: GetHealthResponse.Area.State.ValueType  # 0
@@ -348,17 +350,50 @@ class GetHealthResponse(_message.Message):
         STATE_ABSENT: GetHealthResponse.Area.State.ValueType  # 3
         STATE_AHEAD: GetHealthResponse.Area.State.ValueType  # 4
         """It remembers a later epoch or version than the coordinator has, and can take part in no run."""
+        STATE_NO_WORKER: GetHealthResponse.Area.State.ValueType  # 5
+        """Its gateway attends, but has no worker to answer a task."""
+
+        @_typing.final
+        class Gateway(_message.Message):
+            """Gateway is one of the area's replicas."""
+
+            DESCRIPTOR: _descriptor.Descriptor
+
+            NAME_FIELD_NUMBER: _builtins.int
+            HEARD_FIELD_NUMBER: _builtins.int
+            name: _builtins.str
+            heard: _builtins.bool
+            """Whether any replica of the coordinator has heard from it in the last 3 s."""
+            def __init__(
+                self,
+                *,
+                name: _builtins.str = ...,
+                heard: _builtins.bool = ...,
+            ) -> None: ...
+            _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+            def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+            _ClearFieldArgType: _TypeAlias = _typing.Literal["heard", b"heard", "name", b"name"]  # noqa: Y015
+            def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+            def WhichOneof(self, oneof_group: _Never) -> None: ...
 
         NAME_FIELD_NUMBER: _builtins.int
         STATE_FIELD_NUMBER: _builtins.int
         REPLICA_FIELD_NUMBER: _builtins.int
         LAST_HEARD_FIELD_NUMBER: _builtins.int
+        RELAYED_BY_FIELD_NUMBER: _builtins.int
+        GATEWAYS_FIELD_NUMBER: _builtins.int
         name: _builtins.str
         state: Global___GetHealthResponse.Area.State.ValueType
         replica: _builtins.str
         """The replica that was heard from last, and when. Neither is set if none was in this term."""
+        relayed_by: _builtins.str
+        """The follower that relays for the area, while its own link to the leader is cut or slow."""
         @_builtins.property
         def last_heard(self) -> _timestamp_pb2.Timestamp: ...
+        @_builtins.property
+        def gateways(self) -> _containers.RepeatedCompositeFieldContainer[Global___GetHealthResponse.Area.Gateway]:
+            """Only the area's own operator is shown these."""
+
         def __init__(
             self,
             *,
@@ -366,10 +401,12 @@ class GetHealthResponse(_message.Message):
             state: Global___GetHealthResponse.Area.State.ValueType = ...,
             replica: _builtins.str = ...,
             last_heard: _timestamp_pb2.Timestamp | None = ...,
+            relayed_by: _builtins.str = ...,
+            gateways: _abc.Iterable[Global___GetHealthResponse.Area.Gateway] | None = ...,
         ) -> None: ...
         _HasFieldArgType: _TypeAlias = _typing.Literal["last_heard", b"last_heard"]  # noqa: Y015
         def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["last_heard", b"last_heard", "name", b"name", "replica", b"replica", "state", b"state"]  # noqa: Y015
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["gateways", b"gateways", "last_heard", b"last_heard", "name", b"name", "relayed_by", b"relayed_by", "replica", b"replica", "state", b"state"]  # noqa: Y015
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 

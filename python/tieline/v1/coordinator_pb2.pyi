@@ -1044,23 +1044,52 @@ Global___GetStatusRequest: _TypeAlias = GetStatusRequest  # noqa: Y015
 class GetStatusResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    @_typing.final
+    class Link(_message.Message):
+        """Link is one of this replica's own, as its probes of the last few seconds found it."""
+
+        DESCRIPTOR: _descriptor.Descriptor
+
+        TO_FIELD_NUMBER: _builtins.int
+        CUT_FIELD_NUMBER: _builtins.int
+        ROUND_TRIP_MS_FIELD_NUMBER: _builtins.int
+        to: _builtins.str
+        """Another replica of the group or, at a gateway, "coordinator" or "workers"."""
+        cut: _builtins.bool
+        round_trip_ms: _builtins.float
+        def __init__(
+            self,
+            *,
+            to: _builtins.str = ...,
+            cut: _builtins.bool = ...,
+            round_trip_ms: _builtins.float = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["cut", b"cut", "round_trip_ms", b"round_trip_ms", "to", b"to"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
     NODE_FIELD_NUMBER: _builtins.int
     LEADER_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
     ATTENDING_AREAS_FIELD_NUMBER: _builtins.int
     WORKERS_FIELD_NUMBER: _builtins.int
+    LINKS_FIELD_NUMBER: _builtins.int
     node: _builtins.str
     leader: _builtins.str
     """The replica that leads this group, and its epoch."""
     epoch: _builtins.int
     @_builtins.property
     def attending_areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """At the coordinator: the areas whose gateways are attending its leader."""
+        """At the coordinator: the areas that have replied to its leader in the last 2 s, and can answer a task."""
 
     @_builtins.property
     def workers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """At a gateway: the workers that its leader has heard from lately."""
 
+    @_builtins.property
+    def links(self) -> _containers.RepeatedCompositeFieldContainer[Global___GetStatusResponse.Link]: ...
     def __init__(
         self,
         *,
@@ -1069,10 +1098,11 @@ class GetStatusResponse(_message.Message):
         epoch: _builtins.int = ...,
         attending_areas: _abc.Iterable[_builtins.str] | None = ...,
         workers: _abc.Iterable[_builtins.str] | None = ...,
+        links: _abc.Iterable[Global___GetStatusResponse.Link] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["attending_areas", b"attending_areas", "epoch", b"epoch", "leader", b"leader", "node", b"node", "workers", b"workers"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attending_areas", b"attending_areas", "epoch", b"epoch", "leader", b"leader", "links", b"links", "node", b"node", "workers", b"workers"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

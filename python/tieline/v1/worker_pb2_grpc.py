@@ -56,6 +56,11 @@ class WorkerServiceStub:
                 request_serializer=tieline_dot_v1_dot_worker__pb2.FinishJobRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_worker__pb2.FinishJobResponse.FromString,
                 _registered_method=True)
+        self.Probe = channel.unary_unary(
+                '/tieline.v1.WorkerService/Probe',
+                request_serializer=tieline_dot_v1_dot_worker__pb2.ProbeRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_worker__pb2.ProbeResponse.FromString,
+                _registered_method=True)
 
 
 class WorkerServiceServicer:
@@ -90,6 +95,14 @@ class WorkerServiceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def Probe(self, request, context):
+        """Probe is the one call that every replica serves. A worker keeps one open at each, and makes the
+        next as soon as it has the reply, so that the replica can time the round trip.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
 
 def add_WorkerServiceServicer_to_server(servicer, server):
     rpc_method_handlers = {
@@ -112,6 +125,11 @@ def add_WorkerServiceServicer_to_server(servicer, server):
                     servicer.FinishJob,
                     request_deserializer=tieline_dot_v1_dot_worker__pb2.FinishJobRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_worker__pb2.FinishJobResponse.SerializeToString,
+            ),
+            'Probe': grpc.unary_unary_rpc_method_handler(
+                    servicer.Probe,
+                    request_deserializer=tieline_dot_v1_dot_worker__pb2.ProbeRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_worker__pb2.ProbeResponse.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -224,6 +242,33 @@ class WorkerService:
             '/tieline.v1.WorkerService/FinishJob',
             tieline_dot_v1_dot_worker__pb2.FinishJobRequest.SerializeToString,
             tieline_dot_v1_dot_worker__pb2.FinishJobResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def Probe(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.WorkerService/Probe',
+            tieline_dot_v1_dot_worker__pb2.ProbeRequest.SerializeToString,
+            tieline_dot_v1_dot_worker__pb2.ProbeResponse.FromString,
             options,
             channel_credentials,
             insecure,

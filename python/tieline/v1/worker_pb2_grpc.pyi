@@ -42,6 +42,10 @@ class WorkerServiceStub:
     KeepJob: _grpc.UnaryUnaryMultiCallable[_worker_pb2.KeepJobRequest, _worker_pb2.KeepJobResponse]
     """KeepJob renews the lease on a job, twice a second. A job not renewed goes to another worker."""
     FinishJob: _grpc.UnaryUnaryMultiCallable[_worker_pb2.FinishJobRequest, _worker_pb2.FinishJobResponse]
+    Probe: _grpc.UnaryUnaryMultiCallable[_worker_pb2.ProbeRequest, _worker_pb2.ProbeResponse]
+    """Probe is the one call that every replica serves. A worker keeps one open at each, and makes the
+    next as soon as it has the reply, so that the replica can time the round trip.
+    """
 
 @_typing.type_check_only
 class WorkerServiceAsyncStub(WorkerServiceStub):
@@ -57,6 +61,10 @@ class WorkerServiceAsyncStub(WorkerServiceStub):
     KeepJob: _aio.UnaryUnaryMultiCallable[_worker_pb2.KeepJobRequest, _worker_pb2.KeepJobResponse]  # type: ignore[assignment]
     """KeepJob renews the lease on a job, twice a second. A job not renewed goes to another worker."""
     FinishJob: _aio.UnaryUnaryMultiCallable[_worker_pb2.FinishJobRequest, _worker_pb2.FinishJobResponse]  # type: ignore[assignment]
+    Probe: _aio.UnaryUnaryMultiCallable[_worker_pb2.ProbeRequest, _worker_pb2.ProbeResponse]  # type: ignore[assignment]
+    """Probe is the one call that every replica serves. A worker keeps one open at each, and makes the
+    next as soon as it has the reply, so that the replica can time the round trip.
+    """
 
 class WorkerServiceServicer(metaclass=_abc_1.ABCMeta):
     """WorkerService hands out solver calls. Only the group's leader serves it: the other replicas
@@ -93,5 +101,15 @@ class WorkerServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _worker_pb2.FinishJobRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_worker_pb2.FinishJobResponse, _abc.Awaitable[_worker_pb2.FinishJobResponse]]: ...
+
+    @_abc_1.abstractmethod
+    def Probe(
+        self,
+        request: _worker_pb2.ProbeRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_worker_pb2.ProbeResponse, _abc.Awaitable[_worker_pb2.ProbeResponse]]:
+        """Probe is the one call that every replica serves. A worker keeps one open at each, and makes the
+        next as soon as it has the reply, so that the replica can time the round trip.
+        """
 
 def add_WorkerServiceServicer_to_server(servicer: WorkerServiceServicer, server: _typing.Union[_grpc.Server, _aio.Server]) -> None: ...

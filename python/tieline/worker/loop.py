@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 from tieline.client import BadRequestError, MismatchError, UnavailableError
 from tieline.v1 import worker_pb2 as pb
 from tieline.v1.border_pb2 import Task
-from tieline.worker import monitor, renewal
+from tieline.worker import monitor, probes, renewal
 from tieline.worker.beacons import WATCH_S, Beacons
 from tieline.worker.config import WorkerConfig
 from tieline.worker.lane import Lane
@@ -48,6 +48,7 @@ class Worker:
         """Never returns: whatever goes wrong, the gateway gives the job out again."""
         if self._config.monitor:
             monitor.serve(self._config.monitor, self._obstacle)
+        probes.answer_probes(self._gateway)
         threading.Thread(target=self._tend_solvers, daemon=True).start()
         while True:
             try:

@@ -1524,7 +1524,9 @@ type Receipt struct {
 	OrdersInHand []uint64               `protobuf:"varint,1,rep,packed,name=orders_in_hand,json=ordersInHand,proto3" json:"orders_in_hand,omitempty"`
 	// The area has seen a later epoch than the agenda's, or has a version that the ledger lacks. It
 	// learnt both from a coordinator, so this says nothing of its own.
-	Ahead         bool `protobuf:"varint,2,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Ahead bool `protobuf:"varint,2,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// The area has no worker in touch, and so can answer no task. It never says how many it has.
+	NoWorker      bool `protobuf:"varint,3,opt,name=no_worker,json=noWorker,proto3" json:"no_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1573,6 +1575,111 @@ func (x *Receipt) GetAhead() bool {
 	return false
 }
 
+func (x *Receipt) GetNoWorker() bool {
+	if x != nil {
+		return x.NoWorker
+	}
+	return false
+}
+
+type LocateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateRequest) Reset() {
+	*x = LocateRequest{}
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateRequest) ProtoMessage() {}
+
+func (x *LocateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
+func (*LocateRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
+}
+
+// LeaderDistance is how far a replica of the coordinator is from its leader.
+type LeaderDistance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Leads bool                   `protobuf:"varint,1,opt,name=leads,proto3" json:"leads,omitempty"`
+	// Its recent round trips to the leader. They are 10,000 if it reaches none.
+	UsualMs       uint32 `protobuf:"varint,2,opt,name=usual_ms,json=usualMs,proto3" json:"usual_ms,omitempty"`
+	WorstMs       uint32 `protobuf:"varint,3,opt,name=worst_ms,json=worstMs,proto3" json:"worst_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderDistance) Reset() {
+	*x = LeaderDistance{}
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderDistance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderDistance) ProtoMessage() {}
+
+func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
+func (*LeaderDistance) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LeaderDistance) GetLeads() bool {
+	if x != nil {
+		return x.Leads
+	}
+	return false
+}
+
+func (x *LeaderDistance) GetUsualMs() uint32 {
+	if x != nil {
+		return x.UsualMs
+	}
+	return 0
+}
+
+func (x *LeaderDistance) GetWorstMs() uint32 {
+	if x != nil {
+		return x.WorstMs
+	}
+	return 0
+}
+
 // Inquiry asks for the versions after the area's own latest, and for the fate of some runs.
 type Inquiry struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1584,7 +1691,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1703,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1716,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -1641,7 +1748,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1760,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1773,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -1715,7 +1822,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1834,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1847,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -1796,7 +1903,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1915,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1928,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -1848,7 +1955,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1967,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1980,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -1922,7 +2029,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2041,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2054,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -1976,7 +2083,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2095,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2108,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -2152,10 +2259,16 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x13CAUSE_OTHER_PERIODS\x10\x03\x12\x15\n" +
 	"\x11CAUSE_UNKNOWN_TIE\x10\x04\x12\x15\n" +
 	"\x11CAUSE_WIDER_LIMIT\x10\x05\x12\x15\n" +
-	"\x11CAUSE_WHAT_IF_CAP\x10\x06\"E\n" +
+	"\x11CAUSE_WHAT_IF_CAP\x10\x06\"b\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
-	"\x05ahead\x18\x02 \x01(\bR\x05ahead\"J\n" +
+	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
+	"\tno_worker\x18\x03 \x01(\bR\bnoWorker\"\x0f\n" +
+	"\rLocateRequest\"\\\n" +
+	"\x0eLeaderDistance\x12\x14\n" +
+	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x19\n" +
+	"\busual_ms\x18\x02 \x01(\rR\ausualMs\x12\x19\n" +
+	"\bworst_ms\x18\x03 \x01(\rR\aworstMs\"J\n" +
 	"\aInquiry\x12+\n" +
 	"\x11installed_version\x18\x01 \x01(\x04R\x10installedVersion\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\tR\x04runs\"\x87\x02\n" +
@@ -2189,9 +2302,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x10VOTE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rVOTE_PREPARED\x10\x01\x12\x12\n" +
 	"\x0eVOTE_PLAN_LOST\x10\x02\x12\x15\n" +
-	"\x11VOTE_PLAN_DIFFERS\x10\x032\x81\x01\n" +
+	"\x11VOTE_PLAN_DIFFERS\x10\x032\xfc\x01\n" +
 	"\rBorderService\x129\n" +
-	"\x06Attend\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x125\n" +
+	"\x06Attend\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x128\n" +
+	"\x05Relay\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x12?\n" +
+	"\x06Locate\x12\x19.tieline.v1.LocateRequest\x1a\x1a.tieline.v1.LeaderDistance\x125\n" +
 	"\aInquire\x12\x13.tieline.v1.Inquiry\x1a\x15.tieline.v1.DecisionsB\x91\x01\n" +
 	"\x0ecom.tieline.v1B\vBorderProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
 	"Tieline.V1\xca\x02\n" +
@@ -2210,7 +2325,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
@@ -2230,13 +2345,15 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*Report)(nil),           // 15: tieline.v1.Report
 	(*Decline)(nil),          // 16: tieline.v1.Decline
 	(*Receipt)(nil),          // 17: tieline.v1.Receipt
-	(*Inquiry)(nil),          // 18: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 19: tieline.v1.Decisions
-	(*Version)(nil),          // 20: tieline.v1.Version
-	(*Recall)(nil),           // 21: tieline.v1.Recall
-	(*Recollection)(nil),     // 22: tieline.v1.Recollection
-	(*Holding)(nil),          // 23: tieline.v1.Holding
-	(*Decisions_Ending)(nil), // 24: tieline.v1.Decisions.Ending
+	(*LocateRequest)(nil),    // 18: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 19: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 20: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 21: tieline.v1.Decisions
+	(*Version)(nil),          // 22: tieline.v1.Version
+	(*Recall)(nil),           // 23: tieline.v1.Recall
+	(*Recollection)(nil),     // 24: tieline.v1.Recollection
+	(*Holding)(nil),          // 25: tieline.v1.Holding
+	(*Decisions_Ending)(nil), // 26: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
@@ -2245,8 +2362,8 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	3,  // 3: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
 	12, // 4: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
 	13, // 5: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	19, // 6: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	21, // 7: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	21, // 6: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	23, // 7: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
 	7,  // 8: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
 	8,  // 9: tieline.v1.Order.task:type_name -> tieline.v1.Task
 	14, // 10: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
@@ -2255,24 +2372,28 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	17, // 13: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
 	9,  // 14: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
 	0,  // 15: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	22, // 16: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	24, // 16: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
 	16, // 17: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
 	4,  // 18: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	20, // 19: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	24, // 20: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	22, // 19: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	26, // 20: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
 	10, // 21: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
 	6,  // 22: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	23, // 23: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	23, // 24: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	20, // 25: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	25, // 23: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	25, // 24: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	22, // 25: tieline.v1.Holding.version:type_name -> tieline.v1.Version
 	5,  // 26: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
 	10, // 27: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
 	15, // 28: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	18, // 29: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	11, // 30: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	19, // 31: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	30, // [30:32] is the sub-list for method output_type
-	28, // [28:30] is the sub-list for method input_type
+	15, // 29: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	18, // 30: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	20, // 31: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	11, // 32: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	11, // 33: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	19, // 34: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	21, // 35: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	32, // [32:36] is the sub-list for method output_type
+	28, // [28:32] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name
@@ -2307,7 +2428,7 @@ func file_tieline_v1_border_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -97,6 +97,8 @@ const (
 	GetHealthResponse_Area_STATE_ABSENT GetHealthResponse_Area_State = 3
 	// It remembers a later epoch or version than the coordinator has, and can take part in no run.
 	GetHealthResponse_Area_STATE_AHEAD GetHealthResponse_Area_State = 4
+	// Its gateway attends, but has no worker to answer a task.
+	GetHealthResponse_Area_STATE_NO_WORKER GetHealthResponse_Area_State = 5
 )
 
 // Enum value maps for GetHealthResponse_Area_State.
@@ -107,6 +109,7 @@ var (
 		2: "STATE_SILENT",
 		3: "STATE_ABSENT",
 		4: "STATE_AHEAD",
+		5: "STATE_NO_WORKER",
 	}
 	GetHealthResponse_Area_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -114,6 +117,7 @@ var (
 		"STATE_SILENT":      2,
 		"STATE_ABSENT":      3,
 		"STATE_AHEAD":       4,
+		"STATE_NO_WORKER":   5,
 	}
 )
 
@@ -874,14 +878,18 @@ func (x *GetHealthResponse_Replica) GetTrouble() string {
 	return ""
 }
 
-// Area is a gateway's group. Only its leader dials out, so that is all that can be seen of it.
+// Area is a gateway's group, as far as the coordinator can see it.
 type GetHealthResponse_Area struct {
 	state protoimpl.MessageState       `protogen:"open.v1"`
 	Name  string                       `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	State GetHealthResponse_Area_State `protobuf:"varint,2,opt,name=state,proto3,enum=tieline.v1.GetHealthResponse_Area_State" json:"state,omitempty"`
 	// The replica that was heard from last, and when. Neither is set if none was in this term.
-	Replica       string                 `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"`
-	LastHeard     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
+	Replica   string                 `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	LastHeard *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
+	// The follower that relays for the area, while its own link to the leader is cut or slow.
+	RelayedBy string `protobuf:"bytes,5,opt,name=relayed_by,json=relayedBy,proto3" json:"relayed_by,omitempty"`
+	// Only the area's own operator is shown these.
+	Gateways      []*GetHealthResponse_Area_Gateway `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,6 +952,74 @@ func (x *GetHealthResponse_Area) GetLastHeard() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *GetHealthResponse_Area) GetRelayedBy() string {
+	if x != nil {
+		return x.RelayedBy
+	}
+	return ""
+}
+
+func (x *GetHealthResponse_Area) GetGateways() []*GetHealthResponse_Area_Gateway {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+// Gateway is one of the area's replicas.
+type GetHealthResponse_Area_Gateway struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Whether any replica of the coordinator has heard from it in the last 3 s.
+	Heard         bool `protobuf:"varint,2,opt,name=heard,proto3" json:"heard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHealthResponse_Area_Gateway) Reset() {
+	*x = GetHealthResponse_Area_Gateway{}
+	mi := &file_tieline_v1_control_room_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHealthResponse_Area_Gateway) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHealthResponse_Area_Gateway) ProtoMessage() {}
+
+func (x *GetHealthResponse_Area_Gateway) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_control_room_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHealthResponse_Area_Gateway.ProtoReflect.Descriptor instead.
+func (*GetHealthResponse_Area_Gateway) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{8, 1, 0}
+}
+
+func (x *GetHealthResponse_Area_Gateway) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GetHealthResponse_Area_Gateway) GetHeard() bool {
+	if x != nil {
+		return x.Heard
+	}
+	return false
+}
+
 var File_tieline_v1_control_room_proto protoreflect.FileDescriptor
 
 const file_tieline_v1_control_room_proto_rawDesc = "" +
@@ -977,7 +1053,7 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12)\n" +
 	"\x06prices\x18\x04 \x03(\v2\x11.tieline.v1.PriceR\x06prices\"\x12\n" +
-	"\x10GetHealthRequest\"\xfb\x05\n" +
+	"\x10GetHealthRequest\"\xac\a\n" +
 	"\x11GetHealthResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12A\n" +
@@ -994,19 +1070,26 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x0fSTATE_FOLLOWING\x10\x02\x12\x11\n" +
 	"\rSTATE_JOINING\x10\x03\x12\x15\n" +
 	"\x11STATE_UNREACHABLE\x10\x04\x12\x18\n" +
-	"\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\x99\x02\n" +
+	"\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\xca\x03\n" +
 	"\x04Area\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\x05state\x18\x02 \x01(\x0e2(.tieline.v1.GetHealthResponse.Area.StateR\x05state\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\tR\areplica\x129\n" +
 	"\n" +
-	"last_heard\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tlastHeard\"h\n" +
+	"last_heard\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tlastHeard\x12\x1d\n" +
+	"\n" +
+	"relayed_by\x18\x05 \x01(\tR\trelayedBy\x12F\n" +
+	"\bgateways\x18\x06 \x03(\v2*.tieline.v1.GetHealthResponse.Area.GatewayR\bgateways\x1a3\n" +
+	"\aGateway\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05heard\x18\x02 \x01(\bR\x05heard\"}\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTATE_ATTENDING\x10\x01\x12\x10\n" +
 	"\fSTATE_SILENT\x10\x02\x12\x10\n" +
 	"\fSTATE_ABSENT\x10\x03\x12\x0f\n" +
-	"\vSTATE_AHEAD\x10\x04\"K\n" +
+	"\vSTATE_AHEAD\x10\x04\x12\x13\n" +
+	"\x0fSTATE_NO_WORKER\x10\x05\"K\n" +
 	"\x12CreateLoginRequest\x125\n" +
 	"\blifetime\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\blifetime\"a\n" +
 	"\x13CreateLoginResponse\x12\x14\n" +
@@ -1035,64 +1118,66 @@ func file_tieline_v1_control_room_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_control_room_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tieline_v1_control_room_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tieline_v1_control_room_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tieline_v1_control_room_proto_goTypes = []any{
-	(GetHealthResponse_Replica_State)(0), // 0: tieline.v1.GetHealthResponse.Replica.State
-	(GetHealthResponse_Area_State)(0),    // 1: tieline.v1.GetHealthResponse.Area.State
-	(*Price)(nil),                        // 2: tieline.v1.Price
-	(*GetOverviewRequest)(nil),           // 3: tieline.v1.GetOverviewRequest
-	(*GetOverviewResponse)(nil),          // 4: tieline.v1.GetOverviewResponse
-	(*ListVersionsRequest)(nil),          // 5: tieline.v1.ListVersionsRequest
-	(*ListVersionsResponse)(nil),         // 6: tieline.v1.ListVersionsResponse
-	(*GetDetailRequest)(nil),             // 7: tieline.v1.GetDetailRequest
-	(*GetDetailResponse)(nil),            // 8: tieline.v1.GetDetailResponse
-	(*GetHealthRequest)(nil),             // 9: tieline.v1.GetHealthRequest
-	(*GetHealthResponse)(nil),            // 10: tieline.v1.GetHealthResponse
-	(*CreateLoginRequest)(nil),           // 11: tieline.v1.CreateLoginRequest
-	(*CreateLoginResponse)(nil),          // 12: tieline.v1.CreateLoginResponse
-	(*GetHealthResponse_Replica)(nil),    // 13: tieline.v1.GetHealthResponse.Replica
-	(*GetHealthResponse_Area)(nil),       // 14: tieline.v1.GetHealthResponse.Area
-	(*timestamppb.Timestamp)(nil),        // 15: google.protobuf.Timestamp
-	(*Run)(nil),                          // 16: tieline.v1.Run
-	(*Slot)(nil),                         // 17: tieline.v1.Slot
-	(*Grid)(nil),                         // 18: tieline.v1.Grid
-	(*Flow)(nil),                         // 19: tieline.v1.Flow
-	(*durationpb.Duration)(nil),          // 20: google.protobuf.Duration
+	(GetHealthResponse_Replica_State)(0),   // 0: tieline.v1.GetHealthResponse.Replica.State
+	(GetHealthResponse_Area_State)(0),      // 1: tieline.v1.GetHealthResponse.Area.State
+	(*Price)(nil),                          // 2: tieline.v1.Price
+	(*GetOverviewRequest)(nil),             // 3: tieline.v1.GetOverviewRequest
+	(*GetOverviewResponse)(nil),            // 4: tieline.v1.GetOverviewResponse
+	(*ListVersionsRequest)(nil),            // 5: tieline.v1.ListVersionsRequest
+	(*ListVersionsResponse)(nil),           // 6: tieline.v1.ListVersionsResponse
+	(*GetDetailRequest)(nil),               // 7: tieline.v1.GetDetailRequest
+	(*GetDetailResponse)(nil),              // 8: tieline.v1.GetDetailResponse
+	(*GetHealthRequest)(nil),               // 9: tieline.v1.GetHealthRequest
+	(*GetHealthResponse)(nil),              // 10: tieline.v1.GetHealthResponse
+	(*CreateLoginRequest)(nil),             // 11: tieline.v1.CreateLoginRequest
+	(*CreateLoginResponse)(nil),            // 12: tieline.v1.CreateLoginResponse
+	(*GetHealthResponse_Replica)(nil),      // 13: tieline.v1.GetHealthResponse.Replica
+	(*GetHealthResponse_Area)(nil),         // 14: tieline.v1.GetHealthResponse.Area
+	(*GetHealthResponse_Area_Gateway)(nil), // 15: tieline.v1.GetHealthResponse.Area.Gateway
+	(*timestamppb.Timestamp)(nil),          // 16: google.protobuf.Timestamp
+	(*Run)(nil),                            // 17: tieline.v1.Run
+	(*Slot)(nil),                           // 18: tieline.v1.Slot
+	(*Grid)(nil),                           // 19: tieline.v1.Grid
+	(*Flow)(nil),                           // 20: tieline.v1.Flow
+	(*durationpb.Duration)(nil),            // 21: google.protobuf.Duration
 }
 var file_tieline_v1_control_room_proto_depIdxs = []int32{
-	15, // 0: tieline.v1.GetOverviewResponse.now:type_name -> google.protobuf.Timestamp
-	16, // 1: tieline.v1.GetOverviewResponse.open_runs:type_name -> tieline.v1.Run
-	16, // 2: tieline.v1.GetOverviewResponse.refusals:type_name -> tieline.v1.Run
-	16, // 3: tieline.v1.GetOverviewResponse.what_ifs:type_name -> tieline.v1.Run
-	17, // 4: tieline.v1.GetOverviewResponse.next_slot:type_name -> tieline.v1.Slot
-	17, // 5: tieline.v1.GetOverviewResponse.missed_slots:type_name -> tieline.v1.Slot
-	16, // 6: tieline.v1.ListVersionsResponse.runs:type_name -> tieline.v1.Run
-	16, // 7: tieline.v1.GetDetailResponse.run:type_name -> tieline.v1.Run
-	18, // 8: tieline.v1.GetDetailResponse.grid:type_name -> tieline.v1.Grid
-	19, // 9: tieline.v1.GetDetailResponse.flows:type_name -> tieline.v1.Flow
+	16, // 0: tieline.v1.GetOverviewResponse.now:type_name -> google.protobuf.Timestamp
+	17, // 1: tieline.v1.GetOverviewResponse.open_runs:type_name -> tieline.v1.Run
+	17, // 2: tieline.v1.GetOverviewResponse.refusals:type_name -> tieline.v1.Run
+	17, // 3: tieline.v1.GetOverviewResponse.what_ifs:type_name -> tieline.v1.Run
+	18, // 4: tieline.v1.GetOverviewResponse.next_slot:type_name -> tieline.v1.Slot
+	18, // 5: tieline.v1.GetOverviewResponse.missed_slots:type_name -> tieline.v1.Slot
+	17, // 6: tieline.v1.ListVersionsResponse.runs:type_name -> tieline.v1.Run
+	17, // 7: tieline.v1.GetDetailResponse.run:type_name -> tieline.v1.Run
+	19, // 8: tieline.v1.GetDetailResponse.grid:type_name -> tieline.v1.Grid
+	20, // 9: tieline.v1.GetDetailResponse.flows:type_name -> tieline.v1.Flow
 	2,  // 10: tieline.v1.GetDetailResponse.prices:type_name -> tieline.v1.Price
 	13, // 11: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
 	14, // 12: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
-	20, // 13: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
-	15, // 14: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
+	21, // 13: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
+	16, // 14: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
 	0,  // 15: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
 	1,  // 16: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
-	15, // 17: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
-	3,  // 18: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
-	5,  // 19: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
-	7,  // 20: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
-	9,  // 21: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
-	11, // 22: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
-	4,  // 23: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
-	6,  // 24: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
-	8,  // 25: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
-	10, // 26: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
-	12, // 27: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
-	23, // [23:28] is the sub-list for method output_type
-	18, // [18:23] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 17: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
+	15, // 18: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
+	3,  // 19: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
+	5,  // 20: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
+	7,  // 21: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
+	9,  // 22: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
+	11, // 23: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
+	4,  // 24: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
+	6,  // 25: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
+	8,  // 26: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
+	10, // 27: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
+	12, // 28: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
+	24, // [24:29] is the sub-list for method output_type
+	19, // [19:24] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_control_room_proto_init() }
@@ -1112,7 +1197,7 @@ func file_tieline_v1_control_room_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_control_room_proto_rawDesc), len(file_tieline_v1_control_room_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2119,10 +2119,11 @@ type GetStatusResponse struct {
 	// The replica that leads this group, and its epoch.
 	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	Epoch  uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// At the coordinator: the areas whose gateways are attending its leader.
+	// At the coordinator: the areas that have replied to its leader in the last 2 s, and can answer a task.
 	AttendingAreas []string `protobuf:"bytes,4,rep,name=attending_areas,json=attendingAreas,proto3" json:"attending_areas,omitempty"`
 	// At a gateway: the workers that its leader has heard from lately.
-	Workers       []string `protobuf:"bytes,5,rep,name=workers,proto3" json:"workers,omitempty"`
+	Workers       []string                  `protobuf:"bytes,5,rep,name=workers,proto3" json:"workers,omitempty"`
+	Links         []*GetStatusResponse_Link `protobuf:"bytes,10,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2188,6 +2189,13 @@ func (x *GetStatusResponse) GetAttendingAreas() []string {
 func (x *GetStatusResponse) GetWorkers() []string {
 	if x != nil {
 		return x.Workers
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetLinks() []*GetStatusResponse_Link {
+	if x != nil {
+		return x.Links
 	}
 	return nil
 }
@@ -2258,6 +2266,68 @@ func (x *Progress_Sample) GetMismatchMw() float32 {
 func (x *Progress_Sample) GetElapsedS() float32 {
 	if x != nil {
 		return x.ElapsedS
+	}
+	return 0
+}
+
+// Link is one of this replica's own, as its probes of the last few seconds found it.
+type GetStatusResponse_Link struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Another replica of the group or, at a gateway, "coordinator" or "workers".
+	To            string  `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Cut           bool    `protobuf:"varint,2,opt,name=cut,proto3" json:"cut,omitempty"`
+	RoundTripMs   float64 `protobuf:"fixed64,3,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStatusResponse_Link) Reset() {
+	*x = GetStatusResponse_Link{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStatusResponse_Link) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStatusResponse_Link) ProtoMessage() {}
+
+func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStatusResponse_Link.ProtoReflect.Descriptor instead.
+func (*GetStatusResponse_Link) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31, 0}
+}
+
+func (x *GetStatusResponse_Link) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *GetStatusResponse_Link) GetCut() bool {
+	if x != nil {
+		return x.Cut
+	}
+	return false
+}
+
+func (x *GetStatusResponse_Link) GetRoundTripMs() float64 {
+	if x != nil {
+		return x.RoundTripMs
 	}
 	return 0
 }
@@ -2423,13 +2493,19 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x12$\n" +
 	"\x04next\x18\x02 \x01(\v2\x10.tieline.v1.SlotR\x04next\x12&\n" +
 	"\x05slots\x18\x03 \x03(\v2\x10.tieline.v1.SlotR\x05slots\"\x12\n" +
-	"\x10GetStatusRequest\"\x98\x01\n" +
+	"\x10GetStatusRequest\"\xa0\x02\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fattending_areas\x18\x04 \x03(\tR\x0eattendingAreas\x12\x18\n" +
-	"\aworkers\x18\x05 \x03(\tR\aworkers2\xb9\a\n" +
+	"\aworkers\x18\x05 \x03(\tR\aworkers\x128\n" +
+	"\x05links\x18\n" +
+	" \x03(\v2\".tieline.v1.GetStatusResponse.LinkR\x05links\x1aL\n" +
+	"\x04Link\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\x10\n" +
+	"\x03cut\x18\x02 \x01(\bR\x03cut\x12\"\n" +
+	"\rround_trip_ms\x18\x03 \x01(\x01R\vroundTripMs2\xb9\a\n" +
 	"\x12CoordinatorService\x12E\n" +
 	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12Q\n" +
 	"\fLoadScenario\x12\x1f.tieline.v1.LoadScenarioRequest\x1a .tieline.v1.LoadScenarioResponse\x12W\n" +
@@ -2460,7 +2536,7 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Progress_Stage)(0),            // 0: tieline.v1.Progress.Stage
 	(Run_Outcome)(0),               // 1: tieline.v1.Run.Outcome
@@ -2501,45 +2577,46 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(*GetStatusResponse)(nil),      // 36: tieline.v1.GetStatusResponse
 	nil,                            // 37: tieline.v1.Progress.SolvesEntry
 	(*Progress_Sample)(nil),        // 38: tieline.v1.Progress.Sample
-	(*Tie)(nil),                    // 39: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil),  // 40: google.protobuf.Timestamp
-	(*Flow)(nil),                   // 41: tieline.v1.Flow
-	(*durationpb.Duration)(nil),    // 42: google.protobuf.Duration
+	(*GetStatusResponse_Link)(nil), // 39: tieline.v1.GetStatusResponse.Link
+	(*Tie)(nil),                    // 40: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),  // 41: google.protobuf.Timestamp
+	(*Flow)(nil),                   // 42: tieline.v1.Flow
+	(*durationpb.Duration)(nil),    // 43: google.protobuf.Duration
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	39, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	40, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	40, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	41, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
 	7,  // 2: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
-	39, // 3: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	41, // 4: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	40, // 5: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	40, // 3: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	42, // 4: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	41, // 5: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
 	0,  // 6: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
 	37, // 7: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
 	38, // 8: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
 	21, // 9: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	40, // 10: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	40, // 11: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	40, // 12: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	41, // 10: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	41, // 11: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	41, // 12: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
 	9,  // 13: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
 	1,  // 14: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
 	2,  // 15: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	41, // 16: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	40, // 17: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	42, // 16: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	41, // 17: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
 	12, // 18: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
-	42, // 19: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	42, // 20: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	42, // 21: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	42, // 22: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	43, // 19: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	43, // 20: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	43, // 21: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	43, // 22: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
 	3,  // 23: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	40, // 24: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	40, // 25: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	41, // 24: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	41, // 25: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
 	4,  // 26: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
 	5,  // 27: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
 	6,  // 28: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	42, // 29: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	40, // 30: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	43, // 29: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	41, // 30: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
 	10, // 31: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	42, // 32: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	43, // 32: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
 	10, // 33: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
 	10, // 34: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
 	10, // 35: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
@@ -2548,36 +2625,37 @@ var file_tieline_v1_coordinator_proto_depIdxs = []int32{
 	11, // 38: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
 	12, // 39: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
 	12, // 40: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	0,  // 41: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	13, // 42: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	15, // 43: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	17, // 44: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	19, // 45: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	21, // 46: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	23, // 47: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	25, // 48: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	27, // 49: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	29, // 50: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	31, // 51: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	33, // 52: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	35, // 53: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	14, // 54: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	16, // 55: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	18, // 56: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	20, // 57: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	22, // 58: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	24, // 59: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	26, // 60: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	28, // 61: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	30, // 62: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	32, // 63: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	34, // 64: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	36, // 65: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	54, // [54:66] is the sub-list for method output_type
-	42, // [42:54] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	39, // 41: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	0,  // 42: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	13, // 43: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	15, // 44: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	17, // 45: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	19, // 46: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	21, // 47: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	23, // 48: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	25, // 49: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	27, // 50: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	29, // 51: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	31, // 52: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	33, // 53: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	35, // 54: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	14, // 55: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	16, // 56: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	18, // 57: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	20, // 58: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	22, // 59: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	24, // 60: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	26, // 61: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	28, // 62: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	30, // 63: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	32, // 64: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	34, // 65: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	36, // 66: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	55, // [55:67] is the sub-list for method output_type
+	43, // [43:55] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -2592,7 +2670,7 @@ func file_tieline_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

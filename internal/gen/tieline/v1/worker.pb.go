@@ -563,6 +563,87 @@ func (*FinishJobResponse) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{8}
 }
 
+type ProbeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False in the first call, and after one that failed.
+	FollowsReply  bool `protobuf:"varint,1,opt,name=follows_reply,json=followsReply,proto3" json:"follows_reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_tieline_v1_worker_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_worker_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ProbeRequest) GetFollowsReply() bool {
+	if x != nil {
+		return x.FollowsReply
+	}
+	return false
+}
+
+type ProbeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeResponse) Reset() {
+	*x = ProbeResponse{}
+	mi := &file_tieline_v1_worker_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeResponse) ProtoMessage() {}
+
+func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_worker_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
+func (*ProbeResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{10}
+}
+
 var File_tieline_v1_worker_proto protoreflect.FileDescriptor
 
 const file_tieline_v1_worker_proto_rawDesc = "" +
@@ -605,12 +686,16 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\fR\x05state\x12\x1b\n" +
 	"\tplan_json\x18\x04 \x01(\fR\bplanJson\x12\x18\n" +
 	"\afailure\x18\x05 \x01(\tR\afailure\"\x13\n" +
-	"\x11FinishJobResponse2\xab\x02\n" +
+	"\x11FinishJobResponse\"3\n" +
+	"\fProbeRequest\x12#\n" +
+	"\rfollows_reply\x18\x01 \x01(\bR\ffollowsReply\"\x0f\n" +
+	"\rProbeResponse2\xe9\x02\n" +
 	"\rWorkerService\x12B\n" +
 	"\aTakeJob\x12\x1a.tieline.v1.TakeJobRequest\x1a\x1b.tieline.v1.TakeJobResponse\x12H\n" +
 	"\tGetInputs\x12\x1c.tieline.v1.GetInputsRequest\x1a\x1d.tieline.v1.GetInputsResponse\x12B\n" +
 	"\aKeepJob\x12\x1a.tieline.v1.KeepJobRequest\x1a\x1b.tieline.v1.KeepJobResponse\x12H\n" +
-	"\tFinishJob\x12\x1c.tieline.v1.FinishJobRequest\x1a\x1d.tieline.v1.FinishJobResponseB\x91\x01\n" +
+	"\tFinishJob\x12\x1c.tieline.v1.FinishJobRequest\x1a\x1d.tieline.v1.FinishJobResponse\x12<\n" +
+	"\x05Probe\x12\x18.tieline.v1.ProbeRequest\x1a\x19.tieline.v1.ProbeResponseB\x91\x01\n" +
 	"\x0ecom.tieline.v1B\vWorkerProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
 	"Tieline.V1\xca\x02\n" +
 	"Tieline\\V1\xe2\x02\x16Tieline\\V1\\GPBMetadata\xea\x02\vTieline::V1b\x06proto3"
@@ -627,7 +712,7 @@ func file_tieline_v1_worker_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_worker_proto_rawDescData
 }
 
-var file_tieline_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tieline_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tieline_v1_worker_proto_goTypes = []any{
 	(*Job)(nil),                 // 0: tieline.v1.Job
 	(*TakeJobRequest)(nil),      // 1: tieline.v1.TakeJobRequest
@@ -638,27 +723,31 @@ var file_tieline_v1_worker_proto_goTypes = []any{
 	(*KeepJobResponse)(nil),     // 6: tieline.v1.KeepJobResponse
 	(*FinishJobRequest)(nil),    // 7: tieline.v1.FinishJobRequest
 	(*FinishJobResponse)(nil),   // 8: tieline.v1.FinishJobResponse
-	(*Task)(nil),                // 9: tieline.v1.Task
-	(*Brief)(nil),               // 10: tieline.v1.Brief
-	(*durationpb.Duration)(nil), // 11: google.protobuf.Duration
-	(*Answer)(nil),              // 12: tieline.v1.Answer
+	(*ProbeRequest)(nil),        // 9: tieline.v1.ProbeRequest
+	(*ProbeResponse)(nil),       // 10: tieline.v1.ProbeResponse
+	(*Task)(nil),                // 11: tieline.v1.Task
+	(*Brief)(nil),               // 12: tieline.v1.Brief
+	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
+	(*Answer)(nil),              // 14: tieline.v1.Answer
 }
 var file_tieline_v1_worker_proto_depIdxs = []int32{
-	9,  // 0: tieline.v1.Job.task:type_name -> tieline.v1.Task
+	11, // 0: tieline.v1.Job.task:type_name -> tieline.v1.Task
 	0,  // 1: tieline.v1.TakeJobResponse.job:type_name -> tieline.v1.Job
-	10, // 2: tieline.v1.GetInputsResponse.brief:type_name -> tieline.v1.Brief
-	11, // 3: tieline.v1.KeepJobRequest.wait:type_name -> google.protobuf.Duration
-	12, // 4: tieline.v1.FinishJobRequest.answer:type_name -> tieline.v1.Answer
+	12, // 2: tieline.v1.GetInputsResponse.brief:type_name -> tieline.v1.Brief
+	13, // 3: tieline.v1.KeepJobRequest.wait:type_name -> google.protobuf.Duration
+	14, // 4: tieline.v1.FinishJobRequest.answer:type_name -> tieline.v1.Answer
 	1,  // 5: tieline.v1.WorkerService.TakeJob:input_type -> tieline.v1.TakeJobRequest
 	3,  // 6: tieline.v1.WorkerService.GetInputs:input_type -> tieline.v1.GetInputsRequest
 	5,  // 7: tieline.v1.WorkerService.KeepJob:input_type -> tieline.v1.KeepJobRequest
 	7,  // 8: tieline.v1.WorkerService.FinishJob:input_type -> tieline.v1.FinishJobRequest
-	2,  // 9: tieline.v1.WorkerService.TakeJob:output_type -> tieline.v1.TakeJobResponse
-	4,  // 10: tieline.v1.WorkerService.GetInputs:output_type -> tieline.v1.GetInputsResponse
-	6,  // 11: tieline.v1.WorkerService.KeepJob:output_type -> tieline.v1.KeepJobResponse
-	8,  // 12: tieline.v1.WorkerService.FinishJob:output_type -> tieline.v1.FinishJobResponse
-	9,  // [9:13] is the sub-list for method output_type
-	5,  // [5:9] is the sub-list for method input_type
+	9,  // 9: tieline.v1.WorkerService.Probe:input_type -> tieline.v1.ProbeRequest
+	2,  // 10: tieline.v1.WorkerService.TakeJob:output_type -> tieline.v1.TakeJobResponse
+	4,  // 11: tieline.v1.WorkerService.GetInputs:output_type -> tieline.v1.GetInputsResponse
+	6,  // 12: tieline.v1.WorkerService.KeepJob:output_type -> tieline.v1.KeepJobResponse
+	8,  // 13: tieline.v1.WorkerService.FinishJob:output_type -> tieline.v1.FinishJobResponse
+	10, // 14: tieline.v1.WorkerService.Probe:output_type -> tieline.v1.ProbeResponse
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -676,7 +765,7 @@ func file_tieline_v1_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_worker_proto_rawDesc), len(file_tieline_v1_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

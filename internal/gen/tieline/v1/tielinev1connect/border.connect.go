@@ -40,6 +40,10 @@ const (
 const (
 	// BorderServiceAttendProcedure is the fully-qualified name of the BorderService's Attend RPC.
 	BorderServiceAttendProcedure = "/tieline.v1.BorderService/Attend"
+	// BorderServiceRelayProcedure is the fully-qualified name of the BorderService's Relay RPC.
+	BorderServiceRelayProcedure = "/tieline.v1.BorderService/Relay"
+	// BorderServiceLocateProcedure is the fully-qualified name of the BorderService's Locate RPC.
+	BorderServiceLocateProcedure = "/tieline.v1.BorderService/Locate"
 	// BorderServiceInquireProcedure is the fully-qualified name of the BorderService's Inquire RPC.
 	BorderServiceInquireProcedure = "/tieline.v1.BorderService/Inquire"
 )
@@ -49,6 +53,12 @@ type BorderServiceClient interface {
 	// Attend stays open from a gateway's leader to every replica of the coordinator, and whichever
 	// leads gives instructions on it. Messages may be lost, repeated or reordered without harm.
 	Attend(context.Context) (*connect.BidiStreamForClientSimple[v1.Report, v1.Instruction], error)
+	// Relay is Attend by way of a follower, which passes the stream on to its leader. A gateway uses
+	// it when its own link to the leader is cut or slow.
+	Relay(context.Context) (*connect.BidiStreamForClientSimple[v1.Report, v1.Instruction], error)
+	// Locate is called twice a second by every replica of a gateway, at every replica of the
+	// coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
+	Locate(context.Context, *v1.LocateRequest) (*v1.LeaderDistance, error)
 	// Inquire is a linearizable read, at any replica, of what has been decided.
 	Inquire(context.Context, *v1.Inquiry) (*v1.Decisions, error)
 }
@@ -70,6 +80,18 @@ func NewBorderServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(borderServiceMethods.ByName("Attend")),
 			connect.WithClientOptions(opts...),
 		),
+		relay: connect.NewClient[v1.Report, v1.Instruction](
+			httpClient,
+			baseURL+BorderServiceRelayProcedure,
+			connect.WithSchema(borderServiceMethods.ByName("Relay")),
+			connect.WithClientOptions(opts...),
+		),
+		locate: connect.NewClient[v1.LocateRequest, v1.LeaderDistance](
+			httpClient,
+			baseURL+BorderServiceLocateProcedure,
+			connect.WithSchema(borderServiceMethods.ByName("Locate")),
+			connect.WithClientOptions(opts...),
+		),
 		inquire: connect.NewClient[v1.Inquiry, v1.Decisions](
 			httpClient,
 			baseURL+BorderServiceInquireProcedure,
@@ -82,12 +104,28 @@ func NewBorderServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 // borderServiceClient implements BorderServiceClient.
 type borderServiceClient struct {
 	attend  *connect.Client[v1.Report, v1.Instruction]
+	relay   *connect.Client[v1.Report, v1.Instruction]
+	locate  *connect.Client[v1.LocateRequest, v1.LeaderDistance]
 	inquire *connect.Client[v1.Inquiry, v1.Decisions]
 }
 
 // Attend calls tieline.v1.BorderService.Attend.
 func (c *borderServiceClient) Attend(ctx context.Context) (*connect.BidiStreamForClientSimple[v1.Report, v1.Instruction], error) {
 	return c.attend.CallBidiStreamSimple(ctx)
+}
+
+// Relay calls tieline.v1.BorderService.Relay.
+func (c *borderServiceClient) Relay(ctx context.Context) (*connect.BidiStreamForClientSimple[v1.Report, v1.Instruction], error) {
+	return c.relay.CallBidiStreamSimple(ctx)
+}
+
+// Locate calls tieline.v1.BorderService.Locate.
+func (c *borderServiceClient) Locate(ctx context.Context, req *v1.LocateRequest) (*v1.LeaderDistance, error) {
+	response, err := c.locate.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Inquire calls tieline.v1.BorderService.Inquire.
@@ -104,6 +142,12 @@ type BorderServiceHandler interface {
 	// Attend stays open from a gateway's leader to every replica of the coordinator, and whichever
 	// leads gives instructions on it. Messages may be lost, repeated or reordered without harm.
 	Attend(context.Context, *connect.BidiStream[v1.Report, v1.Instruction]) error
+	// Relay is Attend by way of a follower, which passes the stream on to its leader. A gateway uses
+	// it when its own link to the leader is cut or slow.
+	Relay(context.Context, *connect.BidiStream[v1.Report, v1.Instruction]) error
+	// Locate is called twice a second by every replica of a gateway, at every replica of the
+	// coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
+	Locate(context.Context, *v1.LocateRequest) (*v1.LeaderDistance, error)
 	// Inquire is a linearizable read, at any replica, of what has been decided.
 	Inquire(context.Context, *v1.Inquiry) (*v1.Decisions, error)
 }
@@ -121,6 +165,18 @@ func NewBorderServiceHandler(svc BorderServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(borderServiceMethods.ByName("Attend")),
 		connect.WithHandlerOptions(opts...),
 	)
+	borderServiceRelayHandler := connect.NewBidiStreamHandler(
+		BorderServiceRelayProcedure,
+		svc.Relay,
+		connect.WithSchema(borderServiceMethods.ByName("Relay")),
+		connect.WithHandlerOptions(opts...),
+	)
+	borderServiceLocateHandler := connect.NewUnaryHandlerSimple(
+		BorderServiceLocateProcedure,
+		svc.Locate,
+		connect.WithSchema(borderServiceMethods.ByName("Locate")),
+		connect.WithHandlerOptions(opts...),
+	)
 	borderServiceInquireHandler := connect.NewUnaryHandlerSimple(
 		BorderServiceInquireProcedure,
 		svc.Inquire,
@@ -131,6 +187,10 @@ func NewBorderServiceHandler(svc BorderServiceHandler, opts ...connect.HandlerOp
 		switch r.URL.Path {
 		case BorderServiceAttendProcedure:
 			borderServiceAttendHandler.ServeHTTP(w, r)
+		case BorderServiceRelayProcedure:
+			borderServiceRelayHandler.ServeHTTP(w, r)
+		case BorderServiceLocateProcedure:
+			borderServiceLocateHandler.ServeHTTP(w, r)
 		case BorderServiceInquireProcedure:
 			borderServiceInquireHandler.ServeHTTP(w, r)
 		default:
@@ -144,6 +204,14 @@ type UnimplementedBorderServiceHandler struct{}
 
 func (UnimplementedBorderServiceHandler) Attend(context.Context, *connect.BidiStream[v1.Report, v1.Instruction]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.BorderService.Attend is not implemented"))
+}
+
+func (UnimplementedBorderServiceHandler) Relay(context.Context, *connect.BidiStream[v1.Report, v1.Instruction]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.BorderService.Relay is not implemented"))
+}
+
+func (UnimplementedBorderServiceHandler) Locate(context.Context, *v1.LocateRequest) (*v1.LeaderDistance, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.BorderService.Locate is not implemented"))
 }
 
 func (UnimplementedBorderServiceHandler) Inquire(context.Context, *v1.Inquiry) (*v1.Decisions, error) {

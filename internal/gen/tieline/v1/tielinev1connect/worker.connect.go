@@ -43,6 +43,8 @@ const (
 	WorkerServiceKeepJobProcedure = "/tieline.v1.WorkerService/KeepJob"
 	// WorkerServiceFinishJobProcedure is the fully-qualified name of the WorkerService's FinishJob RPC.
 	WorkerServiceFinishJobProcedure = "/tieline.v1.WorkerService/FinishJob"
+	// WorkerServiceProbeProcedure is the fully-qualified name of the WorkerService's Probe RPC.
+	WorkerServiceProbeProcedure = "/tieline.v1.WorkerService/Probe"
 )
 
 // WorkerServiceClient is a client for the tieline.v1.WorkerService service.
@@ -54,6 +56,9 @@ type WorkerServiceClient interface {
 	// KeepJob renews the lease on a job, twice a second. A job not renewed goes to another worker.
 	KeepJob(context.Context, *v1.KeepJobRequest) (*v1.KeepJobResponse, error)
 	FinishJob(context.Context, *v1.FinishJobRequest) (*v1.FinishJobResponse, error)
+	// Probe is the one call that every replica serves. A worker keeps one open at each, and makes the
+	// next as soon as it has the reply, so that the replica can time the round trip.
+	Probe(context.Context, *v1.ProbeRequest) (*v1.ProbeResponse, error)
 }
 
 // NewWorkerServiceClient constructs a client for the tieline.v1.WorkerService service. By default,
@@ -91,6 +96,12 @@ func NewWorkerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(workerServiceMethods.ByName("FinishJob")),
 			connect.WithClientOptions(opts...),
 		),
+		probe: connect.NewClient[v1.ProbeRequest, v1.ProbeResponse](
+			httpClient,
+			baseURL+WorkerServiceProbeProcedure,
+			connect.WithSchema(workerServiceMethods.ByName("Probe")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -100,6 +111,7 @@ type workerServiceClient struct {
 	getInputs *connect.Client[v1.GetInputsRequest, v1.GetInputsResponse]
 	keepJob   *connect.Client[v1.KeepJobRequest, v1.KeepJobResponse]
 	finishJob *connect.Client[v1.FinishJobRequest, v1.FinishJobResponse]
+	probe     *connect.Client[v1.ProbeRequest, v1.ProbeResponse]
 }
 
 // TakeJob calls tieline.v1.WorkerService.TakeJob.
@@ -138,6 +150,15 @@ func (c *workerServiceClient) FinishJob(ctx context.Context, req *v1.FinishJobRe
 	return nil, err
 }
 
+// Probe calls tieline.v1.WorkerService.Probe.
+func (c *workerServiceClient) Probe(ctx context.Context, req *v1.ProbeRequest) (*v1.ProbeResponse, error) {
+	response, err := c.probe.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // WorkerServiceHandler is an implementation of the tieline.v1.WorkerService service.
 type WorkerServiceHandler interface {
 	// TakeJob waits up to a few seconds for a job. A worker that asks holds no other job.
@@ -147,6 +168,9 @@ type WorkerServiceHandler interface {
 	// KeepJob renews the lease on a job, twice a second. A job not renewed goes to another worker.
 	KeepJob(context.Context, *v1.KeepJobRequest) (*v1.KeepJobResponse, error)
 	FinishJob(context.Context, *v1.FinishJobRequest) (*v1.FinishJobResponse, error)
+	// Probe is the one call that every replica serves. A worker keeps one open at each, and makes the
+	// next as soon as it has the reply, so that the replica can time the round trip.
+	Probe(context.Context, *v1.ProbeRequest) (*v1.ProbeResponse, error)
 }
 
 // NewWorkerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -180,6 +204,12 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(workerServiceMethods.ByName("FinishJob")),
 		connect.WithHandlerOptions(opts...),
 	)
+	workerServiceProbeHandler := connect.NewUnaryHandlerSimple(
+		WorkerServiceProbeProcedure,
+		svc.Probe,
+		connect.WithSchema(workerServiceMethods.ByName("Probe")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tieline.v1.WorkerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case WorkerServiceTakeJobProcedure:
@@ -190,6 +220,8 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 			workerServiceKeepJobHandler.ServeHTTP(w, r)
 		case WorkerServiceFinishJobProcedure:
 			workerServiceFinishJobHandler.ServeHTTP(w, r)
+		case WorkerServiceProbeProcedure:
+			workerServiceProbeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -213,4 +245,8 @@ func (UnimplementedWorkerServiceHandler) KeepJob(context.Context, *v1.KeepJobReq
 
 func (UnimplementedWorkerServiceHandler) FinishJob(context.Context, *v1.FinishJobRequest) (*v1.FinishJobResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.WorkerService.FinishJob is not implemented"))
+}
+
+func (UnimplementedWorkerServiceHandler) Probe(context.Context, *v1.ProbeRequest) (*v1.ProbeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.WorkerService.Probe is not implemented"))
 }

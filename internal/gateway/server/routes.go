@@ -1,0 +1,45 @@
+package server
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/placement"
+)
+
+// probePause is how often a gateway's replica probes each of the coordinator's, and a lone worker.
+const probePause = 500 * time.Millisecond
+
+// probe measures the routes to the coordinator's leader until the context ends. A follower does so
+// too, or nobody would know whether it is better placed than its leader.
+func (g *coordinatorGroup) probe(ctx context.Context, ready func() error) {
+	var probing sync.WaitGroup
+	for i, replica := range g.replicas {
+		probing.Go(func() {
+			g.links.Keep(ctx, strconv.Itoa(i), func(ctx context.Context) (*pb.LeaderDistance, error) {
+				if err := ready(); err != nil {
+					return nil, err // The coordinator must not take it for a working replica.
+				}
+				return replica.Locate(ctx, &pb.LocateRequest{})
+			})
+		})
+	}
+	probing.Wait()
+}
+
+// routes has one for each replica of the coordinator, in their order.
+func (g *coordinatorGroup) routes() []placement.Route {
+	routes := make([]placement.Route, len(g.replicas))
+	for i := range routes {
+		link := g.links.Result(strconv.Itoa(i))
+		onward := placement.Distance{
+			Usual: time.Duration(link.Answer.GetUsualMs()) * time.Millisecond,
+			Worst: time.Duration(link.Answer.GetWorstMs()) * time.Millisecond,
+		}
+		routes[i] = placement.Route{Direct: link.Answer.GetLeads(), Distance: link.Distance.Plus(onward)}
+	}
+	return routes
+}

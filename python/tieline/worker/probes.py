@@ -1,0 +1,37 @@
+"""Letting every replica of the gateway measure its link to this worker.
+
+Only the leader gives out jobs. Without these calls the other replicas could not tell that they
+reach a worker which the leader does not, and so should take over from it.
+"""
+
+import threading
+import time
+from typing import NoReturn
+
+import grpc
+
+from tieline.client.replicas import Replicas
+from tieline.v1.worker_pb2 import ProbeRequest
+from tieline.v1.worker_pb2_grpc import WorkerServiceStub
+
+# A replica holds a call for a second at most.
+_PATIENCE_S = 3.0
+_PAUSE_AFTER_ERROR_S = 0.5
+
+
+def answer_probes(gateway: Replicas[WorkerServiceStub]) -> None:
+    """Returns at once, and goes on in the background."""
+    for index in range(len(gateway.channels)):
+        threading.Thread(target=_answer, args=(gateway, index), daemon=True).start()
+
+
+def _answer(gateway: Replicas[WorkerServiceStub], index: int) -> NoReturn:
+    follows_reply = False
+    while True:
+        try:
+            stub = gateway.stubs()[index]
+            stub.Probe(ProbeRequest(follows_reply=follows_reply), timeout=_PATIENCE_S)
+            follows_reply = True
+        except (grpc.RpcError, ValueError, IndexError):  # The channels may have been replaced.
+            follows_reply = False
+            time.sleep(_PAUSE_AFTER_ERROR_S)
