@@ -19,8 +19,9 @@ const (
 
 // question is a call. Two callers who ask the same question may be given the same answer.
 type question struct {
-	audience, procedure, body string
-	gzip                      bool
+	// area is the asker's. Each is shown something different: see Redacted.
+	area, procedure, body string
+	gzip                  bool
 }
 
 // batches answers questions at a bounded rate, and each once for all who are waiting for it. Nobody
@@ -30,7 +31,7 @@ type batches struct {
 
 	mu      sync.Mutex
 	waiting map[question]*answer
-	// queued counts the waiting questions by the area that first asked them.
+	// queued counts the waiting questions by area.
 	queued map[string]int
 }
 
@@ -39,16 +40,16 @@ func newBatches(turns *rate.Limiter) *batches {
 }
 
 // ask returns the answer that `read` gives at the question's next turn.
-func (b *batches) ask(ctx context.Context, area string, q question, read func(http.ResponseWriter)) (*answer, error) {
+func (b *batches) ask(ctx context.Context, q question, read func(http.ResponseWriter)) (*answer, error) {
 	b.mu.Lock()
 	a := b.waiting[q]
-	if a == nil && b.queued[area] < mostWaiting {
+	if a == nil && b.queued[q.area] < mostWaiting {
 		a = &answer{header: http.Header{}, status: http.StatusOK, ready: make(chan struct{})}
 		b.waiting[q] = a
-		b.queued[area]++
+		b.queued[q.area]++
 		go func() {
 			defer close(a.ready)
-			b.awaitTurn(area, q)
+			b.awaitTurn(q)
 			read(a)
 		}()
 	}
@@ -64,12 +65,12 @@ func (b *batches) ask(ctx context.Context, area string, q question, read func(ht
 	}
 }
 
-func (b *batches) awaitTurn(area string, q question) {
+func (b *batches) awaitTurn(q question) {
 	_ = b.turns.Wait(context.Background()) // which cannot fail without a deadline
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	delete(b.waiting, q)
-	b.queued[area]--
+	b.queued[q.area]--
 }
 
 // answer records a response, to be sent any number of times once it is ready.

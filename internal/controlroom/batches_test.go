@@ -30,7 +30,7 @@ func TestManyPagesCauseFewReadsAndNoneIsStale(t *testing.T) {
 				time.Sleep(time.Duration(page) * time.Second / pages)
 				for range polls {
 					asked := time.Now()
-					a, err := b.ask(t.Context(), "", question{}, readClock)
+					a, err := b.ask(t.Context(), question{}, readClock)
 					if err != nil {
 						t.Error(err)
 					} else if read, _ := strconv.ParseInt(a.String(), 10, 64); read < asked.UnixNano() {
@@ -53,13 +53,13 @@ func TestOneOrganisationCannotFillTheQueue(t *testing.T) {
 		turns.Allow()
 		b, nothing := newBatches(turns), func(http.ResponseWriter) {}
 		for i := range mostWaiting {
-			go b.ask(t.Context(), "north", question{body: fmt.Sprint(i)}, nothing)
+			go b.ask(t.Context(), question{area: "north", body: fmt.Sprint(i)}, nothing)
 		}
 		synctest.Wait()
-		if _, err := b.ask(t.Context(), "north", question{}, nothing); !errors.Is(err, errBusy) {
+		if _, err := b.ask(t.Context(), question{area: "north"}, nothing); !errors.Is(err, errBusy) {
 			t.Errorf("north's next question got %v", err)
 		}
-		if _, err := b.ask(t.Context(), "south", question{}, nothing); err != nil {
+		if _, err := b.ask(t.Context(), question{area: "south"}, nothing); err != nil {
 			t.Errorf("south's first question got %v", err)
 		}
 	})

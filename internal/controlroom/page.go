@@ -40,7 +40,7 @@ type page struct {
 
 // Page returns the handler for browsers. Its files hold no data, and all else takes a login.
 func (s *Service) Page() http.Handler {
-	_, reads := api.NewControlRoomServiceHandler(s, rpc.Options(maxRequestBytes), connect.WithCompressMinBytes(1<<10))
+	_, reads := api.NewControlRoomServiceHandler(s, rpc.Options(maxRequestBytes), Redacted(), connect.WithCompressMinBytes(1<<10))
 	p := &page{logins: s.logins, batches: newBatches(rate.NewLimiter(readsPerSecond, readBurst)), reads: reads}
 	files, _ := fs.Sub(assets, "page") // The name is valid.
 	mux := http.NewServeMux()
@@ -113,10 +113,10 @@ func (p *page) read(w http.ResponseWriter, r *http.Request, s session) error {
 		return err
 	}
 	q := question{
-		audience: audience(r.URL.Path, s.holder.Area), procedure: r.URL.Path, body: string(body),
+		area: s.holder.Area, procedure: r.URL.Path, body: string(body),
 		gzip: strings.Contains(r.Header.Get("Accept-Encoding"), "gzip"),
 	}
-	a, err := p.batches.ask(r.Context(), s.holder.Area, q, func(w http.ResponseWriter) {
+	a, err := p.batches.ask(r.Context(), q, func(w http.ResponseWriter) {
 		ctx := identity.NewContext(context.Background(), s.holder)
 		call, _ := http.NewRequestWithContext(ctx, http.MethodPost, q.procedure, bytes.NewReader(body)) // The path is ours.
 		call.Header.Set("Content-Type", "application/json")
@@ -132,14 +132,4 @@ func (p *page) read(w http.ResponseWriter, r *http.Request, s session) error {
 		a.send(w)
 	}
 	return err
-}
-
-// audience names those who get the same answer to a call. The two that every page repeats each
-// second are the same for all areas.
-func audience(procedure, area string) string {
-	polled := procedure == api.ControlRoomServiceGetOverviewProcedure || procedure == api.ControlRoomServiceGetHealthProcedure
-	if polled && area != "" {
-		return "any area"
-	}
-	return "only " + area
 }

@@ -1,41 +1,100 @@
 package controlroom
 
 import (
+	"context"
+	"maps"
 	"slices"
+	"strings"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"tieline/internal/coordinator"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/identity"
 	"tieline/internal/publish"
 )
 
-// The coordinator holds nothing private to an area, but it has been told more than the area's
-// neighbours have. These functions take that out of what an area is shown. The area is "" for
-// the coordination service, which sees it all.
+// Redacted takes out of every response what the caller's area may not know. The coordinator holds
+// nothing private to an area, but it has been told more than the area's neighbours have. Dispatchers
+// and readers belong to no area, and see it all.
+//
+// It changes the response in place, so a handler must not return a message that it shares.
+func Redacted() connect.HandlerOption {
+	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			response, err := next(ctx, request)
+			if area := identity.FromContext(ctx).Area; err == nil && area != "" {
+				redact(area, response.Any().(proto.Message))
+			}
+			return response, err
+		}
+	}))
+}
 
-// ownPrices keeps the prices on an area's own ties.
-func ownPrices(area string, grid *pb.Grid, prices []*pb.Price) []*pb.Price {
-	if area == "" {
-		return prices
-	}
-	own := publish.TiesOf(area, grid)
-	return slices.DeleteFunc(prices, func(price *pb.Price) bool {
-		return !slices.ContainsFunc(own, func(tie *pb.Tie) bool { return tie.Name == price.Tie })
+// redact has one rule for each type of message, which holds wherever in a response the message is.
+// A new message that says something of single areas needs a rule here, and nothing else.
+func redact(area string, response proto.Message) {
+	isOther := func(name string) bool { return name != area }
+	walk(response.ProtoReflect(), func(message proto.Message) {
+		switch m := message.(type) {
+		case *pb.Progress:
+			// The area that answers first and least, or last, is the one with no schedule or a hard one.
+			m.WaitingFor = slices.DeleteFunc(m.WaitingFor, isOther)
+			maps.DeleteFunc(m.Solves, func(name string, _ uint32) bool { return isOther(name) })
+		case *pb.Run:
+			redactReason(area, m)
+		case *pb.Slot:
+			if m.State == pb.Slot_STATE_REFUSED {
+				m.Reason = "" // Its run has what the area may know.
+			}
+		case *pb.GetDetailResponse:
+			own := publish.TiesOf(area, m.Grid)
+			m.Prices = slices.DeleteFunc(m.Prices, func(price *pb.Price) bool {
+				return !slices.ContainsFunc(own, func(tie *pb.Tie) bool { return tie.Name == price.Tie })
+			})
+		case *pb.GetHealthResponse_Area:
+			// That an area is down is public. While it is up, this would show when it answers.
+			if isOther(m.Name) && m.State == pb.GetHealthResponse_Area_STATE_ATTENDING {
+				m.LastHeard = nil
+			}
+		}
 	})
 }
 
-// Redact takes out of each run, in place, the reason that says which areas are short and when.
-func Redact(area string, runs ...*pb.Run) {
-	for _, run := range runs {
-		if area != "" && run.GetRefusal() == pb.Run_REFUSAL_NO_AGREEMENT {
-			run.Reason, run.AreasAtFault = "the areas found no flows that all of them can meet", nil
+// redactReason keeps the refusals that say an area is out of order, which is public. It takes out who
+// was short, and who was still solving.
+func redactReason(area string, run *pb.Run) {
+	switch run.Refusal {
+	case pb.Run_REFUSAL_NO_AGREEMENT:
+		run.Reason = "the areas found no flows that all of them can meet"
+		run.AreasAtFault = slices.DeleteFunc(run.AreasAtFault, func(name string) bool { return name != area })
+	case pb.Run_REFUSAL_DEADLINE:
+		var waited bool
+		run.Reason, _, waited = strings.Cut(run.Reason, coordinator.WaitingForClause)
+		if waited && slices.Contains(run.Progress.GetWaitingFor(), area) {
+			run.Reason += coordinator.WaitingForClause + area + " and perhaps others"
 		}
 	}
 }
 
-// RedactSlots takes out the reason of each refused slot, in place. Its run has what an area may know.
-func RedactSlots(area string, slots []*pb.Slot) {
-	for _, slot := range slots {
-		if area != "" && slot.State == pb.Slot_STATE_REFUSED {
-			slot.Reason = ""
+// walk visits a message, and then every message within it.
+func walk(message protoreflect.Message, visit func(proto.Message)) {
+	visit(message.Interface())
+	for field, value := range message.Range {
+		switch {
+		case field.IsMap() && field.MapValue().Message() != nil:
+			for _, element := range value.Map().Range {
+				walk(element.Message(), visit)
+			}
+		case field.IsMap() || field.Message() == nil:
+		case field.IsList():
+			for i := range value.List().Len() {
+				walk(value.List().Get(i).Message(), visit)
+			}
+		default:
+			walk(value.Message(), visit)
 		}
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"tieline/internal/config"
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
-	"tieline/internal/identity"
 	"tieline/internal/publish"
 	"tieline/internal/rpc"
 )
@@ -71,7 +70,7 @@ func NewService(replica Replica) *Service {
 
 // API returns the path of the service, and a handler for callers whose certificate has been admitted.
 func (s *Service) API() (string, http.Handler) {
-	return api.NewControlRoomServiceHandler(s, rpc.Options(maxRequestBytes))
+	return api.NewControlRoomServiceHandler(s, rpc.Options(maxRequestBytes), Redacted())
 }
 
 func (s *Service) GetOverview(ctx context.Context, _ *pb.GetOverviewRequest) (*pb.GetOverviewResponse, error) {
@@ -85,7 +84,6 @@ func (s *Service) GetOverview(ctx context.Context, _ *pb.GetOverviewRequest) (*p
 	}
 	overview.NextSlot = timetable.Next
 	overview.MissedSlots = slices.DeleteFunc(timetable.Slots, func(slot *pb.Slot) bool { return slot.State != pb.Slot_STATE_MISSED })
-	Redact(identity.FromContext(ctx).Area, slices.Concat(overview.OpenRuns, overview.Refusals, overview.WhatIfs)...)
 	overview.Now = timestamppb.New(s.Clock.BestGuess())
 	return overview, nil
 }
@@ -96,22 +94,10 @@ func (s *Service) ListVersions(ctx context.Context, request *pb.ListVersionsRequ
 		return nil, err
 	}
 	runs, err := s.Ledger.Committed(ctx, request.Before, limit)
-	Redact(identity.FromContext(ctx).Area, runs...)
 	return &pb.ListVersionsResponse{Runs: runs}, err
 }
 
-func (s *Service) GetDetail(ctx context.Context, request *pb.GetDetailRequest) (*pb.GetDetailResponse, error) {
-	detail, err := s.detail(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	area := identity.FromContext(ctx).Area
-	detail.Prices = ownPrices(area, detail.Grid, detail.Prices)
-	Redact(area, detail.Run)
-	return detail, nil
-}
-
-func (s *Service) detail(ctx context.Context, request *pb.GetDetailRequest) (detail *pb.GetDetailResponse, err error) {
+func (s *Service) GetDetail(ctx context.Context, request *pb.GetDetailRequest) (detail *pb.GetDetailResponse, err error) {
 	if id := request.GetRun(); id != "" {
 		return s.Ledger.RunDetail(ctx, id)
 	}

@@ -288,6 +288,10 @@ func (r *run) total(current *pb.Progress) *pb.Progress {
 	return total
 }
 
+// WaitingForClause begins the end of a missed deadline's reason, which names areas. Whatever follows it is
+// cut off before an area's operator sees the reason.
+const WaitingForClause = ", waiting for "
+
 func missedDeadline(progress *pb.Progress) string {
 	if progress.GetStage() == pb.Progress_STAGE_QUEUED {
 		return "the deadline passed while the run was queued"
@@ -296,7 +300,7 @@ func missedDeadline(progress *pb.Progress) string {
 	reason := fmt.Sprintf("the deadline passed in the %s stage, at round %d, with a mismatch of %.2f MW",
 		stage, progress.GetRound(), progress.GetMismatchMw())
 	if waiting := progress.GetWaitingFor(); len(waiting) > 0 {
-		reason += ", waiting for " + strings.Join(waiting, ", ")
+		reason += WaitingForClause + strings.Join(waiting, ", ")
 	}
 	return reason
 }

@@ -92,9 +92,19 @@ def test_an_area_is_not_told_which_other_was_short(room: Room) -> None:
     with Coordinator(own_keys.endpoint()) as coordinator:
         listed = coordinator.runs(1)[0]
     followed = tieline("follow", refused["run"], "--dir", own_keys.folder, "--json").json(status=3)
-    for run in shown:
-        assert BASIN not in json.dumps(run | {"progress": None})
-    assert BASIN not in listed.reason + followed["reason"]
+    assert BASIN not in json.dumps([shown, followed]) + str(listed)
+    assert followed["solves"] == {NORTH: refused["solves"][NORTH]}
+
+
+def test_areas_that_ask_at_once_each_get_their_own_entries(room: Room) -> None:
+    replica = room.links()[0].partition("#")[0]
+    areas = [NORTH, BASIN]
+    links = [replica + "#" + room.links(area)[0].partition("#")[2] for area in areas]
+    with ThreadPoolExecutor(40) as pool:
+        overviews = list(pool.map(lambda link: read(link, "GetOverview"), links * 20))
+    assert [list(o["whatIfs"][-1]["progress"]["solves"]) for o in overviews] == [
+        [area] for area in areas * 20
+    ]
 
 
 def test_a_login_ends_when_it_expires_or_is_logged_out(room: Room) -> None:

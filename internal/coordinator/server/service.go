@@ -108,7 +108,7 @@ func newSubmissionLane() *rpc.Lane { return rpc.NewLane(1, submissionsPerSecond,
 // Handler serves the clients and the gateways, over gRPC and plain JSON.
 func (s *Service) Handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(api.NewCoordinatorServiceHandler(s, rpc.Options(maxRequestBytes)))
+	mux.Handle(api.NewCoordinatorServiceHandler(s, rpc.Options(maxRequestBytes), controlroom.Redacted()))
 	// Most of an order repeats itself. On a lossy line TCP's window shrinks to a few packets, and an
 	// order that overflows it costs another round trip: see journal/many-machines.md.
 	mux.Handle(api.NewBorderServiceHandler(s.border, rpc.Options(maxRequestBytes),
@@ -167,7 +167,6 @@ func (s *Service) GetRun(ctx context.Context, request *pb.GetRunRequest) (*pb.Ge
 		last := waiting.Err() != nil
 		run, err := s.desk.Ledger.Run(ctx, request.Run)
 		if err != nil || last || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED {
-			controlroom.Redact(identity.FromContext(ctx).Area, run)
 			return &pb.GetRunResponse{Run: run}, err
 		}
 		select {
@@ -183,7 +182,6 @@ func (s *Service) ListRuns(ctx context.Context, request *pb.ListRunsRequest) (*p
 		return nil, err
 	}
 	runs, err := s.desk.Ledger.Runs(ctx, limit)
-	controlroom.Redact(identity.FromContext(ctx).Area, runs...)
 	return &pb.ListRunsResponse{Runs: runs}, err
 }
 
@@ -202,9 +200,7 @@ func (s *Service) SetTimetable(ctx context.Context, request *pb.SetTimetableRequ
 }
 
 func (s *Service) GetTimetable(ctx context.Context, request *pb.GetTimetableRequest) (*pb.GetTimetableResponse, error) {
-	response, err := s.desk.Timetable(ctx, request)
-	controlroom.RedactSlots(identity.FromContext(ctx).Area, response.GetSlots())
-	return response, err
+	return s.desk.Timetable(ctx, request)
 }
 
 func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
