@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"tieline/internal/clock"
@@ -18,6 +19,8 @@ import (
 const (
 	// gridKey has grid.json.
 	gridKey = "grid/"
+	// gridRevisionKey counts the changes to the grid and to its outages.
+	gridRevisionKey = "grid-revision"
 	// shapeKey has the periods of the first run that was accepted, which stay, and its areas, which
 	// others may join: see areasAfter.
 	shapeKey = "shape"
@@ -48,8 +51,32 @@ func (d Desk) LoadGrid(ctx context.Context, grid *pb.Grid) error {
 	if err := d.checkNoneLeaves(ctx, grid, shape); err != nil {
 		return err
 	}
-	_, err := d.Ledger.Store.Write(ctx, store.Change{Put: []store.Entry{store.Record(gridKey, grid)}})
-	return err
+	return d.reviseGrid(ctx, func(current *pb.Grid) (*pb.Grid, error) {
+		grid.Outages = current.GetOutages() // A new file must not put a broken tie back in service.
+		return grid, nil
+	})
+}
+
+// reviseGrid replaces the grid in force, which may be nil, by what a function makes of a copy of it.
+func (d Desk) reviseGrid(ctx context.Context, revise func(*pb.Grid) (*pb.Grid, error)) error {
+	for {
+		var current *pb.Grid
+		var revision uint64
+		if err := store.Read(ctx, d.Ledger.Store, store.One(gridKey, &current), store.Count(gridRevisionKey, &revision)); err != nil {
+			return err
+		}
+		next, err := revise(proto.CloneOf(current))
+		if err != nil || proto.Equal(next, current) {
+			return err
+		}
+		revised, err := d.Ledger.Store.Write(ctx, store.Change{
+			If:  []store.Condition{store.CounterAt(gridRevisionKey, revision)},
+			Put: []store.Entry{store.Record(gridKey, next), store.Counter(gridRevisionKey, revision+1)},
+		})
+		if err != nil || revised {
+			return err
+		}
+	}
 }
 
 // Grid reads grid.json, or nil if it has not been loaded.
@@ -127,12 +154,17 @@ func (d Desk) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.
 	if err != nil {
 		return nil, nil, err
 	}
-	return &pb.Run{
+	run := &pb.Run{
 		// Ids sort by time of submission, and a restored coordinator cannot repeat one.
 		Id:      fmt.Sprintf("%s-%08x", now.UTC().Format("20060102-150405.000"), uint32(d.Random())),
 		Request: request, Submitted: timestamppb.New(now), Deadline: timestamppb.New(now.Add(request.Deadline.AsDuration())),
 		Progress: &pb.Progress{Stage: pb.Progress_STAGE_QUEUED}, Start: grid.Start, PeriodMinutes: grid.PeriodMinutes,
-	}, grid, nil
+	}
+	if err := keepWhatHasBegun(run, grid, latest); err != nil {
+		return nil, nil, input.Errorf("%w", err)
+	}
+	warnOfDroppedScenario(run, latest)
+	return run, grid, nil
 }
 
 // gridFor returns the grid in force, with the patch of the request's scenario applied.

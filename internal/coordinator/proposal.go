@@ -49,7 +49,7 @@ func (l *Leader) propose(r *run, agreement *admm.Agreement) {
 		r.proposal = &records.Proposal{
 			Key: key, Flows: agreement.Flows, GapBound: agreement.GapBound, Progress: proto.CloneOf(r.progress),
 			Basis: &records.Basis{
-				Grid: r.grid, WarmStart: admm.Backfill(agreement.WarmStart, l.inherited(r)),
+				Scenario: r.Request.Scenario, Grid: r.grid, WarmStart: admm.Backfill(agreement.WarmStart, l.inherited(r)),
 				Prices: borderPrices(r.grid, agreement.Prices, l.latest.PricesIn(r.horizon())),
 			},
 		}
@@ -85,9 +85,10 @@ func (r *run) count(area string, vote pb.Vote) {
 }
 
 func (l *Leader) publish(r *run) {
-	proposal := r.proposal
+	record, proposal := proto.CloneOf(r.Run), r.proposal
+	warnOfDroppedScenario(record, l.latest) // Another run may have committed since this one was accepted.
 	l.decide(r, func(ctx context.Context) (*records.Run, error) {
-		return l.Ledger.Publish(ctx, r.Run, proposal, l.Clock)
+		return l.Ledger.Publish(ctx, record, proposal, l.Clock)
 	})
 }
 
@@ -130,6 +131,9 @@ func (l *Leader) decide(r *run, record func(context.Context) (*records.Run, erro
 func (l *Leader) conclude(r *run, outcome *records.Run) {
 	l.Log.Info("decided", "run", r.Id, "outcome", outcome.Run.Outcome, "latest_version", outcome.Run.LatestVersion,
 		"reason", outcome.Run.Reason)
+	for _, warning := range outcome.Run.Warnings {
+		l.Log.Warn("a run has a warning", "run", r.Id, "warning", warning)
+	}
 	if l.Decided != nil {
 		l.Decided(outcome.Run)
 	}

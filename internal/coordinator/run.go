@@ -145,8 +145,8 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 func (l *Leader) negotiate(r *run, warmStart []byte) {
 	from := int(r.Request.FromPeriod)
 	grid, err := gridAfter(r.submittedGrid, from, l.latest)
-	if err == nil && r.Slot != nil {
-		err = keepsWhatHasBegun(r, l.latest)
+	if err == nil {
+		err = checkKeepsWhatHasBegun(r, l.latest, l.Host.Now())
 	}
 	if errors.Is(err, errHorizonMoved) {
 		r.refuse(pb.Run_REFUSAL_HORIZON_MOVED, err.Error())

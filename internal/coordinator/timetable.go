@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -159,17 +158,8 @@ func (d Desk) draftSlot(ctx context.Context, t timetable.Timetable, slot *pb.Slo
 	}
 	start, from := t.Plan(slot, horizon)
 	request.Start, request.FromPeriod = timestamppb.New(start), uint32(from)
+	request.RewritePast = true // The timetable has chosen what to keep, by the slot's closing time.
 	return d.draft(ctx, request, now)
-}
-
-// keepsWhatHasBegun checks a slot's run against a version that has overtaken it. One that opened with
-// too little past to keep must not plan anew the periods that this version has planned, and that have begun.
-func keepsWhatHasBegun(r *run, latest publish.Base) error {
-	h := r.horizon()
-	if shift, leadsIn := latest.Shift(h); leadsIn && int(r.Request.FromPeriod) < min(h.Periods-shift, h.PeriodAt(r.Slot.Closes.AsTime())) {
-		return fmt.Errorf("%w: version %d has meanwhile planned periods that have begun", errHorizonMoved, latest.Version.Number)
-	}
-	return nil
 }
 
 // rankedDeadline is the deadline by which the areas rank a run. A slot's run counts as due in the

@@ -250,9 +250,13 @@ func (l *Leader) vote(ctx context.Context, brief *pb.Brief, order *pb.Prepare) (
 	if err != nil || plan == nil {
 		return pb.Vote_VOTE_PLAN_LOST, err
 	}
+	planJSON, err := decompress(plan)
+	if err != nil {
+		return pb.Vote_VOTE_PLAN_LOST, err
+	}
 	samePast := brief.FromPeriod == 0 && brief.StartUnixMs == 0 || brief.WhatIf || result.BaseVersion == order.GetKey().GetBaseVersion()
 	confirmed := result.Answer.Status == pb.Answer_STATUS_SOLVED
-	if !samePast || !confirmed || !publish.Meets(l.Name, brief, result.Answer.ExportsMw, order.Flows) {
+	if !samePast || !confirmed || !publish.Meets(l.Name, brief, result.Answer.ExportsMw, planJSON, order.Flows) {
 		return pb.Vote_VOTE_PLAN_DIFFERS, nil
 	}
 	return pb.Vote_VOTE_PREPARED, l.Area.Prepare(ctx, brief, order, plan)

@@ -3,6 +3,7 @@ package publish
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"math"
 	"slices"
 	"strings"
@@ -47,27 +48,33 @@ func FlowsOn(ties []*pb.Tie, flows []*pb.Flow) []*pb.Flow {
 	return on
 }
 
-// Meets reports whether an area's table of exports is within ToleranceMW of the agreed flows.
-func Meets(area string, brief *pb.Brief, exportsMW []float64, agreed []*pb.Flow) bool {
+// Meets reports whether an area's plan, and the table of exports that it answered with, are within
+// ToleranceMW of the agreed flows. The table has only the open periods. The plan has the kept ones too,
+// which the coordinator and the worker each take from their own records, and may take wrongly.
+func Meets(area string, brief *pb.Brief, exportsMW []float64, planJSON []byte, agreed []*pb.Flow) bool {
+	var plan struct {
+		FlowsMW map[string][]float64 `json:"flows"`
+	}
 	from, periods := int(brief.FromPeriod), int(brief.Periods)
 	width := periods - from
-	if len(agreed) != len(brief.Ties) || len(exportsMW) != len(agreed)*width {
+	if len(agreed) != len(brief.Ties) || len(exportsMW) != len(agreed)*width || json.Unmarshal(planJSON, &plan) != nil {
 		return false
 	}
 	for row, tie := range brief.Ties {
-		if agreed[row].Tie != tie.Name || len(agreed[row].Mw) != periods {
-			return false
-		}
 		sign := 1.0
 		if tie.ToArea == area {
 			sign = -1
 		}
-		for column, mw := range agreed[row].Mw[from:] {
-			// Written so that a NaN fails.
-			if !(math.Abs(sign*exportsMW[row*width+column]-mw) <= ToleranceMW) {
-				return false
-			}
+		mw := agreed[row].Mw
+		if agreed[row].Tie != tie.Name || len(mw) != periods ||
+			!within(1, plan.FlowsMW[tie.Name], mw) || !within(sign, exportsMW[row*width:][:width], mw[from:]) {
+			return false
 		}
 	}
 	return true
+}
+
+// within is written so that a NaN fails.
+func within(sign float64, ownMW, agreedMW []float64) bool {
+	return slices.EqualFunc(ownMW, agreedMW, func(own, agreed float64) bool { return math.Abs(sign*own-agreed) <= ToleranceMW })
 }

@@ -25,8 +25,9 @@ type submission struct {
 	done    bool
 }
 
+// dayAhead plans the whole horizon, whatever the time.
 func dayAhead(deadline time.Duration) *pb.SubmitRunRequest {
-	return &pb.SubmitRunRequest{Deadline: durationpb.New(deadline)}
+	return &pb.SubmitRunRequest{Deadline: durationpb.New(deadline), RewritePast: true}
 }
 
 func intraday(deadline time.Duration) *pb.SubmitRunRequest {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -201,5 +202,17 @@ func TestAnIntradayRunNeedsAVersion(t *testing.T) {
 	run := s.submit(intraday(time.Minute))
 	if s.await(run) != nil || !errors.As(run.err, &input.Error{}) {
 		t.Errorf("got %v, %v", run.run, run.err)
+	}
+}
+
+// A worker of an earlier release did not roll its plan on with the horizon, and so kept another past.
+func TestAPlanWithAnotherPastIsNotPrepared(t *testing.T) {
+	s := newStory(t, 2)
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+	s.workers[0].tamper = func(result *pb.FinishJobRequest) {
+		result.PlanJson = bytes.Replace(result.PlanJson, []byte(`"north-south":[`), []byte(`"north-south":[3`), 1)
+	}
+	if run := s.wantRefused(s.submit(intraday(time.Minute)), pb.Run_REFUSAL_AREA_FAILED, 1); run.AreasAtFault[0] != "north" {
+		t.Errorf("the fault is north's: %v", run)
 	}
 }

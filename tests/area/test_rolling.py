@@ -6,6 +6,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 from tieline.area.build import build_problem
 from tieline.area.inputs import AreaInputs
@@ -148,6 +149,9 @@ SLOW = RUNNING | {"must_run": 1, "ramp_down_limit": 10, "time_down_minimum": 2}
         ({"from": 2, "until": 5}, [1, 0, 0, 0, 0, 1]),  # too soon to ramp down for
         ({"from": "2030-01-01T03:59Z", "until": "2030-01-01T05:01Z"}, [1, 1, 1, 0, 0, 0]),
         ({"from": 0, "until": 1}, [1, 1, 1, 1, 1, 1]),
+        ([{"from": 1}, {"from": 3, "until": 4}], [1, 0, 0, 0, 0, 0]),
+        ([{"from": 1, "until": 2}, {"from": 5}], [1, 0, 0, 1, 1, 0]),
+        ({"from": 27, "until": 28, "counted_from": "2029-12-31T00:00Z"}, [1, 1, 1, 0, 0, 1]),
     ],
 )
 def test_a_unit_is_off_during_its_outage(outage: Any, on: list[int]) -> None:
@@ -158,6 +162,29 @@ def test_a_unit_is_off_during_its_outage(outage: Any, on: list[int]) -> None:
     assert made.thermal["g"].on.astype(int).tolist() == on
     stays_on = replace(made, thermal={**made.thermal, "g": base.thermal["g"]})
     assert ("outage" in rules(area, stays_on)) == (0 in on)
+
+
+def test_the_builder_and_the_validator_agree_on_a_must_run_unit_with_any_outages() -> None:
+    """Each period in which the builder obliges the unit to run, the validator does too."""
+    random = np.random.default_rng(1)
+    for _ in range(150):
+        up, down, was_on = (int(n) for n in random.integers([1, 1, 0], [4, 4, 2]))
+        unit = RUNNING | {"must_run": 1, "time_up_minimum": up, "time_down_minimum": down}
+        base = version(timed(0, unit), plan([20 * was_on] * PERIODS))
+        periods = 1 + np.flatnonzero(random.random(PERIODS - 1) < 0.35)
+        outages = {"g": [{"from": int(t), "until": int(t) + 1} for t in periods]}
+        area = timed(0, unit, kept=1, base=base, outages=outages)
+        on = [was_on, *build_problem(area).units[0].must_be_on]
+        assert not rules(area, version(area, plan([20 * x for x in on])))
+        for period in np.flatnonzero(on[1:]) + 1:
+            fewer = plan([20 * x * (t != period) for t, x in enumerate(on)])
+            assert "must_run" in rules(area, version(area, fewer))
+
+
+def test_an_outage_without_a_date_or_an_end_does_not_begin_anew_in_each_horizon() -> None:
+    first = timed(0, outages={"g": {"from": 4}})
+    rolled = timed(PERIODS, base=version(first, plan([0] * PERIODS)), outages={"g": {"from": 4}})
+    assert (first.file.out("g").sum(), rolled.file.out("g").sum()) == (2, PERIODS)
 
 
 @pytest.mark.parametrize(("most_mw", "on"), [(100, [0, 0, 1, 1, 1, 1]), (0, [0] * PERIODS)])

@@ -56,7 +56,7 @@ def test_the_horizon_rolls_once_every_area_has_a_forecast(rig: Rig, tmp_path: Pa
     unit = min((name for name in plan if plan[name]["on"][6]), key=lambda n: plan[n]["mw"][6])
     out = rig("outage", unit, "--from", 6, "--until", 7, "--area", NORTH, "--json").json()
     assert out["outages"] == {
-        unit: {"from": "2030-01-01T06:00:00Z", "until": "2030-01-01T07:00:00Z"}
+        unit: [{"from": "2030-01-01T06:00:00Z", "until": "2030-01-01T07:00:00Z"}]
     }
 
     extend(NORTH)

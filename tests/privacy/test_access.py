@@ -40,6 +40,8 @@ AT_COORDINATOR = {
     "CoordinatorService/LoadScenario": DISPATCHERS,
     "CoordinatorService/DeleteScenario": DISPATCHERS,
     "CoordinatorService/ListScenarios": VIEWERS,
+    "CoordinatorService/ChangeTieOutages": DISPATCHERS,
+    "CoordinatorService/ListTieOutages": VIEWERS,
     "CoordinatorService/SubmitRun": DISPATCHERS,
     "CoordinatorService/CancelRun": DISPATCHERS,
     "CoordinatorService/SetTimetable": DISPATCHERS,

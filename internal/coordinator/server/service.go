@@ -44,27 +44,29 @@ var (
 	gateways    = []identity.Role{identity.Gateway}
 
 	policy = rpc.Policy{
-		api.CoordinatorServiceLoadGridProcedure:       dispatchers,
-		api.CoordinatorServiceLoadScenarioProcedure:   dispatchers,
-		api.CoordinatorServiceDeleteScenarioProcedure: dispatchers,
-		api.CoordinatorServiceListScenariosProcedure:  viewers,
-		api.CoordinatorServiceSubmitRunProcedure:      dispatchers,
-		api.CoordinatorServiceCancelRunProcedure:      dispatchers,
-		api.CoordinatorServiceSetTimetableProcedure:   dispatchers,
-		api.CoordinatorServiceGetTimetableProcedure:   viewers,
-		api.CoordinatorServiceGetRunProcedure:         viewers,
-		api.CoordinatorServiceListRunsProcedure:       viewers,
-		api.CoordinatorServiceGetScheduleProcedure:    readers,
-		api.CoordinatorServiceGetStatusProcedure:      readers,
-		api.ControlRoomServiceGetOverviewProcedure:    viewers,
-		api.ControlRoomServiceListVersionsProcedure:   viewers,
-		api.ControlRoomServiceGetDetailProcedure:      viewers,
-		api.ControlRoomServiceCreateLoginProcedure:    viewers,
-		api.ControlRoomServiceGetHealthProcedure:      append(viewers, identity.Coordinator),
-		api.BorderServiceAttendProcedure:              gateways,
-		api.BorderServiceRelayProcedure:               append(gateways, identity.Coordinator),
-		api.BorderServiceLocateProcedure:              gateways,
-		api.BorderServiceInquireProcedure:             gateways,
+		api.CoordinatorServiceLoadGridProcedure:         dispatchers,
+		api.CoordinatorServiceLoadScenarioProcedure:     dispatchers,
+		api.CoordinatorServiceDeleteScenarioProcedure:   dispatchers,
+		api.CoordinatorServiceListScenariosProcedure:    viewers,
+		api.CoordinatorServiceChangeTieOutagesProcedure: dispatchers,
+		api.CoordinatorServiceListTieOutagesProcedure:   viewers,
+		api.CoordinatorServiceSubmitRunProcedure:        dispatchers,
+		api.CoordinatorServiceCancelRunProcedure:        dispatchers,
+		api.CoordinatorServiceSetTimetableProcedure:     dispatchers,
+		api.CoordinatorServiceGetTimetableProcedure:     viewers,
+		api.CoordinatorServiceGetRunProcedure:           viewers,
+		api.CoordinatorServiceListRunsProcedure:         viewers,
+		api.CoordinatorServiceGetScheduleProcedure:      readers,
+		api.CoordinatorServiceGetStatusProcedure:        readers,
+		api.ControlRoomServiceGetOverviewProcedure:      viewers,
+		api.ControlRoomServiceListVersionsProcedure:     viewers,
+		api.ControlRoomServiceGetDetailProcedure:        viewers,
+		api.ControlRoomServiceCreateLoginProcedure:      viewers,
+		api.ControlRoomServiceGetHealthProcedure:        append(viewers, identity.Coordinator),
+		api.BorderServiceAttendProcedure:                gateways,
+		api.BorderServiceRelayProcedure:                 append(gateways, identity.Coordinator),
+		api.BorderServiceLocateProcedure:                gateways,
+		api.BorderServiceInquireProcedure:               gateways,
 	}
 )
 
@@ -146,6 +148,14 @@ func (s *Service) DeleteScenario(ctx context.Context, request *pb.DeleteScenario
 
 func (s *Service) ListScenarios(ctx context.Context, _ *pb.ListScenariosRequest) (*pb.ListScenariosResponse, error) {
 	return s.desk.Scenarios(ctx)
+}
+
+func (s *Service) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOutagesRequest) (*pb.ChangeTieOutagesResponse, error) {
+	return &pb.ChangeTieOutagesResponse{}, s.desk.ChangeTieOutages(ctx, request)
+}
+
+func (s *Service) ListTieOutages(ctx context.Context, _ *pb.ListTieOutagesRequest) (*pb.ListTieOutagesResponse, error) {
+	return s.desk.TieOutages(ctx)
 }
 
 func (s *Service) SubmitRun(ctx context.Context, request *pb.SubmitRunRequest) (*pb.SubmitRunResponse, error) {

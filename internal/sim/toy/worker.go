@@ -17,7 +17,7 @@ type Plan struct {
 	StartUnixMS int64 `json:",omitempty"`
 	// Data is the area's file and patch as the worker saw them.
 	Data    string
-	FlowsMW map[string][]float64
+	FlowsMW map[string][]float64 `json:"flows"`
 }
 
 // Grid has a tie from each area to the next, and three periods.

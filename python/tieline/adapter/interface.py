@@ -28,6 +28,9 @@ class Area:
     # value. Empty if the run starts from the file's own initial conditions.
     past: Mapping[str, Floats]
     start: datetime | None = None  # when the first open period begins, in a study with times
+    # Those of `ties` that can carry nothing. A tie that has been removed from the grid stays among
+    # them while the horizon has its past flows, so the file need not know them.
+    closed_ties: Sequence[str] = ()
 
     def series(self, value: ArrayLike) -> Floats:
         """The open periods of a series in the file, which is one number or one a period."""

@@ -55,7 +55,7 @@ class Client:
         deadline: timedelta = timedelta(minutes=15),
         *,
         scenario: str = "",
-        from_period: int = 0,
+        from_period: int | None = None,
         what_if: bool = False,
         key: str = "",
         start: datetime | None = None,

@@ -12,6 +12,7 @@ A run from period 0 has no such allowances if its files state their own initial 
 
 In any run, a unit on outage in the first open period trips. One whose outage begins later shuts
 down in good order by then or, if its minimum time and ramps leave no way to, trips at once.
+A must-run unit runs between two outages if its minimum times allow it to.
 """
 
 import numpy as np

@@ -10,6 +10,7 @@ import numpy as np
 
 from tieline.area.inputs import AreaInputs
 from tieline.area.plan import UnitPlan
+from tieline.area.stretch import windows
 from tieline.arrays import Bools, Floats, Ints
 from tieline.solvers.problem import NOISE_MW, InfeasibleAreaError, Startup, Unit
 from tieline.study.area_file import CurvePoint, ThermalGenerator
@@ -29,7 +30,7 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
     """Return the unit over the periods from `from_period` on, or None if it is unavailable.
 
     `past` spans the whole horizon, but only its periods before `from_period` count. Of the unit's
-    outage, only the later ones do.
+    outages, only the later ones do.
     """
     generator, from_period = inputs.file.thermal_generators[name], inputs.brief.from_period
     low, high = generator.power_output_minimum, generator.power_output_maximum
@@ -49,7 +50,7 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
     if out.any():
         must_be_off = must_be_off | out
         if generator.must_run:
-            must_be_on = _round_outage(generator, state, out) & ~must_be_off
+            must_be_on = _between_outages(generator, state, out)
     elif generator.must_run:
         # (11). In mid-horizon a unit that has only just become must-run first rests out its time.
         must_be_on |= ~must_be_off if inputs.follows_on else True
@@ -131,10 +132,22 @@ def _before_outage(generator: ThermalGenerator, state: _State, periods_left: int
     return replace(state, output_mw=min(state.output_mw, highest_mw))
 
 
-def _round_outage(generator: ThermalGenerator, state: _State, out: Bools) -> Bools:
-    """When a must-run unit runs: up to its outage if it is on now, and again once it has rested."""
-    period, begins = np.arange(len(out)), out.argmax()
-    return np.where(period < begins, state.on, period >= begins + generator.time_down_minimum)
+def _between_outages(generator: ThermalGenerator, state: _State, out: Bools) -> Bools:
+    """When a must-run unit runs: whenever it has rested, unless it could not stop again in time."""
+    runs = np.zeros(len(out), dtype=bool)
+    can_start = generator.ramp_startup_limit >= generator.power_output_minimum - NOISE_MW
+    can_stop = generator.ramp_shutdown_limit >= generator.power_output_minimum - NOISE_MW
+    stopped = -state.held_periods
+    for service in windows(~out):
+        begins = max(service.start, stopped + generator.time_down_minimum)
+        if state.on and service.start == 0:
+            runs[service] = True
+        elif service.stop == len(out):
+            runs[begins:] = can_start
+        elif service.stop - begins >= generator.time_up_minimum:
+            runs[begins : service.stop] = can_start and can_stop
+        stopped = service.stop
+    return runs
 
 
 def _obligations(generator: ThermalGenerator, state: _State, periods: int) -> tuple[Bools, Bools]:

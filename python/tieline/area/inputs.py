@@ -35,12 +35,12 @@ class AreaInputs:
     ) -> Self:
         """Bring a file and a base plan to the run's horizon, or raise InputError."""
         base = roll(base, brief) if base else None
-        if isinstance(file, AreaFile):
-            file = place(name, file, brief)
-        if not brief.start_unix_ms:
-            return cls(name, file, brief, base)
         initial = base.initial if base else None
         carried = initial is not None and initial.carried
+        if isinstance(file, AreaFile):
+            file = place(name, file, brief, rolled=carried)
+        if not brief.start_unix_ms:
+            return cls(name, file, brief, base)
         if initial and (carried or brief.from_period > 0):
             brief = carry_ties(brief, initial)
             file = carry_units(file, initial) if isinstance(file, AreaFile) else file

@@ -10,6 +10,7 @@ from tieline.cli import (
     demo,
     login,
     nodes,
+    outages,
     parties,
     revisions,
     runs,
@@ -34,7 +35,7 @@ PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     "Daily operation": (
         timetable.timetable,
         revisions.revise,
-        revisions.outage,
+        outages.outage,
         scenarios.scenarios,
     ),
     "What your area answers": (acceptance.accepted, acceptance.answered, acceptance.what_ifs),

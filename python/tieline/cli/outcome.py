@@ -26,6 +26,7 @@ def report_of(run: Run) -> dict[str, object]:
         "outcome": outcome_of(run),
         "refusal": _word(Run.Refusal.Name(run.refusal)) if run.refusal else None,
         "reason": run.reason or None,
+        "warnings": list(run.warnings),
         "version": run.version or None,
         "latest_version": run.latest_version,
         "seconds": round(seconds_taken(run), 3),

@@ -1,16 +1,13 @@
-"""`revise` and `outage`: what an operator tells its own gateway while the service runs."""
+"""`revise`: what an operator tells its own gateway while the service runs."""
 
 import json
-from datetime import timedelta
 from pathlib import Path
 from typing import Annotated
 
 from typer import Argument, Option
 
 from tieline.cli import options
-from tieline.client import Access, BadRequestError, Gateway
-from tieline.client.results import start_of
-from tieline.v1.coordinator_pb2 import Schedule
+from tieline.client import Access, Gateway
 
 
 def revise(
@@ -39,65 +36,3 @@ def revise(
     report = {"area": area, "revision": revision, "scenario": scenario or None}
     loaded = f"scenario {scenario} on revision" if scenario else "revision"
     print(json.dumps(report) if as_json else f"{area} now has {loaded} {revision}.")
-
-
-def outage(
-    folder: options.Dir,
-    unit: Annotated[
-        str | None, Argument(metavar="[UNIT]", help="A thermal unit. Without one, only list.")
-    ] = None,
-    area: options.Area = None,
-    since: Annotated[
-        str, Option("--from", metavar="WHEN", help="A period of the latest version, or a time.")
-    ] = "",
-    until: Annotated[str, Option(metavar="WHEN", help="When it is back, if that is known.")] = "",
-    over: Annotated[bool, Option("--over", help="The unit is available again.")] = False,
-    as_json: options.Json = False,
-) -> None:
-    """Take one of your area's units out of service or put it back, and list the outages."""
-    from tieline.client import revising
-    from tieline.study.documents import Source
-
-    if bool(since) + over != bool(unit) or (until and not since):
-        raise BadRequestError("UNIT: goes with either --from, and perhaps --until, or --over")
-    access = Access.open(folder)
-    with Gateway(access.endpoint(access.own_area(area))) as gateway:
-        if unit:
-            entry = None if over else _entry(gateway, since, until)
-            change = json.dumps({"outages": {unit: entry}}).encode()
-            if over and unit not in _outages(gateway.area().json):
-                raise BadRequestError(f"UNIT: {unit} has no outage")
-            revising.patch_file(gateway, Source("the outage", change))
-        held = gateway.area()
-    outages = _outages(held.json)
-    if as_json:
-        print(json.dumps({"revision": held.revision, "outages": outages}))
-        return
-    for name, when in outages.items():
-        print(f"{name} is out from {when['from']} until {when.get('until') or 'further notice'}.")
-    print(f"Revision {held.revision} has {len(outages) or 'no'} outage{'s'[: len(outages) != 1]}.")
-
-
-def _outages(file: bytes) -> dict[str, dict[str, int | str]]:
-    outages: dict[str, dict[str, int | str]] = json.loads(file or b"{}").get("outages", {})
-    return outages
-
-
-def _entry(gateway: Gateway, since: str, until: str) -> dict[str, int | str | None]:
-    latest = gateway.schedule() if since.isdecimal() or until.isdecimal() else Schedule()
-    back = _moment("--until", until, latest) if until else None
-    return {"from": _moment("--from", since, latest), "until": back}
-
-
-def _moment(option: str, text: str, latest: Schedule) -> int | str:
-    """A period becomes a time if it has one, since a roll of the horizon renumbers periods."""
-    from tieline.study.fields import MOST_PERIODS
-    from tieline.study.times import time_text
-
-    if not text.isdecimal():
-        return time_text(options.time(option, text))
-    if int(text) > MOST_PERIODS:
-        raise BadRequestError(f"{option}: period {text} is too far ahead")
-    if start := start_of(latest):
-        return time_text(start + int(text) * timedelta(minutes=latest.period_minutes))
-    return int(text)

@@ -27,9 +27,14 @@ def run(
     ],
     scenario: options.Scenario = "",
     from_period: Annotated[
-        int,
-        Option(metavar="K", min=0, max=2**32 - 1, help="Keep the periods before K as they are."),
-    ] = 0,
+        int | None,
+        Option(
+            metavar="K",
+            min=0,
+            max=2**32 - 1,
+            help="Keep the periods before K as they are. By default, those that have begun.",
+        ),
+    ] = None,
     what_if: Annotated[bool, Option("--what-if", help="Evaluate, and publish nothing.")] = False,
     key: Annotated[str, Option(help="The same key again follows the same run.")] = "",
     start: Annotated[

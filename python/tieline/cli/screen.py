@@ -70,6 +70,9 @@ def show_runs(runs: Sequence[Run]) -> None:
     ]
     if rows:
         show_table(rows, list(rows[0]))
+        for run in runs:
+            for warning in run.warnings:
+                print(f"{run.id}: {warning}")
     else:
         print("No run has been submitted.")
 

@@ -3,7 +3,7 @@
 import logging
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from datetime import datetime, timedelta
 
 from tieline.client.endpoint import Endpoint
@@ -48,23 +48,37 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         request = pb.ListScenariosRequest()
         return self.call(lambda stub: stub.ListScenarios, request, self._patience_s)
 
+    def tie_outages(self) -> pb.ListTieOutagesResponse:
+        request = pb.ListTieOutagesRequest()
+        return self.call(lambda stub: stub.ListTieOutages, request, self._patience_s)
+
+    def change_tie_outages(
+        self, add: Iterable[pb.TieOutage] = (), remove: Iterable[pb.TieOutage] = ()
+    ) -> None:
+        request = pb.ChangeTieOutagesRequest(add=add, remove=remove)
+        self.call(lambda stub: stub.ChangeTieOutages, request, self._patience_s)
+
     def submit(
         self,
         deadline: timedelta,
         *,
         scenario: str = "",
-        from_period: int = 0,
+        from_period: int | None = None,
         what_if: bool = False,
         key: str = "",
         start: datetime | None = None,
     ) -> pb.Run:
-        """Starts a run, or returns the run that was started with the same `key`."""
+        """Starts a run, or returns the run that was started with the same `key`.
+
+        In a study with times, a publishing run without `from_period` keeps what has begun.
+        """
         request = pb.SubmitRunRequest(
             # Without a key, asking a second replica could start a second run.
             key=key or uuid.uuid4().hex,
             scenario=scenario,
-            from_period=from_period,
+            from_period=from_period or 0,
             what_if=what_if,
+            rewrite_past=from_period == 0,
         )
         request.deadline.FromTimedelta(deadline)
         if start:
@@ -76,6 +90,8 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
             raise
         except UnavailableError as error:
             raise _unknown_outcome(request, error) from None
+        if run.from_period_chosen and not from_period:
+            request.from_period = run.request.from_period
         if run.request != request:
             log.warning("key %s belongs to run %s, whose own options stand", request.key, run.id)
         return run
@@ -87,6 +103,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         give_up = time.monotonic() + allowed_s + GRACE_S
         request = pb.GetRunRequest(run=run.id)
         request.wait.FromTimedelta(timedelta(seconds=PROGRESS_S))
+        warned = _warn(run, 0)
         while run.outcome == pb.Run.OUTCOME_UNSPECIFIED:
             watch(run)
             left_s = min(give_up - time.monotonic(), max(0.0, seconds_left(run)) + GRACE_S)
@@ -94,6 +111,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
                 run = self.call(lambda stub: stub.GetRun, request, left_s, PROGRESS_S + HEDGE_S).run
             except UnavailableError as error:
                 raise _unknown_outcome(run.request, error) from None
+        _warn(run, warned)
         return run
 
     def run(self, run_id: str) -> pb.Run:
@@ -138,6 +156,13 @@ def seconds_taken(run: pb.Run) -> float:
     """From submission to the outcome, or until now if there is none yet."""
     end_ns = run.decided.ToNanoseconds() if run.HasField("decided") else time.time_ns()
     return (end_ns - run.submitted.ToNanoseconds()) / 1e9
+
+
+def _warn(run: pb.Run, already: int) -> int:
+    """Logs the run's warnings after the first few, and returns how many it has."""
+    for warning in run.warnings[already:]:
+        log.warning("%s", warning)
+    return len(run.warnings)
 
 
 def _unknown_outcome(request: pb.SubmitRunRequest, cause: UnavailableError) -> UnavailableError:

@@ -5,8 +5,10 @@ file is still the one that it was made from. Runs under way keep the revision th
 """
 
 import json
+from collections.abc import Callable
 from typing import Any
 
+from tieline.client import unit_outages
 from tieline.client.errors import BadRequestError
 from tieline.client.gateway import Gateway
 from tieline.study.area_file import parse_area_sources
@@ -16,7 +18,7 @@ from tieline.v1.coordinator_pb2 import Schedule
 
 
 def replace_file(gateway: Gateway, file: Source) -> int:
-    """Loads a whole file, and returns its revision. Without `outages`, those in force stay."""
+    """Loads a whole file, and returns its revision. The outages in force stay."""
     _check(gateway, file, None, gateway.area().json or file.content)
     return load_keeping_outages(gateway, file.content)
 
@@ -25,7 +27,9 @@ def patch_file(gateway: Gateway, patch: Source) -> int:
     """Applies a JSON Merge Patch to the file for good, and returns the new revision."""
     revision, file = _held(gateway)
     _check(gateway, file, patch, file.content)
-    patched = merge_patch(file.decode(), patch.decode())
+    old = file.decode()
+    patched = merge_patch(old, patch.decode())
+    unit_outages.warn_of_dropped(old, patched)
     return gateway.load_area(json.dumps(patched).encode(), replaces=revision)
 
 
@@ -40,17 +44,20 @@ def load_patch(gateway: Gateway, scenario: str, patch: Source) -> int:
 def load_keeping_outages(gateway: Gateway, checked: bytes) -> int:
     """A new forecast must not put a broken unit back in service."""
     held = gateway.area()
-    if b'"outages"' in held.json and "outages" not in (new := json.loads(checked)):
-        old = json.loads(held.json)
-        same_periods = new.get("start") == old.get("start")
-        kept = {
-            unit: outage
-            for unit, outage in old.get("outages", {}).items()
-            if unit in new.get("thermal_generators", {})
-            and (same_periods or isinstance(outage["from"], str))
-        }
-        checked = json.dumps(new | {"outages": kept}).encode() if kept else checked
+    if b'outages"' in held.json:  # Most files have none, and need not be decoded.
+        new = json.loads(checked)
+        kept = unit_outages.carried_over(json.loads(held.json), new)
+        checked = checked if kept == new else json.dumps(kept).encode()
     return gateway.load_area(checked, replaces=held.revision)
+
+
+def change_file(gateway: Gateway, name: str, change: Callable[[dict[str, Any]], None]) -> int:
+    """Lets a function edit the file in force, and returns the new revision. Errors use `name`."""
+    revision, file = _held(gateway)
+    change(document := file.decode())
+    changed = Source(name, json.dumps(document).encode())
+    _check(gateway, changed, None, file.content)
+    return gateway.load_area(changed.content, replaces=revision)
 
 
 def _held(gateway: Gateway) -> tuple[int, Source]:

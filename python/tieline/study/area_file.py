@@ -1,9 +1,9 @@
 """An area's private file: a pglib-uc instance, with an optional network."""
 
-from typing import Any, Self
+from typing import Annotated, Any, Self
 
 import numpy as np
-from pydantic import Field, ValidationInfo, field_validator, model_validator
+from pydantic import BeforeValidator, Field, ValidationInfo, field_validator, model_validator
 
 from tieline.arrays import Bools
 from tieline.study.documents import Source, check_removals, parse
@@ -22,7 +22,7 @@ from tieline.study.fields import (
     forbid,
 )
 from tieline.study.network import Network
-from tieline.study.own_file import OwnFile, Start
+from tieline.study.own_file import OwnFile, Start, closed_ties
 from tieline.v1 import border_pb2
 
 
@@ -86,6 +86,8 @@ class Outage(Model):
 
     since: Moment = Field(alias="from")
     until: Moment | None = None  # when it is back
+    # When period 0 began, if the periods are those of an earlier revision with another `start`.
+    counted_from: Time | None = None
 
     @model_validator(mode="after")
     def _check(self) -> Self:
@@ -94,6 +96,13 @@ class Outage(Model):
         if self.until is not None and self.until <= self.since:  # type: ignore[operator]
             raise FieldError("must be after `from`", "until")
         return self
+
+
+def _as_list(outages: object) -> object:
+    return [outages] if isinstance(outages, dict) else outages
+
+
+Outages = Annotated[list[Outage], BeforeValidator(_as_list)]
 
 
 class AreaFile(Model):
@@ -108,7 +117,10 @@ class AreaFile(Model):
     thermal_generators: dict[Name, ThermalGenerator]
     renewable_generators: dict[Name, RenewableGenerator] = Field(default_factory=dict)
     network: Network | None = None
-    outages: dict[Name, Outage] = Field(default_factory=dict)
+    outages: dict[Name, Outages] = Field(default_factory=dict)
+    # Those of `tieline outage`. They are kept apart so that no later `outages` can replace
+    # them, and may name a unit that this revision or scenario lacks.
+    recorded_outages: dict[Name, Outages] = Field(default_factory=dict)
 
     @model_validator(mode="after")
     def _check(self) -> Self:
@@ -116,10 +128,13 @@ class AreaFile(Model):
             raise FieldError("is not one of thermal_generators", "outages", name)
         return self
 
+    def outages_of(self, unit: str) -> list[Outage]:
+        return [*self.outages.get(unit, ()), *self.recorded_outages.get(unit, ())]
+
     def out(self, unit: str) -> Bools:
-        """The periods of a unit's outage, in a file that has been placed in time."""
+        """The periods of a unit's outages, in a file that has been placed in time."""
         out = np.zeros(self.time_periods, dtype=bool)
-        if outage := self.outages.get(unit):
+        for outage in self.outages_of(unit):
             assert isinstance(outage.since, int)
             assert isinstance(outage.until, int | None)
             out[outage.since : outage.until] = True
@@ -159,7 +174,7 @@ def parse_area_sources(
     brief: border_pb2.Brief, source: Source, patch: Source | None, only_solver: str | None = None
 ) -> AreaFile | OwnFile:
     """Read an area's file and patch, and check them against the horizon and the area's ties."""
-    tie_names = [tie.name for tie in brief.ties]
+    tie_names, closed = [tie.name for tie in brief.ties], closed_ties(brief)
 
     def validate(document: dict[str, Any]) -> AreaFile | OwnFile:
         if "solver" in document:
@@ -175,7 +190,9 @@ def parse_area_sources(
         if area.network is not None:
             area.network.check_placed("generator_bus", area.thermal_generators)
             area.network.check_placed("generator_bus", area.renewable_generators)
-            area.network.check_placed("tie_bus", tie_names)
+            network = area.network.with_closed_ties(closed)
+            network.check_placed("tie_bus", tie_names)
+            area = area.model_copy(update={"network": network})
         return area
 
     if patch is None:

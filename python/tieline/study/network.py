@@ -64,6 +64,12 @@ class Network(Model):
                 raise FieldError("is missing", "network", table, name)
             self._check_bus(buses[name], "network", table, name)
 
+    def with_closed_ties(self, names: Iterable[str]) -> Self:
+        """A tie that can carry nothing needs no bus of its own, so it is put at the first."""
+        placed = {name for name, bus in self.tie_bus.items() if bus in self.load_share}
+        anywhere = dict.fromkeys(set(names) - placed, next(iter(self.load_share)))
+        return self.model_copy(update={"tie_bus": self.tie_bus | anywhere})
+
     def incidence(self) -> Floats:
         """[line, bus]: 1 where the line starts and -1 where it ends."""
         column = {bus: index for index, bus in enumerate(self.load_share)}

@@ -58,6 +58,7 @@ class OwnFile:
             period_hours=period / timedelta(hours=1),
             past=past,
             start=start,
+            closed_ties=closed_ties(brief),
         )
         try:
             solver = find_solver(self.solver)(area)
@@ -76,6 +77,15 @@ class OwnFile:
     @property
     def _start(self) -> datetime | None:
         return Start.model_validate(self.document).start
+
+
+def closed_ties(brief: border_pb2.Brief) -> list[str]:
+    """The ties that can carry nothing in any period.
+
+    An intraday run has a tie that the grid has lost in this form, for the sake of its past flows.
+    """
+    limits = {tie.name: [*tie.limit_mw, *tie.reverse_limit_mw] for tie in brief.ties}
+    return [name for name, mw in limits.items() if mw and not any(mw)]
 
 
 class Start(Model):

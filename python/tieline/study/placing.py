@@ -11,22 +11,24 @@ from tieline.study.times import MS, start_of, time_text
 from tieline.v1 import border_pb2
 
 
-def place(name: str, file: AreaFile, brief: border_pb2.Brief) -> AreaFile:
+def place(name: str, file: AreaFile, brief: border_pb2.Brief, *, rolled: bool) -> AreaFile:
     """Return the file with one number for each of the run's periods, and outages by period.
 
     A file must reach over all the periods that the run may change: no forecast is ever made up.
     One without `start` is a typical profile, and is laid on every horizon as it is.
+    `rolled` says that the horizon continues an earlier one.
     """
-    if file.start is None and not file.outages:
+    if file.start is None and not file.outages and not file.recorded_outages:
         return file
     source = f"areas/{name}.json"
     offset = _offset(source, file, brief)
     outages = {
-        unit: _by_period(source, unit, outage, brief, offset)
-        for unit, outage in file.outages.items()
+        unit: [_by_period(source, unit, o, file, brief, rolled) for o in file.outages_of(unit)]
+        for unit in file.thermal_generators
     }
     periods = np.clip(np.arange(brief.periods) + offset, 0, file.time_periods - 1)
-    return _at(file, periods).model_copy(update={"start": start_of(brief), "outages": outages})
+    placed = {"start": start_of(brief), "outages": outages, "recorded_outages": {}}
+    return _at(file, periods).model_copy(update=placed)
 
 
 def _offset(source: str, file: AreaFile, brief: border_pb2.Brief) -> int:
@@ -52,17 +54,24 @@ def _span(begins: datetime, ends: datetime) -> str:
 
 
 def _by_period(
-    source: str, unit: str, outage: Outage, brief: border_pb2.Brief, offset: int
+    source: str, unit: str, outage: Outage, file: AreaFile, brief: border_pb2.Brief, rolled: bool
 ) -> Outage:
     """A unit is out for the whole of any period that its outage touches."""
-    start, length = start_of(brief), brief.period_ms * MS
+    start, length = start_of(brief) or file.start, brief.period_ms * MS
+    counted_from = outage.counted_from or file.start
 
     def period(moment: int | datetime, *, later: bool) -> int:
-        if isinstance(moment, int):
-            return max(moment - offset, 0)
-        if start is None:
+        if isinstance(moment, datetime) and start:
+            whole, rest = divmod(moment - start, length)
+        elif isinstance(moment, datetime):
             raise InputError(source, f"outages.{unit}", "has a time, but the run has none")
-        whole, rest = divmod(moment - start, length)
+        elif start and counted_from:
+            whole, rest = divmod(counted_from - start, length)
+            whole += moment
+        else:
+            # Periods with no date are laid on every horizon. But an outage with no end that began
+            # in an earlier horizon must not begin anew in each.
+            return 0 if rolled and outage.until is None else moment
         return max(whole + (later and bool(rest)), 0)
 
     until = None if outage.until is None else period(outage.until, later=True)

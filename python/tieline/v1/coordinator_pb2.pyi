@@ -34,6 +34,7 @@ class Grid(_message.Message):
     TIES_FIELD_NUMBER: _builtins.int
     START_FIELD_NUMBER: _builtins.int
     STATED_REVERSE_LIMITS_FIELD_NUMBER: _builtins.int
+    OUTAGES_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
     @_builtins.property
@@ -52,6 +53,10 @@ class Grid(_message.Message):
         equal, a patch of `limit_mw` changes both. Only LoadGrid reads this.
         """
 
+    @_builtins.property
+    def outages(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]:
+        """No part of grid.json: LoadGrid and scenarios leave them alone, and ChangeTieOutages sets them."""
+
     def __init__(
         self,
         *,
@@ -61,14 +66,48 @@ class Grid(_message.Message):
         ties: _abc.Iterable[_border_pb2.Tie] | None = ...,
         start: _timestamp_pb2.Timestamp | None = ...,
         stated_reverse_limits: _abc.Iterable[_builtins.str] | None = ...,
+        outages: _abc.Iterable[Global___TieOutage] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Grid: _TypeAlias = Grid  # noqa: Y015
+
+@_typing.final
+class TieOutage(_message.Message):
+    """TieOutage closes a tie in every period that it touches."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TIE_FIELD_NUMBER: _builtins.int
+    FROM_FIELD_NUMBER: _builtins.int
+    UNTIL_FIELD_NUMBER: _builtins.int
+    FROM_PERIOD_FIELD_NUMBER: _builtins.int
+    UNTIL_PERIOD_FIELD_NUMBER: _builtins.int
+    tie: _builtins.str
+    from_period: _builtins.int
+    """The same in a study without times, when `from` is unset. An `until_period` of 0 means no end."""
+    until_period: _builtins.int
+    @_builtins.property
+    def until(self) -> _timestamp_pb2.Timestamp: ...
+    def __init__(
+        self,
+        *,
+        tie: _builtins.str = ...,
+        until: _timestamp_pb2.Timestamp | None = ...,
+        from_period: _builtins.int = ...,
+        until_period: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["from", b"from", "until", b"until"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["from", b"from", "from_period", b"from_period", "tie", b"tie", "until", b"until", "until_period", b"until_period"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___TieOutage: _TypeAlias = TieOutage  # noqa: Y015
 
 @_typing.final
 class GridPatch(_message.Message):
@@ -362,6 +401,8 @@ class Run(_message.Message):
     START_FIELD_NUMBER: _builtins.int
     PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
     SLOT_FIELD_NUMBER: _builtins.int
+    FROM_PERIOD_CHOSEN_FIELD_NUMBER: _builtins.int
+    WARNINGS_FIELD_NUMBER: _builtins.int
     id: _builtins.str
     outcome: Global___Run.Outcome.ValueType
     refusal: Global___Run.Refusal.ValueType
@@ -374,6 +415,8 @@ class Run(_message.Message):
     gap_bound: _builtins.float
     """The schedule costs at most this much more than the central optimum, in currency."""
     period_minutes: _builtins.float
+    from_period_chosen: _builtins.bool
+    """The coordinator chose `request.from_period`, so as to keep the periods that had begun."""
     @_builtins.property
     def request(self) -> Global___SubmitRunRequest: ...
     @_builtins.property
@@ -398,6 +441,10 @@ class Run(_message.Message):
     def slot(self) -> Global___Slot:
         """The slot that started the run, as it was then. Unset if a dispatcher did."""
 
+    @_builtins.property
+    def warnings(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """What the run does that its submitter may not expect, such as dropping the scenario in force."""
+
     def __init__(
         self,
         *,
@@ -418,10 +465,12 @@ class Run(_message.Message):
         start: _timestamp_pb2.Timestamp | None = ...,
         period_minutes: _builtins.float = ...,
         slot: Global___Slot | None = ...,
+        from_period_chosen: _builtins.bool = ...,
+        warnings: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "decided", b"decided", "progress", b"progress", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas_at_fault", b"areas_at_fault", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "gap_bound", b"gap_bound", "id", b"id", "latest_version", b"latest_version", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas_at_fault", b"areas_at_fault", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "gap_bound", b"gap_bound", "id", b"id", "latest_version", b"latest_version", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted", "version", b"version", "warnings", b"warnings"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -709,6 +758,97 @@ class ListScenariosResponse(_message.Message):
 Global___ListScenariosResponse: _TypeAlias = ListScenariosResponse  # noqa: Y015
 
 @_typing.final
+class ChangeTieOutagesRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    REMOVE_FIELD_NUMBER: _builtins.int
+    ADD_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def remove(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]:
+        """Each must be exactly as it is listed. One that is not in force is passed over."""
+
+    @_builtins.property
+    def add(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]: ...
+    def __init__(
+        self,
+        *,
+        remove: _abc.Iterable[Global___TieOutage] | None = ...,
+        add: _abc.Iterable[Global___TieOutage] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["add", b"add", "remove", b"remove"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ChangeTieOutagesRequest: _TypeAlias = ChangeTieOutagesRequest  # noqa: Y015
+
+@_typing.final
+class ChangeTieOutagesResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ChangeTieOutagesResponse: _TypeAlias = ChangeTieOutagesResponse  # noqa: Y015
+
+@_typing.final
+class ListTieOutagesRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ListTieOutagesRequest: _TypeAlias = ListTieOutagesRequest  # noqa: Y015
+
+@_typing.final
+class ListTieOutagesResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    OUTAGES_FIELD_NUMBER: _builtins.int
+    TIES_FIELD_NUMBER: _builtins.int
+    START_FIELD_NUMBER: _builtins.int
+    PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
+    period_minutes: _builtins.float
+    @_builtins.property
+    def outages(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]: ...
+    @_builtins.property
+    def ties(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The names of the grid's ties."""
+
+    @_builtins.property
+    def start(self) -> _timestamp_pb2.Timestamp:
+        """When period 0 begins, in the latest version or else in the grid. Unset in a study without times."""
+
+    def __init__(
+        self,
+        *,
+        outages: _abc.Iterable[Global___TieOutage] | None = ...,
+        ties: _abc.Iterable[_builtins.str] | None = ...,
+        start: _timestamp_pb2.Timestamp | None = ...,
+        period_minutes: _builtins.float = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["outages", b"outages", "period_minutes", b"period_minutes", "start", b"start", "ties", b"ties"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ListTieOutagesResponse: _TypeAlias = ListTieOutagesResponse  # noqa: Y015
+
+@_typing.final
 class SubmitRunRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -718,10 +858,16 @@ class SubmitRunRequest(_message.Message):
     FROM_PERIOD_FIELD_NUMBER: _builtins.int
     WHAT_IF_FIELD_NUMBER: _builtins.int
     START_FIELD_NUMBER: _builtins.int
+    REWRITE_PAST_FIELD_NUMBER: _builtins.int
     key: _builtins.str
     scenario: _builtins.str
     from_period: _builtins.int
+    """The periods before this one stay as the latest version has them. In a study with times, a
+    publishing run that gives 0 keeps those that have begun, unless it sets `rewrite_past`.
+    """
     what_if: _builtins.bool
+    rewrite_past: _builtins.bool
+    """Take a `from_period` of 0 at its word, even if that plans anew hours that have passed."""
     @_builtins.property
     def deadline(self) -> _duration_pb2.Duration:
         """Counted from submission."""
@@ -741,10 +887,11 @@ class SubmitRunRequest(_message.Message):
         from_period: _builtins.int = ...,
         what_if: _builtins.bool = ...,
         start: _timestamp_pb2.Timestamp | None = ...,
+        rewrite_past: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "from_period", b"from_period", "key", b"key", "scenario", b"scenario", "start", b"start", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "from_period", b"from_period", "key", b"key", "rewrite_past", b"rewrite_past", "scenario", b"scenario", "start", b"start", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

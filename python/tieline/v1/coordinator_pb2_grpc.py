@@ -55,6 +55,16 @@ class CoordinatorServiceStub:
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosResponse.FromString,
                 _registered_method=True)
+        self.ChangeTieOutages = channel.unary_unary(
+                '/tieline.v1.CoordinatorService/ChangeTieOutages',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.ChangeTieOutagesRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.ChangeTieOutagesResponse.FromString,
+                _registered_method=True)
+        self.ListTieOutages = channel.unary_unary(
+                '/tieline.v1.CoordinatorService/ListTieOutages',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.ListTieOutagesRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.ListTieOutagesResponse.FromString,
+                _registered_method=True)
         self.SubmitRun = channel.unary_unary(
                 '/tieline.v1.CoordinatorService/SubmitRun',
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.SubmitRunRequest.SerializeToString,
@@ -123,6 +133,19 @@ class CoordinatorServiceServicer:
         raise NotImplementedError('Method not implemented!')
 
     def ListScenarios(self, request, context):
+        """Missing associated documentation comment in .proto file."""
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ChangeTieOutages(self, request, context):
+        """ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ListTieOutages(self, request, context):
         """Missing associated documentation comment in .proto file."""
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -206,6 +229,16 @@ def add_CoordinatorServiceServicer_to_server(servicer, server):
                     servicer.ListScenarios,
                     request_deserializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosResponse.SerializeToString,
+            ),
+            'ChangeTieOutages': grpc.unary_unary_rpc_method_handler(
+                    servicer.ChangeTieOutages,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.ChangeTieOutagesRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.ChangeTieOutagesResponse.SerializeToString,
+            ),
+            'ListTieOutages': grpc.unary_unary_rpc_method_handler(
+                    servicer.ListTieOutages,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.ListTieOutagesRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.ListTieOutagesResponse.SerializeToString,
             ),
             'SubmitRun': grpc.unary_unary_rpc_method_handler(
                     servicer.SubmitRun,
@@ -357,6 +390,60 @@ class CoordinatorService:
             '/tieline.v1.CoordinatorService/ListScenarios',
             tieline_dot_v1_dot_coordinator__pb2.ListScenariosRequest.SerializeToString,
             tieline_dot_v1_dot_coordinator__pb2.ListScenariosResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ChangeTieOutages(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.CoordinatorService/ChangeTieOutages',
+            tieline_dot_v1_dot_coordinator__pb2.ChangeTieOutagesRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.ChangeTieOutagesResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ListTieOutages(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.CoordinatorService/ListTieOutages',
+            tieline_dot_v1_dot_coordinator__pb2.ListTieOutagesRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.ListTieOutagesResponse.FromString,
             options,
             channel_credentials,
             insecure,

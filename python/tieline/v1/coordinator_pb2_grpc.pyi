@@ -40,6 +40,9 @@ class CoordinatorServiceStub:
     DeleteScenario: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.DeleteScenarioRequest, _coordinator_pb2.DeleteScenarioResponse]
     """DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs."""
     ListScenarios: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]
+    ChangeTieOutages: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ChangeTieOutagesRequest, _coordinator_pb2.ChangeTieOutagesResponse]
+    """ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm."""
+    ListTieOutages: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListTieOutagesRequest, _coordinator_pb2.ListTieOutagesResponse]
     SubmitRun: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.SubmitRunRequest, _coordinator_pb2.SubmitRunResponse]
     """SubmitRun accepts a run durably. The same key again returns the same run and starts no other."""
     GetRun: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetRunRequest, _coordinator_pb2.GetRunResponse]
@@ -70,6 +73,9 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
     DeleteScenario: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.DeleteScenarioRequest, _coordinator_pb2.DeleteScenarioResponse]  # type: ignore[assignment]
     """DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs."""
     ListScenarios: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]  # type: ignore[assignment]
+    ChangeTieOutages: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ChangeTieOutagesRequest, _coordinator_pb2.ChangeTieOutagesResponse]  # type: ignore[assignment]
+    """ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm."""
+    ListTieOutages: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListTieOutagesRequest, _coordinator_pb2.ListTieOutagesResponse]  # type: ignore[assignment]
     SubmitRun: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.SubmitRunRequest, _coordinator_pb2.SubmitRunResponse]  # type: ignore[assignment]
     """SubmitRun accepts a run durably. The same key again returns the same run and starts no other."""
     GetRun: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetRunRequest, _coordinator_pb2.GetRunResponse]  # type: ignore[assignment]
@@ -121,6 +127,21 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _coordinator_pb2.ListScenariosRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.ListScenariosResponse, _abc.Awaitable[_coordinator_pb2.ListScenariosResponse]]: ...
+
+    @_abc_1.abstractmethod
+    def ChangeTieOutages(
+        self,
+        request: _coordinator_pb2.ChangeTieOutagesRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.ChangeTieOutagesResponse, _abc.Awaitable[_coordinator_pb2.ChangeTieOutagesResponse]]:
+        """ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm."""
+
+    @_abc_1.abstractmethod
+    def ListTieOutages(
+        self,
+        request: _coordinator_pb2.ListTieOutagesRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.ListTieOutagesResponse, _abc.Awaitable[_coordinator_pb2.ListTieOutagesResponse]]: ...
 
     @_abc_1.abstractmethod
     def SubmitRun(

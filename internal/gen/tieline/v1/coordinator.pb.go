@@ -83,7 +83,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{4, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Run_Outcome int32
@@ -136,7 +136,7 @@ func (x Run_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Outcome.Descriptor instead.
 func (Run_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Run_Refusal int32
@@ -207,7 +207,7 @@ func (x Run_Refusal) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Refusal.Descriptor instead.
 func (Run_Refusal) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{6, 1}
 }
 
 type Slot_Kind int32
@@ -256,7 +256,7 @@ func (x Slot_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slot_Kind.Descriptor instead.
 func (Slot_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Slot_State int32
@@ -313,7 +313,7 @@ func (x Slot_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slot_State.Descriptor instead.
 func (Slot_State) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8, 1}
 }
 
 // Grid is grid.json, with every series written out.
@@ -329,8 +329,10 @@ type Grid struct {
 	// The ties for which grid.json states a `reverse_limit_mw`. On any other tie whose two limits are
 	// equal, a patch of `limit_mw` changes both. Only LoadGrid reads this.
 	StatedReverseLimits []string `protobuf:"bytes,6,rep,name=stated_reverse_limits,json=statedReverseLimits,proto3" json:"stated_reverse_limits,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// No part of grid.json: LoadGrid and scenarios leave them alone, and ChangeTieOutages sets them.
+	Outages       []*TieOutage `protobuf:"bytes,10,rep,name=outages,proto3" json:"outages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grid) Reset() {
@@ -405,6 +407,92 @@ func (x *Grid) GetStatedReverseLimits() []string {
 	return nil
 }
 
+func (x *Grid) GetOutages() []*TieOutage {
+	if x != nil {
+		return x.Outages
+	}
+	return nil
+}
+
+// TieOutage closes a tie in every period that it touches.
+type TieOutage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tie   string                 `protobuf:"bytes,1,opt,name=tie,proto3" json:"tie,omitempty"`
+	// When the tie goes out, and when it is back if that is known.
+	From  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Until *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
+	// The same in a study without times, when `from` is unset. An `until_period` of 0 means no end.
+	FromPeriod    uint32 `protobuf:"varint,4,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
+	UntilPeriod   uint32 `protobuf:"varint,5,opt,name=until_period,json=untilPeriod,proto3" json:"until_period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TieOutage) Reset() {
+	*x = TieOutage{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TieOutage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TieOutage) ProtoMessage() {}
+
+func (x *TieOutage) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TieOutage.ProtoReflect.Descriptor instead.
+func (*TieOutage) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TieOutage) GetTie() string {
+	if x != nil {
+		return x.Tie
+	}
+	return ""
+}
+
+func (x *TieOutage) GetFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *TieOutage) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *TieOutage) GetFromPeriod() uint32 {
+	if x != nil {
+		return x.FromPeriod
+	}
+	return 0
+}
+
+func (x *TieOutage) GetUntilPeriod() uint32 {
+	if x != nil {
+		return x.UntilPeriod
+	}
+	return 0
+}
+
 // GridPatch is a scenario's JSON Merge Patch on grid.json, with every series written out.
 type GridPatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -415,7 +503,7 @@ type GridPatch struct {
 
 func (x *GridPatch) Reset() {
 	*x = GridPatch{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +515,7 @@ func (x *GridPatch) String() string {
 func (*GridPatch) ProtoMessage() {}
 
 func (x *GridPatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +528,7 @@ func (x *GridPatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPatch.ProtoReflect.Descriptor instead.
 func (*GridPatch) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GridPatch) GetTies() []*TiePatch {
@@ -464,7 +552,7 @@ type TiePatch struct {
 
 func (x *TiePatch) Reset() {
 	*x = TiePatch{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +564,7 @@ func (x *TiePatch) String() string {
 func (*TiePatch) ProtoMessage() {}
 
 func (x *TiePatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +577,7 @@ func (x *TiePatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TiePatch.ProtoReflect.Descriptor instead.
 func (*TiePatch) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TiePatch) GetTie() *Tie {
@@ -529,7 +617,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +629,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +642,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Schedule) GetVersion() uint64 {
@@ -613,7 +701,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +713,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +726,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Progress) GetStage() Progress_Stage {
@@ -716,14 +804,18 @@ type Run struct {
 	Start         *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=start,proto3" json:"start,omitempty"`
 	PeriodMinutes float64                `protobuf:"fixed64,16,opt,name=period_minutes,json=periodMinutes,proto3" json:"period_minutes,omitempty"`
 	// The slot that started the run, as it was then. Unset if a dispatcher did.
-	Slot          *Slot `protobuf:"bytes,17,opt,name=slot,proto3" json:"slot,omitempty"`
+	Slot *Slot `protobuf:"bytes,17,opt,name=slot,proto3" json:"slot,omitempty"`
+	// The coordinator chose `request.from_period`, so as to keep the periods that had begun.
+	FromPeriodChosen bool `protobuf:"varint,24,opt,name=from_period_chosen,json=fromPeriodChosen,proto3" json:"from_period_chosen,omitempty"`
+	// What the run does that its submitter may not expect, such as dropping the scenario in force.
+	Warnings      []string `protobuf:"bytes,25,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +827,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +840,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Run) GetId() string {
@@ -870,6 +962,20 @@ func (x *Run) GetSlot() *Slot {
 	return nil
 }
 
+func (x *Run) GetFromPeriodChosen() bool {
+	if x != nil {
+		return x.FromPeriodChosen
+	}
+	return false
+}
+
+func (x *Run) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 // Timetable says when the service starts runs by itself. Days are those of UTC.
 type Timetable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -886,7 +992,7 @@ type Timetable struct {
 
 func (x *Timetable) Reset() {
 	*x = Timetable{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1004,7 @@ func (x *Timetable) String() string {
 func (*Timetable) ProtoMessage() {}
 
 func (x *Timetable) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1017,7 @@ func (x *Timetable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timetable.ProtoReflect.Descriptor instead.
 func (*Timetable) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Timetable) GetDayAheadCloses() *durationpb.Duration {
@@ -961,7 +1067,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1079,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1092,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Slot) GetKind() Slot_Kind {
@@ -1049,7 +1155,7 @@ type LoadGridRequest struct {
 
 func (x *LoadGridRequest) Reset() {
 	*x = LoadGridRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1167,7 @@ func (x *LoadGridRequest) String() string {
 func (*LoadGridRequest) ProtoMessage() {}
 
 func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1180,7 @@ func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridRequest.ProtoReflect.Descriptor instead.
 func (*LoadGridRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LoadGridRequest) GetScenario() string {
@@ -1099,7 +1205,7 @@ type LoadGridResponse struct {
 
 func (x *LoadGridResponse) Reset() {
 	*x = LoadGridResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1217,7 @@ func (x *LoadGridResponse) String() string {
 func (*LoadGridResponse) ProtoMessage() {}
 
 func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1230,7 @@ func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridResponse.ProtoReflect.Descriptor instead.
 func (*LoadGridResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 type LoadScenarioRequest struct {
@@ -1138,7 +1244,7 @@ type LoadScenarioRequest struct {
 
 func (x *LoadScenarioRequest) Reset() {
 	*x = LoadScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1256,7 @@ func (x *LoadScenarioRequest) String() string {
 func (*LoadScenarioRequest) ProtoMessage() {}
 
 func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1269,7 @@ func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioRequest.ProtoReflect.Descriptor instead.
 func (*LoadScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LoadScenarioRequest) GetScenario() string {
@@ -1188,7 +1294,7 @@ type LoadScenarioResponse struct {
 
 func (x *LoadScenarioResponse) Reset() {
 	*x = LoadScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1306,7 @@ func (x *LoadScenarioResponse) String() string {
 func (*LoadScenarioResponse) ProtoMessage() {}
 
 func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1319,7 @@ func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioResponse.ProtoReflect.Descriptor instead.
 func (*LoadScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 type DeleteScenarioRequest struct {
@@ -1225,7 +1331,7 @@ type DeleteScenarioRequest struct {
 
 func (x *DeleteScenarioRequest) Reset() {
 	*x = DeleteScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1343,7 @@ func (x *DeleteScenarioRequest) String() string {
 func (*DeleteScenarioRequest) ProtoMessage() {}
 
 func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1356,7 @@ func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioRequest.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteScenarioRequest) GetScenario() string {
@@ -1268,7 +1374,7 @@ type DeleteScenarioResponse struct {
 
 func (x *DeleteScenarioResponse) Reset() {
 	*x = DeleteScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1386,7 @@ func (x *DeleteScenarioResponse) String() string {
 func (*DeleteScenarioResponse) ProtoMessage() {}
 
 func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1399,7 @@ func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioResponse.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 type ListScenariosRequest struct {
@@ -1304,7 +1410,7 @@ type ListScenariosRequest struct {
 
 func (x *ListScenariosRequest) Reset() {
 	*x = ListScenariosRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1422,7 @@ func (x *ListScenariosRequest) String() string {
 func (*ListScenariosRequest) ProtoMessage() {}
 
 func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1435,7 @@ func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosRequest.ProtoReflect.Descriptor instead.
 func (*ListScenariosRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 type ListScenariosResponse struct {
@@ -1345,7 +1451,7 @@ type ListScenariosResponse struct {
 
 func (x *ListScenariosResponse) Reset() {
 	*x = ListScenariosResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1463,7 @@ func (x *ListScenariosResponse) String() string {
 func (*ListScenariosResponse) ProtoMessage() {}
 
 func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1476,7 @@ func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosResponse.ProtoReflect.Descriptor instead.
 func (*ListScenariosResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListScenariosResponse) GetScenarios() []string {
@@ -1387,24 +1493,223 @@ func (x *ListScenariosResponse) GetOutdated() []string {
 	return nil
 }
 
+type ChangeTieOutagesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each must be exactly as it is listed. One that is not in force is passed over.
+	Remove        []*TieOutage `protobuf:"bytes,1,rep,name=remove,proto3" json:"remove,omitempty"`
+	Add           []*TieOutage `protobuf:"bytes,2,rep,name=add,proto3" json:"add,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeTieOutagesRequest) Reset() {
+	*x = ChangeTieOutagesRequest{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeTieOutagesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeTieOutagesRequest) ProtoMessage() {}
+
+func (x *ChangeTieOutagesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeTieOutagesRequest.ProtoReflect.Descriptor instead.
+func (*ChangeTieOutagesRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ChangeTieOutagesRequest) GetRemove() []*TieOutage {
+	if x != nil {
+		return x.Remove
+	}
+	return nil
+}
+
+func (x *ChangeTieOutagesRequest) GetAdd() []*TieOutage {
+	if x != nil {
+		return x.Add
+	}
+	return nil
+}
+
+type ChangeTieOutagesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeTieOutagesResponse) Reset() {
+	*x = ChangeTieOutagesResponse{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeTieOutagesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeTieOutagesResponse) ProtoMessage() {}
+
+func (x *ChangeTieOutagesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeTieOutagesResponse.ProtoReflect.Descriptor instead.
+func (*ChangeTieOutagesResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
+}
+
+type ListTieOutagesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTieOutagesRequest) Reset() {
+	*x = ListTieOutagesRequest{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTieOutagesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTieOutagesRequest) ProtoMessage() {}
+
+func (x *ListTieOutagesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTieOutagesRequest.ProtoReflect.Descriptor instead.
+func (*ListTieOutagesRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
+}
+
+type ListTieOutagesResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outages []*TieOutage           `protobuf:"bytes,1,rep,name=outages,proto3" json:"outages,omitempty"`
+	// The names of the grid's ties.
+	Ties []string `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
+	// When period 0 begins, in the latest version or else in the grid. Unset in a study without times.
+	Start         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	PeriodMinutes float64                `protobuf:"fixed64,4,opt,name=period_minutes,json=periodMinutes,proto3" json:"period_minutes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTieOutagesResponse) Reset() {
+	*x = ListTieOutagesResponse{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTieOutagesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTieOutagesResponse) ProtoMessage() {}
+
+func (x *ListTieOutagesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTieOutagesResponse.ProtoReflect.Descriptor instead.
+func (*ListTieOutagesResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListTieOutagesResponse) GetOutages() []*TieOutage {
+	if x != nil {
+		return x.Outages
+	}
+	return nil
+}
+
+func (x *ListTieOutagesResponse) GetTies() []string {
+	if x != nil {
+		return x.Ties
+	}
+	return nil
+}
+
+func (x *ListTieOutagesResponse) GetStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ListTieOutagesResponse) GetPeriodMinutes() float64 {
+	if x != nil {
+		return x.PeriodMinutes
+	}
+	return 0
+}
+
 type SubmitRunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Counted from submission.
-	Deadline   *durationpb.Duration `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	Scenario   string               `protobuf:"bytes,3,opt,name=scenario,proto3" json:"scenario,omitempty"`
-	FromPeriod uint32               `protobuf:"varint,4,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
-	WhatIf     bool                 `protobuf:"varint,5,opt,name=what_if,json=whatIf,proto3" json:"what_if,omitempty"`
+	Deadline *durationpb.Duration `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Scenario string               `protobuf:"bytes,3,opt,name=scenario,proto3" json:"scenario,omitempty"`
+	// The periods before this one stay as the latest version has them. In a study with times, a
+	// publishing run that gives 0 keeps those that have begun, unless it sets `rewrite_past`.
+	FromPeriod uint32 `protobuf:"varint,4,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
+	WhatIf     bool   `protobuf:"varint,5,opt,name=what_if,json=whatIf,proto3" json:"what_if,omitempty"`
 	// When period 0 begins: by default as in the latest version, or else as in the grid. A later
 	// time rolls the horizon on.
-	Start         *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
+	Start *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
+	// Take a `from_period` of 0 at its word, even if that plans anew hours that have passed.
+	RewritePast   bool `protobuf:"varint,10,opt,name=rewrite_past,json=rewritePast,proto3" json:"rewrite_past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRunRequest) Reset() {
 	*x = SubmitRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1721,7 @@ func (x *SubmitRunRequest) String() string {
 func (*SubmitRunRequest) ProtoMessage() {}
 
 func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1734,7 @@ func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SubmitRunRequest) GetKey() string {
@@ -1474,6 +1779,13 @@ func (x *SubmitRunRequest) GetStart() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *SubmitRunRequest) GetRewritePast() bool {
+	if x != nil {
+		return x.RewritePast
+	}
+	return false
+}
+
 type SubmitRunResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Run           *Run                   `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -1483,7 +1795,7 @@ type SubmitRunResponse struct {
 
 func (x *SubmitRunResponse) Reset() {
 	*x = SubmitRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1807,7 @@ func (x *SubmitRunResponse) String() string {
 func (*SubmitRunResponse) ProtoMessage() {}
 
 func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1820,7 @@ func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunResponse.ProtoReflect.Descriptor instead.
 func (*SubmitRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SubmitRunResponse) GetRun() *Run {
@@ -1528,7 +1840,7 @@ type GetRunRequest struct {
 
 func (x *GetRunRequest) Reset() {
 	*x = GetRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1852,7 @@ func (x *GetRunRequest) String() string {
 func (*GetRunRequest) ProtoMessage() {}
 
 func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1865,7 @@ func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunRequest.ProtoReflect.Descriptor instead.
 func (*GetRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetRunRequest) GetRun() string {
@@ -1579,7 +1891,7 @@ type GetRunResponse struct {
 
 func (x *GetRunResponse) Reset() {
 	*x = GetRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1903,7 @@ func (x *GetRunResponse) String() string {
 func (*GetRunResponse) ProtoMessage() {}
 
 func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1916,7 @@ func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunResponse.ProtoReflect.Descriptor instead.
 func (*GetRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetRunResponse) GetRun() *Run {
@@ -1624,7 +1936,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1948,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1961,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListRunsRequest) GetLimit() uint32 {
@@ -1668,7 +1980,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1992,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +2005,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -1712,7 +2024,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +2036,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +2049,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -1756,7 +2068,7 @@ type CancelRunResponse struct {
 
 func (x *CancelRunResponse) Reset() {
 	*x = CancelRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +2080,7 @@ func (x *CancelRunResponse) String() string {
 func (*CancelRunResponse) ProtoMessage() {}
 
 func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +2093,7 @@ func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunResponse.ProtoReflect.Descriptor instead.
 func (*CancelRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CancelRunResponse) GetRun() *Run {
@@ -1801,7 +2113,7 @@ type GetScheduleRequest struct {
 
 func (x *GetScheduleRequest) Reset() {
 	*x = GetScheduleRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +2125,7 @@ func (x *GetScheduleRequest) String() string {
 func (*GetScheduleRequest) ProtoMessage() {}
 
 func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +2138,7 @@ func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*GetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetScheduleRequest) GetVersion() uint64 {
@@ -1845,7 +2157,7 @@ type GetScheduleResponse struct {
 
 func (x *GetScheduleResponse) Reset() {
 	*x = GetScheduleResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +2169,7 @@ func (x *GetScheduleResponse) String() string {
 func (*GetScheduleResponse) ProtoMessage() {}
 
 func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2182,7 @@ func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleResponse.ProtoReflect.Descriptor instead.
 func (*GetScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetScheduleResponse) GetSchedule() *Schedule {
@@ -1890,7 +2202,7 @@ type SetTimetableRequest struct {
 
 func (x *SetTimetableRequest) Reset() {
 	*x = SetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2214,7 @@ func (x *SetTimetableRequest) String() string {
 func (*SetTimetableRequest) ProtoMessage() {}
 
 func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2227,7 @@ func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*SetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetTimetableRequest) GetTimetable() *Timetable {
@@ -1933,7 +2245,7 @@ type SetTimetableResponse struct {
 
 func (x *SetTimetableResponse) Reset() {
 	*x = SetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2257,7 @@ func (x *SetTimetableResponse) String() string {
 func (*SetTimetableResponse) ProtoMessage() {}
 
 func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2270,7 @@ func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*SetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 type GetTimetableRequest struct {
@@ -1973,7 +2285,7 @@ type GetTimetableRequest struct {
 
 func (x *GetTimetableRequest) Reset() {
 	*x = GetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2297,7 @@ func (x *GetTimetableRequest) String() string {
 func (*GetTimetableRequest) ProtoMessage() {}
 
 func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2310,7 @@ func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*GetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetTimetableRequest) GetLimit() uint32 {
@@ -2028,7 +2340,7 @@ type GetTimetableResponse struct {
 
 func (x *GetTimetableResponse) Reset() {
 	*x = GetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2352,7 @@ func (x *GetTimetableResponse) String() string {
 func (*GetTimetableResponse) ProtoMessage() {}
 
 func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2365,7 @@ func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*GetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetTimetableResponse) GetTimetable() *Timetable {
@@ -2085,7 +2397,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2409,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2422,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 type GetStatusResponse struct {
@@ -2130,7 +2442,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2454,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2467,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetStatusResponse) GetNode() string {
@@ -2214,7 +2526,7 @@ type Progress_Sample struct {
 
 func (x *Progress_Sample) Reset() {
 	*x = Progress_Sample{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2538,7 @@ func (x *Progress_Sample) String() string {
 func (*Progress_Sample) ProtoMessage() {}
 
 func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2551,7 @@ func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress_Sample.ProtoReflect.Descriptor instead.
 func (*Progress_Sample) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{4, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5, 1}
 }
 
 func (x *Progress_Sample) GetRound() uint32 {
@@ -2283,7 +2595,7 @@ type GetStatusResponse_Link struct {
 
 func (x *GetStatusResponse_Link) Reset() {
 	*x = GetStatusResponse_Link{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2607,7 @@ func (x *GetStatusResponse_Link) String() string {
 func (*GetStatusResponse_Link) ProtoMessage() {}
 
 func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2620,7 @@ func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse_Link.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse_Link) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *GetStatusResponse_Link) GetTo() string {
@@ -2337,14 +2649,23 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\"\xe8\x01\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\"\x99\x02\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
 	"\x05areas\x18\x03 \x03(\tR\x05areas\x12#\n" +
 	"\x04ties\x18\x04 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x120\n" +
 	"\x05start\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x122\n" +
-	"\x15stated_reverse_limits\x18\x06 \x03(\tR\x13statedReverseLimits\"5\n" +
+	"\x15stated_reverse_limits\x18\x06 \x03(\tR\x13statedReverseLimits\x12/\n" +
+	"\aoutages\x18\n" +
+	" \x03(\v2\x15.tieline.v1.TieOutageR\aoutages\"\xc3\x01\n" +
+	"\tTieOutage\x12\x10\n" +
+	"\x03tie\x18\x01 \x01(\tR\x03tie\x12.\n" +
+	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x1f\n" +
+	"\vfrom_period\x18\x04 \x01(\rR\n" +
+	"fromPeriod\x12!\n" +
+	"\funtil_period\x18\x05 \x01(\rR\vuntilPeriod\"5\n" +
 	"\tGridPatch\x12(\n" +
 	"\x04ties\x18\x01 \x03(\v2\x14.tieline.v1.TiePatchR\x04ties\"]\n" +
 	"\bTiePatch\x12!\n" +
@@ -2383,7 +2704,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\fSTAGE_COMMIT\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
-	"\rSTAGE_PUBLISH\x10\x06\"\xa4\b\n" +
+	"\rSTAGE_PUBLISH\x10\x06\"\xee\b\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.tieline.v1.SubmitRunRequestR\arequest\x128\n" +
@@ -2402,7 +2723,9 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x05flows\x18\x0e \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
 	"\x05start\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x10 \x01(\x01R\rperiodMinutes\x12$\n" +
-	"\x04slot\x18\x11 \x01(\v2\x10.tieline.v1.SlotR\x04slot\"e\n" +
+	"\x04slot\x18\x11 \x01(\v2\x10.tieline.v1.SlotR\x04slot\x12,\n" +
+	"\x12from_period_chosen\x18\x18 \x01(\bR\x10fromPeriodChosen\x12\x1a\n" +
+	"\bwarnings\x18\x19 \x03(\tR\bwarnings\"e\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x15\n" +
@@ -2455,7 +2778,17 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x14ListScenariosRequest\"Q\n" +
 	"\x15ListScenariosResponse\x12\x1c\n" +
 	"\tscenarios\x18\x01 \x03(\tR\tscenarios\x12\x1a\n" +
-	"\boutdated\x18\x02 \x03(\tR\boutdated\"\xe3\x01\n" +
+	"\boutdated\x18\x02 \x03(\tR\boutdated\"q\n" +
+	"\x17ChangeTieOutagesRequest\x12-\n" +
+	"\x06remove\x18\x01 \x03(\v2\x15.tieline.v1.TieOutageR\x06remove\x12'\n" +
+	"\x03add\x18\x02 \x03(\v2\x15.tieline.v1.TieOutageR\x03add\"\x1a\n" +
+	"\x18ChangeTieOutagesResponse\"\x17\n" +
+	"\x15ListTieOutagesRequest\"\xb6\x01\n" +
+	"\x16ListTieOutagesResponse\x12/\n" +
+	"\aoutages\x18\x01 \x03(\v2\x15.tieline.v1.TieOutageR\aoutages\x12\x12\n" +
+	"\x04ties\x18\x02 \x03(\tR\x04ties\x120\n" +
+	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
+	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\"\x86\x02\n" +
 	"\x10SubmitRunRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1a\n" +
@@ -2463,7 +2796,9 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\vfrom_period\x18\x04 \x01(\rR\n" +
 	"fromPeriod\x12\x17\n" +
 	"\awhat_if\x18\x05 \x01(\bR\x06whatIf\x120\n" +
-	"\x05start\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\"6\n" +
+	"\x05start\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12!\n" +
+	"\frewrite_past\x18\n" +
+	" \x01(\bR\vrewritePast\"6\n" +
 	"\x11SubmitRunResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\"P\n" +
 	"\rGetRunRequest\x12\x10\n" +
@@ -2505,12 +2840,14 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\bR\x03cut\x12\"\n" +
-	"\rround_trip_ms\x18\x03 \x01(\x01R\vroundTripMs2\xb9\a\n" +
+	"\rround_trip_ms\x18\x03 \x01(\x01R\vroundTripMs2\xf1\b\n" +
 	"\x12CoordinatorService\x12E\n" +
 	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12Q\n" +
 	"\fLoadScenario\x12\x1f.tieline.v1.LoadScenarioRequest\x1a .tieline.v1.LoadScenarioResponse\x12W\n" +
 	"\x0eDeleteScenario\x12!.tieline.v1.DeleteScenarioRequest\x1a\".tieline.v1.DeleteScenarioResponse\x12T\n" +
-	"\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12H\n" +
+	"\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12]\n" +
+	"\x10ChangeTieOutages\x12#.tieline.v1.ChangeTieOutagesRequest\x1a$.tieline.v1.ChangeTieOutagesResponse\x12W\n" +
+	"\x0eListTieOutages\x12!.tieline.v1.ListTieOutagesRequest\x1a\".tieline.v1.ListTieOutagesResponse\x12H\n" +
 	"\tSubmitRun\x12\x1c.tieline.v1.SubmitRunRequest\x1a\x1d.tieline.v1.SubmitRunResponse\x12?\n" +
 	"\x06GetRun\x12\x19.tieline.v1.GetRunRequest\x1a\x1a.tieline.v1.GetRunResponse\x12E\n" +
 	"\bListRuns\x12\x1b.tieline.v1.ListRunsRequest\x1a\x1c.tieline.v1.ListRunsResponse\x12H\n" +
@@ -2536,126 +2873,142 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
-	(Progress_Stage)(0),            // 0: tieline.v1.Progress.Stage
-	(Run_Outcome)(0),               // 1: tieline.v1.Run.Outcome
-	(Run_Refusal)(0),               // 2: tieline.v1.Run.Refusal
-	(Slot_Kind)(0),                 // 3: tieline.v1.Slot.Kind
-	(Slot_State)(0),                // 4: tieline.v1.Slot.State
-	(*Grid)(nil),                   // 5: tieline.v1.Grid
-	(*GridPatch)(nil),              // 6: tieline.v1.GridPatch
-	(*TiePatch)(nil),               // 7: tieline.v1.TiePatch
-	(*Schedule)(nil),               // 8: tieline.v1.Schedule
-	(*Progress)(nil),               // 9: tieline.v1.Progress
-	(*Run)(nil),                    // 10: tieline.v1.Run
-	(*Timetable)(nil),              // 11: tieline.v1.Timetable
-	(*Slot)(nil),                   // 12: tieline.v1.Slot
-	(*LoadGridRequest)(nil),        // 13: tieline.v1.LoadGridRequest
-	(*LoadGridResponse)(nil),       // 14: tieline.v1.LoadGridResponse
-	(*LoadScenarioRequest)(nil),    // 15: tieline.v1.LoadScenarioRequest
-	(*LoadScenarioResponse)(nil),   // 16: tieline.v1.LoadScenarioResponse
-	(*DeleteScenarioRequest)(nil),  // 17: tieline.v1.DeleteScenarioRequest
-	(*DeleteScenarioResponse)(nil), // 18: tieline.v1.DeleteScenarioResponse
-	(*ListScenariosRequest)(nil),   // 19: tieline.v1.ListScenariosRequest
-	(*ListScenariosResponse)(nil),  // 20: tieline.v1.ListScenariosResponse
-	(*SubmitRunRequest)(nil),       // 21: tieline.v1.SubmitRunRequest
-	(*SubmitRunResponse)(nil),      // 22: tieline.v1.SubmitRunResponse
-	(*GetRunRequest)(nil),          // 23: tieline.v1.GetRunRequest
-	(*GetRunResponse)(nil),         // 24: tieline.v1.GetRunResponse
-	(*ListRunsRequest)(nil),        // 25: tieline.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),       // 26: tieline.v1.ListRunsResponse
-	(*CancelRunRequest)(nil),       // 27: tieline.v1.CancelRunRequest
-	(*CancelRunResponse)(nil),      // 28: tieline.v1.CancelRunResponse
-	(*GetScheduleRequest)(nil),     // 29: tieline.v1.GetScheduleRequest
-	(*GetScheduleResponse)(nil),    // 30: tieline.v1.GetScheduleResponse
-	(*SetTimetableRequest)(nil),    // 31: tieline.v1.SetTimetableRequest
-	(*SetTimetableResponse)(nil),   // 32: tieline.v1.SetTimetableResponse
-	(*GetTimetableRequest)(nil),    // 33: tieline.v1.GetTimetableRequest
-	(*GetTimetableResponse)(nil),   // 34: tieline.v1.GetTimetableResponse
-	(*GetStatusRequest)(nil),       // 35: tieline.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 36: tieline.v1.GetStatusResponse
-	nil,                            // 37: tieline.v1.Progress.SolvesEntry
-	(*Progress_Sample)(nil),        // 38: tieline.v1.Progress.Sample
-	(*GetStatusResponse_Link)(nil), // 39: tieline.v1.GetStatusResponse.Link
-	(*Tie)(nil),                    // 40: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil),  // 41: google.protobuf.Timestamp
-	(*Flow)(nil),                   // 42: tieline.v1.Flow
-	(*durationpb.Duration)(nil),    // 43: google.protobuf.Duration
+	(Progress_Stage)(0),              // 0: tieline.v1.Progress.Stage
+	(Run_Outcome)(0),                 // 1: tieline.v1.Run.Outcome
+	(Run_Refusal)(0),                 // 2: tieline.v1.Run.Refusal
+	(Slot_Kind)(0),                   // 3: tieline.v1.Slot.Kind
+	(Slot_State)(0),                  // 4: tieline.v1.Slot.State
+	(*Grid)(nil),                     // 5: tieline.v1.Grid
+	(*TieOutage)(nil),                // 6: tieline.v1.TieOutage
+	(*GridPatch)(nil),                // 7: tieline.v1.GridPatch
+	(*TiePatch)(nil),                 // 8: tieline.v1.TiePatch
+	(*Schedule)(nil),                 // 9: tieline.v1.Schedule
+	(*Progress)(nil),                 // 10: tieline.v1.Progress
+	(*Run)(nil),                      // 11: tieline.v1.Run
+	(*Timetable)(nil),                // 12: tieline.v1.Timetable
+	(*Slot)(nil),                     // 13: tieline.v1.Slot
+	(*LoadGridRequest)(nil),          // 14: tieline.v1.LoadGridRequest
+	(*LoadGridResponse)(nil),         // 15: tieline.v1.LoadGridResponse
+	(*LoadScenarioRequest)(nil),      // 16: tieline.v1.LoadScenarioRequest
+	(*LoadScenarioResponse)(nil),     // 17: tieline.v1.LoadScenarioResponse
+	(*DeleteScenarioRequest)(nil),    // 18: tieline.v1.DeleteScenarioRequest
+	(*DeleteScenarioResponse)(nil),   // 19: tieline.v1.DeleteScenarioResponse
+	(*ListScenariosRequest)(nil),     // 20: tieline.v1.ListScenariosRequest
+	(*ListScenariosResponse)(nil),    // 21: tieline.v1.ListScenariosResponse
+	(*ChangeTieOutagesRequest)(nil),  // 22: tieline.v1.ChangeTieOutagesRequest
+	(*ChangeTieOutagesResponse)(nil), // 23: tieline.v1.ChangeTieOutagesResponse
+	(*ListTieOutagesRequest)(nil),    // 24: tieline.v1.ListTieOutagesRequest
+	(*ListTieOutagesResponse)(nil),   // 25: tieline.v1.ListTieOutagesResponse
+	(*SubmitRunRequest)(nil),         // 26: tieline.v1.SubmitRunRequest
+	(*SubmitRunResponse)(nil),        // 27: tieline.v1.SubmitRunResponse
+	(*GetRunRequest)(nil),            // 28: tieline.v1.GetRunRequest
+	(*GetRunResponse)(nil),           // 29: tieline.v1.GetRunResponse
+	(*ListRunsRequest)(nil),          // 30: tieline.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),         // 31: tieline.v1.ListRunsResponse
+	(*CancelRunRequest)(nil),         // 32: tieline.v1.CancelRunRequest
+	(*CancelRunResponse)(nil),        // 33: tieline.v1.CancelRunResponse
+	(*GetScheduleRequest)(nil),       // 34: tieline.v1.GetScheduleRequest
+	(*GetScheduleResponse)(nil),      // 35: tieline.v1.GetScheduleResponse
+	(*SetTimetableRequest)(nil),      // 36: tieline.v1.SetTimetableRequest
+	(*SetTimetableResponse)(nil),     // 37: tieline.v1.SetTimetableResponse
+	(*GetTimetableRequest)(nil),      // 38: tieline.v1.GetTimetableRequest
+	(*GetTimetableResponse)(nil),     // 39: tieline.v1.GetTimetableResponse
+	(*GetStatusRequest)(nil),         // 40: tieline.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 41: tieline.v1.GetStatusResponse
+	nil,                              // 42: tieline.v1.Progress.SolvesEntry
+	(*Progress_Sample)(nil),          // 43: tieline.v1.Progress.Sample
+	(*GetStatusResponse_Link)(nil),   // 44: tieline.v1.GetStatusResponse.Link
+	(*Tie)(nil),                      // 45: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),    // 46: google.protobuf.Timestamp
+	(*Flow)(nil),                     // 47: tieline.v1.Flow
+	(*durationpb.Duration)(nil),      // 48: google.protobuf.Duration
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	40, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	41, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
-	7,  // 2: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
-	40, // 3: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	42, // 4: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	41, // 5: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
-	0,  // 6: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	37, // 7: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	38, // 8: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
-	21, // 9: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	41, // 10: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	41, // 11: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	41, // 12: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
-	9,  // 13: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
-	1,  // 14: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
-	2,  // 15: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	42, // 16: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	41, // 17: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
-	12, // 18: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
-	43, // 19: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	43, // 20: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	43, // 21: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	43, // 22: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
-	3,  // 23: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	41, // 24: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	41, // 25: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
-	4,  // 26: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
-	5,  // 27: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	6,  // 28: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	43, // 29: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	41, // 30: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	10, // 31: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	43, // 32: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	10, // 33: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	10, // 34: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	10, // 35: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	8,  // 36: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	11, // 37: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	11, // 38: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	12, // 39: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	12, // 40: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	39, // 41: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	0,  // 42: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	13, // 43: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	15, // 44: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	17, // 45: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	19, // 46: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	21, // 47: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	23, // 48: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	25, // 49: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	27, // 50: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	29, // 51: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	31, // 52: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	33, // 53: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	35, // 54: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	14, // 55: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	16, // 56: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	18, // 57: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	20, // 58: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	22, // 59: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	24, // 60: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	26, // 61: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	28, // 62: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	30, // 63: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	32, // 64: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	34, // 65: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	36, // 66: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	55, // [55:67] is the sub-list for method output_type
-	43, // [43:55] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	45, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	46, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	6,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
+	46, // 3: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	46, // 4: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	8,  // 5: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
+	45, // 6: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	47, // 7: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	46, // 8: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	0,  // 9: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
+	42, // 10: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	43, // 11: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	26, // 12: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
+	46, // 13: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	46, // 14: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	46, // 15: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	10, // 16: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
+	1,  // 17: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
+	2,  // 18: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
+	47, // 19: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	46, // 20: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	13, // 21: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
+	48, // 22: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	48, // 23: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	48, // 24: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	48, // 25: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	3,  // 26: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
+	46, // 27: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	46, // 28: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	4,  // 29: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
+	5,  // 30: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
+	7,  // 31: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
+	6,  // 32: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
+	6,  // 33: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
+	6,  // 34: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
+	46, // 35: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	48, // 36: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	46, // 37: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	11, // 38: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	48, // 39: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	11, // 40: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	11, // 41: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	11, // 42: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	9,  // 43: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	12, // 44: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	12, // 45: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	13, // 46: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	13, // 47: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	44, // 48: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	0,  // 49: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	14, // 50: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	16, // 51: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	18, // 52: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	20, // 53: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	22, // 54: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	24, // 55: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	26, // 56: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	28, // 57: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	30, // 58: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	32, // 59: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	34, // 60: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	36, // 61: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	38, // 62: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	40, // 63: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	15, // 64: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	17, // 65: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	19, // 66: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	21, // 67: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	23, // 68: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	25, // 69: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	27, // 70: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	29, // 71: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	31, // 72: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	33, // 73: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	35, // 74: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	37, // 75: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	39, // 76: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	41, // 77: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	64, // [64:78] is the sub-list for method output_type
+	50, // [50:64] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -2670,7 +3023,7 @@ func file_tieline_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   35,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

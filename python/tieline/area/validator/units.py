@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from tieline.area.inputs import AreaInputs
 from tieline.area.plan import Plan
-from tieline.area.validator.findings import Findings
+from tieline.area.validator.findings import TOLERANCE_MW, Findings
 from tieline.arrays import Bools, Floats
 from tieline.study.area_file import ThermalGenerator
 
@@ -125,11 +125,34 @@ def _check_commitment(
 
     excused = resting & (earlier_began < start) & follows_on  # the past left it no choice
     for row in np.flatnonzero(fleet.out.any(axis=1)):
-        begins, running = fleet.out[row].argmax(), was_on[row, start] and not tripped[row]
-        resumes = begins + rest[row]
-        excused[row] |= fleet.out[row] | (period >= (begins if running else 0)) & (period < resumes)
+        # The first period in which its rest from before the run lets it start, or None if it runs.
+        ready = None
+        if tripped[row]:
+            ready = start + int(rest[row, 0])
+        elif not was_on[row, start]:
+            ready = int(earlier_began[row, start] + rest[row, 0])
+        excused[row] |= _excused_by_outages(fleet.generators[row], fleet.out[row], start, ready)
     obliged = fleet.column(lambda g: g.must_run) == 1
     findings.forbid("must_run", items, obliged & ~on & ~excused, "must run but is off")  # (11)
+
+
+def _excused_by_outages(unit: ThermalGenerator, out: Bools, start: int, ready: int | None) -> Bools:
+    """When a must-run unit may be off: in an outage, resting from one, or too near the next."""
+    excused = out.copy()
+    lowest_mw = unit.power_output_minimum - TOLERANCE_MW
+    for period in range(start, len(out)):
+        if out[period]:
+            if period > start and not out[period - 1]:
+                ready = period + unit.time_down_minimum
+            ready = max(ready or 0, period + 1)
+        elif ready is not None:
+            excused[period] = period < ready or unit.ramp_startup_limit < lowest_mw
+            if out[period:].any():
+                too_short = (
+                    period + out[period:].argmax() - max(ready, start) < unit.time_up_minimum
+                )
+                excused[period] |= too_short or unit.ramp_shutdown_limit < lowest_mw
+    return excused
 
 
 def _check_output(findings: Findings, fleet: _Fleet) -> None:

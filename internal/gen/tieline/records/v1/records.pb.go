@@ -233,10 +233,12 @@ func (x *Timetable) GetFollowed() *timestamppb.Timestamp {
 
 // Basis is what a later run needs from a version, besides its flows.
 type Basis struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Grid          *v1.Grid               `protobuf:"bytes,1,opt,name=grid,proto3" json:"grid,omitempty"`
-	WarmStart     []byte                 `protobuf:"bytes,2,opt,name=warm_start,json=warmStart,proto3" json:"warm_start,omitempty"`
-	Prices        []*v1.Price            `protobuf:"bytes,3,rep,name=prices,proto3" json:"prices,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Grid      *v1.Grid               `protobuf:"bytes,1,opt,name=grid,proto3" json:"grid,omitempty"`
+	WarmStart []byte                 `protobuf:"bytes,2,opt,name=warm_start,json=warmStart,proto3" json:"warm_start,omitempty"`
+	Prices    []*v1.Price            `protobuf:"bytes,3,rep,name=prices,proto3" json:"prices,omitempty"`
+	// The scenario that the version was made under, or empty.
+	Scenario      string `protobuf:"bytes,10,opt,name=scenario,proto3" json:"scenario,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +292,13 @@ func (x *Basis) GetPrices() []*v1.Price {
 		return x.Prices
 	}
 	return nil
+}
+
+func (x *Basis) GetScenario() string {
+	if x != nil {
+		return x.Scenario
+	}
+	return ""
 }
 
 // Proposal is an agreement that the areas are asked to prepare. It is stored once all have.
@@ -746,12 +755,14 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
-	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"w\n" +
+	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\x93\x01\n" +
 	"\x05Basis\x12$\n" +
 	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12\x1d\n" +
 	"\n" +
 	"warm_start\x18\x02 \x01(\fR\twarmStart\x12)\n" +
-	"\x06prices\x18\x03 \x03(\v2\x11.tieline.v1.PriceR\x06prices\"\xd9\x01\n" +
+	"\x06prices\x18\x03 \x03(\v2\x11.tieline.v1.PriceR\x06prices\x12\x1a\n" +
+	"\bscenario\x18\n" +
+	" \x01(\tR\bscenario\"\xd9\x01\n" +
 	"\bProposal\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x1b\n" +

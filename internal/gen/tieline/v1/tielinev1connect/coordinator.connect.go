@@ -47,6 +47,12 @@ const (
 	// CoordinatorServiceListScenariosProcedure is the fully-qualified name of the CoordinatorService's
 	// ListScenarios RPC.
 	CoordinatorServiceListScenariosProcedure = "/tieline.v1.CoordinatorService/ListScenarios"
+	// CoordinatorServiceChangeTieOutagesProcedure is the fully-qualified name of the
+	// CoordinatorService's ChangeTieOutages RPC.
+	CoordinatorServiceChangeTieOutagesProcedure = "/tieline.v1.CoordinatorService/ChangeTieOutages"
+	// CoordinatorServiceListTieOutagesProcedure is the fully-qualified name of the CoordinatorService's
+	// ListTieOutages RPC.
+	CoordinatorServiceListTieOutagesProcedure = "/tieline.v1.CoordinatorService/ListTieOutages"
 	// CoordinatorServiceSubmitRunProcedure is the fully-qualified name of the CoordinatorService's
 	// SubmitRun RPC.
 	CoordinatorServiceSubmitRunProcedure = "/tieline.v1.CoordinatorService/SubmitRun"
@@ -82,6 +88,9 @@ type CoordinatorServiceClient interface {
 	// DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs.
 	DeleteScenario(context.Context, *v1.DeleteScenarioRequest) (*v1.DeleteScenarioResponse, error)
 	ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error)
+	// ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm.
+	ChangeTieOutages(context.Context, *v1.ChangeTieOutagesRequest) (*v1.ChangeTieOutagesResponse, error)
+	ListTieOutages(context.Context, *v1.ListTieOutagesRequest) (*v1.ListTieOutagesResponse, error)
 	// SubmitRun accepts a run durably. The same key again returns the same run and starts no other.
 	SubmitRun(context.Context, *v1.SubmitRunRequest) (*v1.SubmitRunResponse, error)
 	// GetRun reads a run. With `wait` it returns at the outcome, or with the progress after that long.
@@ -133,6 +142,18 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			httpClient,
 			baseURL+CoordinatorServiceListScenariosProcedure,
 			connect.WithSchema(coordinatorServiceMethods.ByName("ListScenarios")),
+			connect.WithClientOptions(opts...),
+		),
+		changeTieOutages: connect.NewClient[v1.ChangeTieOutagesRequest, v1.ChangeTieOutagesResponse](
+			httpClient,
+			baseURL+CoordinatorServiceChangeTieOutagesProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("ChangeTieOutages")),
+			connect.WithClientOptions(opts...),
+		),
+		listTieOutages: connect.NewClient[v1.ListTieOutagesRequest, v1.ListTieOutagesResponse](
+			httpClient,
+			baseURL+CoordinatorServiceListTieOutagesProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("ListTieOutages")),
 			connect.WithClientOptions(opts...),
 		),
 		submitRun: connect.NewClient[v1.SubmitRunRequest, v1.SubmitRunResponse](
@@ -188,18 +209,20 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 
 // coordinatorServiceClient implements CoordinatorServiceClient.
 type coordinatorServiceClient struct {
-	loadGrid       *connect.Client[v1.LoadGridRequest, v1.LoadGridResponse]
-	loadScenario   *connect.Client[v1.LoadScenarioRequest, v1.LoadScenarioResponse]
-	deleteScenario *connect.Client[v1.DeleteScenarioRequest, v1.DeleteScenarioResponse]
-	listScenarios  *connect.Client[v1.ListScenariosRequest, v1.ListScenariosResponse]
-	submitRun      *connect.Client[v1.SubmitRunRequest, v1.SubmitRunResponse]
-	getRun         *connect.Client[v1.GetRunRequest, v1.GetRunResponse]
-	listRuns       *connect.Client[v1.ListRunsRequest, v1.ListRunsResponse]
-	cancelRun      *connect.Client[v1.CancelRunRequest, v1.CancelRunResponse]
-	getSchedule    *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
-	setTimetable   *connect.Client[v1.SetTimetableRequest, v1.SetTimetableResponse]
-	getTimetable   *connect.Client[v1.GetTimetableRequest, v1.GetTimetableResponse]
-	getStatus      *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	loadGrid         *connect.Client[v1.LoadGridRequest, v1.LoadGridResponse]
+	loadScenario     *connect.Client[v1.LoadScenarioRequest, v1.LoadScenarioResponse]
+	deleteScenario   *connect.Client[v1.DeleteScenarioRequest, v1.DeleteScenarioResponse]
+	listScenarios    *connect.Client[v1.ListScenariosRequest, v1.ListScenariosResponse]
+	changeTieOutages *connect.Client[v1.ChangeTieOutagesRequest, v1.ChangeTieOutagesResponse]
+	listTieOutages   *connect.Client[v1.ListTieOutagesRequest, v1.ListTieOutagesResponse]
+	submitRun        *connect.Client[v1.SubmitRunRequest, v1.SubmitRunResponse]
+	getRun           *connect.Client[v1.GetRunRequest, v1.GetRunResponse]
+	listRuns         *connect.Client[v1.ListRunsRequest, v1.ListRunsResponse]
+	cancelRun        *connect.Client[v1.CancelRunRequest, v1.CancelRunResponse]
+	getSchedule      *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
+	setTimetable     *connect.Client[v1.SetTimetableRequest, v1.SetTimetableResponse]
+	getTimetable     *connect.Client[v1.GetTimetableRequest, v1.GetTimetableResponse]
+	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 }
 
 // LoadGrid calls tieline.v1.CoordinatorService.LoadGrid.
@@ -232,6 +255,24 @@ func (c *coordinatorServiceClient) DeleteScenario(ctx context.Context, req *v1.D
 // ListScenarios calls tieline.v1.CoordinatorService.ListScenarios.
 func (c *coordinatorServiceClient) ListScenarios(ctx context.Context, req *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error) {
 	response, err := c.listScenarios.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ChangeTieOutages calls tieline.v1.CoordinatorService.ChangeTieOutages.
+func (c *coordinatorServiceClient) ChangeTieOutages(ctx context.Context, req *v1.ChangeTieOutagesRequest) (*v1.ChangeTieOutagesResponse, error) {
+	response, err := c.changeTieOutages.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListTieOutages calls tieline.v1.CoordinatorService.ListTieOutages.
+func (c *coordinatorServiceClient) ListTieOutages(ctx context.Context, req *v1.ListTieOutagesRequest) (*v1.ListTieOutagesResponse, error) {
+	response, err := c.listTieOutages.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -319,6 +360,9 @@ type CoordinatorServiceHandler interface {
 	// DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs.
 	DeleteScenario(context.Context, *v1.DeleteScenarioRequest) (*v1.DeleteScenarioResponse, error)
 	ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error)
+	// ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm.
+	ChangeTieOutages(context.Context, *v1.ChangeTieOutagesRequest) (*v1.ChangeTieOutagesResponse, error)
+	ListTieOutages(context.Context, *v1.ListTieOutagesRequest) (*v1.ListTieOutagesResponse, error)
 	// SubmitRun accepts a run durably. The same key again returns the same run and starts no other.
 	SubmitRun(context.Context, *v1.SubmitRunRequest) (*v1.SubmitRunResponse, error)
 	// GetRun reads a run. With `wait` it returns at the outcome, or with the progress after that long.
@@ -366,6 +410,18 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		CoordinatorServiceListScenariosProcedure,
 		svc.ListScenarios,
 		connect.WithSchema(coordinatorServiceMethods.ByName("ListScenarios")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceChangeTieOutagesHandler := connect.NewUnaryHandlerSimple(
+		CoordinatorServiceChangeTieOutagesProcedure,
+		svc.ChangeTieOutages,
+		connect.WithSchema(coordinatorServiceMethods.ByName("ChangeTieOutages")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceListTieOutagesHandler := connect.NewUnaryHandlerSimple(
+		CoordinatorServiceListTieOutagesProcedure,
+		svc.ListTieOutages,
+		connect.WithSchema(coordinatorServiceMethods.ByName("ListTieOutages")),
 		connect.WithHandlerOptions(opts...),
 	)
 	coordinatorServiceSubmitRunHandler := connect.NewUnaryHandlerSimple(
@@ -426,6 +482,10 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceDeleteScenarioHandler.ServeHTTP(w, r)
 		case CoordinatorServiceListScenariosProcedure:
 			coordinatorServiceListScenariosHandler.ServeHTTP(w, r)
+		case CoordinatorServiceChangeTieOutagesProcedure:
+			coordinatorServiceChangeTieOutagesHandler.ServeHTTP(w, r)
+		case CoordinatorServiceListTieOutagesProcedure:
+			coordinatorServiceListTieOutagesHandler.ServeHTTP(w, r)
 		case CoordinatorServiceSubmitRunProcedure:
 			coordinatorServiceSubmitRunHandler.ServeHTTP(w, r)
 		case CoordinatorServiceGetRunProcedure:
@@ -465,6 +525,14 @@ func (UnimplementedCoordinatorServiceHandler) DeleteScenario(context.Context, *v
 
 func (UnimplementedCoordinatorServiceHandler) ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.ListScenarios is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) ChangeTieOutages(context.Context, *v1.ChangeTieOutagesRequest) (*v1.ChangeTieOutagesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.ChangeTieOutages is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) ListTieOutages(context.Context, *v1.ListTieOutagesRequest) (*v1.ListTieOutagesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.ListTieOutages is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) SubmitRun(context.Context, *v1.SubmitRunRequest) (*v1.SubmitRunResponse, error) {

@@ -1,0 +1,203 @@
+"""Recording, ending and listing outages: a unit's at its gateway, a tie's at the coordinator."""
+
+from dataclasses import dataclass, replace
+from datetime import UTC, datetime, timedelta
+from typing import Self
+
+from tieline.client import revising, unit_outages
+from tieline.client.coordinator import Coordinator
+from tieline.client.errors import BadRequestError
+from tieline.client.gateway import Gateway
+from tieline.client.results import start_of
+from tieline.client.unit_outages import RECORDED, STATED, Document, Outage
+from tieline.known_fields import suggestion
+from tieline.study.documents import Source
+from tieline.study.times import read_time, time_text
+from tieline.v1.coordinator_pb2 import TieOutage
+
+Moment = int | datetime
+
+
+@dataclass(frozen=True)
+class Periods:
+    """When the periods are that a person names. In a study without times, `start` is None."""
+
+    start: datetime | None
+    minutes: float
+
+    def moment(self, given: Moment) -> int | str:
+        """A period becomes a time if it has one, since a roll of the horizon renumbers periods."""
+        if isinstance(given, datetime):
+            return time_text(given)
+        return (
+            time_text(self.start + given * timedelta(minutes=self.minutes)) if self.start else given
+        )
+
+
+@dataclass(frozen=True)
+class Change:
+    """What a person asks for: a new outage, or with `over` the end of some.
+
+    An outage without `since` begins with the horizon. With `over`, `since` names the outage and
+    `until` says when it ends.
+    """
+
+    since: Moment | None = None
+    until: Moment | None = None
+    over: bool = False
+
+    def applied(self, name: str, outages: list[Outage], periods: Periods) -> list[Outage]:
+        """Returns the outages that a unit or a tie has afterwards."""
+        since = None if self.since is None else periods.moment(self.since)
+        until = None if self.until is None else periods.moment(self.until)
+        if not self.over:
+            new = _until({"from": periods.moment(0) if since is None else since}, until)
+            if until is not None and not _is_before(new["from"], until):
+                raise BadRequestError("--until: must be after --from")
+            return outages if new in outages else [*outages, new]
+        ended = _to_end(name, outages, since)
+        shortened = [
+            _until(outage, until)
+            for outage in ended
+            if until is not None and _is_before(outage["from"], until)
+        ]
+        return [outage for outage in outages if outage not in ended] + shortened
+
+
+def _to_end(name: str, outages: list[Outage], since: int | str | None) -> list[Outage]:
+    """A repair ends what is wrong now. It leaves alone any maintenance that is booked besides."""
+    if since is not None:
+        chosen = [outage for outage in outages if outage["from"] == since]
+    else:
+        chosen = [outage for outage in outages if _is_open_or_under_way(outage)] or outages
+    if not chosen:
+        others = "".join(f"; it is out {unit_outages.describe(outage)}" for outage in outages)
+        raise BadRequestError(f"{name}: has no {'such ' if outages else ''}outage{others}")
+    return chosen
+
+
+def _is_open_or_under_way(outage: Outage) -> bool:
+    now = time_text(datetime.now(UTC))
+    if outage.get("until") is None:
+        return True
+    is_timed = isinstance(outage["from"], str)
+    return is_timed and _is_before(outage["from"], now) and _is_before(now, outage["until"])
+
+
+def _is_before(one: int | str, other: int | str) -> bool:
+    if isinstance(one, str) and isinstance(other, str):
+        return read_time(one) < read_time(other)
+    if isinstance(one, str) or isinstance(other, str):
+        raise BadRequestError(
+            "--until: must be a period if the outage begins at one, or else a time"
+        )
+    return one < other
+
+
+def _until(outage: Outage, until: int | str | None) -> Outage:
+    return outage if until is None else outage | {"until": until}
+
+
+@dataclass(frozen=True)
+class UnitOutages:
+    """An area's file, as far as outages go."""
+
+    revision: int
+    names: list[str]
+    outages: dict[str, list[Outage]]
+
+    @classmethod
+    def read(cls, gateway: Gateway) -> Self:
+        held = gateway.area()
+        file = Source("the area's file", held.json or b"{}").decode()
+        outages = unit_outages.in_force(file)
+        return cls(held.revision, [*file.get("thermal_generators", {}), *outages], outages)
+
+
+def change_unit(gateway: Gateway, unit: str, change: Change) -> None:
+    """It is stored only if nobody else revises the file meanwhile."""
+    latest = gateway.schedule()
+    periods = Periods(start_of(latest), latest.period_minutes)
+
+    def edit(file: Document) -> None:
+        if "solver" in file:
+            raise BadRequestError(f"{unit}: the area has its own solver: revise its file instead")
+        units = file["thermal_generators"]
+        if unit not in units and not change.over:
+            raise BadRequestError(f"{unit}: is not a thermal unit{suggestion(unit, units)}")
+        stated, recorded = (unit_outages.listed(file, key) for key in (STATED, RECORDED))
+        for table in (stated, recorded):
+            table[unit] = [_by_time(o, file, periods) for o in table.get(unit, [])]
+        after = change.applied(
+            unit, (stated[unit] if change.over else []) + recorded[unit], periods
+        )
+        if change.over:
+            stated[unit] = [outage for outage in stated[unit] if outage in after]
+            after = [outage for outage in after if outage not in stated[unit]]
+        recorded[unit] = after
+        # What was over before the horizon began is of no more use.
+        by = min(periods.start, datetime.now(UTC)) if periods.start else None
+        for own in recorded.values():
+            own[:] = [outage for outage in own if not (by and unit_outages.is_over(outage, by))]
+        unit_outages.store(file, STATED, stated)
+        unit_outages.store(file, RECORDED, recorded)
+
+    revising.change_file(gateway, "the outage", edit)
+
+
+def _by_time(outage: Outage, file: Document, latest: Periods) -> Outage:
+    """Writes an outage as `Change` would, so that the two can be compared."""
+    counted_from = outage.get("counted_from") or file.get("start")
+    periods = replace(latest, start=read_time(counted_from)) if counted_from else latest
+    if not latest.start:
+        return outage
+    return {
+        key: periods.moment(read_time(moment) if isinstance(moment, str) else moment)
+        for key in ("from", "until")
+        if (moment := outage.get(key)) is not None
+    }
+
+
+@dataclass(frozen=True)
+class TieOutages:
+    """The grid, as far as outages go."""
+
+    periods: Periods
+    names: list[str]
+    outages: dict[str, list[Outage]]
+
+    @classmethod
+    def read(cls, coordinator: Coordinator) -> Self:
+        listed = coordinator.tie_outages()
+        outages: dict[str, list[Outage]] = {}
+        for message in listed.outages:
+            outages.setdefault(message.tie, []).append(_from_message(message))
+        start = listed.start.ToDatetime(UTC) if listed.HasField("start") else None
+        return cls(Periods(start, listed.period_minutes), [*listed.ties, *outages], outages)
+
+
+def change_tie(coordinator: Coordinator, tie: str, change: Change) -> None:
+    held = TieOutages.read(coordinator)
+    before = held.outages.get(tie, [])
+    after = change.applied(tie, before, held.periods)
+    coordinator.change_tie_outages(
+        add=[_to_message(tie, outage) for outage in after if outage not in before],
+        remove=[_to_message(tie, outage) for outage in before if outage not in after],
+    )
+
+
+def _from_message(message: TieOutage) -> Outage:
+    if not message.HasField("from"):
+        return _until({"from": message.from_period}, message.until_period or None)
+    keys = [key for key in ("from", "until") if message.HasField(key)]
+    return {key: time_text(getattr(message, key).ToDatetime(UTC)) for key in keys}
+
+
+def _to_message(tie: str, outage: Outage) -> TieOutage:
+    message = TieOutage(tie=tie)
+    for key, moment in outage.items():
+        if isinstance(moment, str):
+            getattr(message, key).FromDatetime(read_time(moment))
+        else:
+            setattr(message, f"{key}_period", moment)
+    return message

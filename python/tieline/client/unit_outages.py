@@ -1,0 +1,86 @@
+"""The outages in an area's file, and what becomes of them when the file is revised.
+
+A file states its own under `outages`. Those that `tieline outage` adds are under
+`recorded_outages`, so that no later file can erase them by stating others.
+"""
+
+import logging
+from datetime import UTC, datetime
+from typing import Any
+
+log = logging.getLogger(__name__)
+
+STATED, RECORDED = "outages", "recorded_outages"
+
+Document = dict[str, Any]
+# As a file has it: `from`, and perhaps `until` and `counted_from`.
+Outage = dict[str, Any]
+
+
+def listed(file: Document, key: str) -> dict[str, list[Outage]]:
+    """The outages under one key, by unit. A file may write a single one without its list."""
+    by_unit = {} if "solver" in file else file.get(key) or {}
+    return {unit: [*own] if isinstance(own, list) else [own] for unit, own in by_unit.items()}
+
+
+def store(file: Document, key: str, by_unit: dict[str, list[Outage]]) -> None:
+    file[key] = {unit: outages for unit, outages in by_unit.items() if outages}
+    if not file[key]:
+        del file[key]
+
+
+def in_force(file: Document) -> dict[str, list[Outage]]:
+    stated, recorded = listed(file, STATED), listed(file, RECORDED)
+    return {u: stated.get(u, []) + recorded.get(u, []) for u in sorted({*stated, *recorded})}
+
+
+def carried_over(old: Document, new: Document) -> Document:
+    """Returns a new file with the old one's outages. Stated ones give way if it states its own."""
+    kept = dict(new)
+    if "solver" not in new:
+        earlier = old.get("start") if old.get("start") != new.get("start") else None
+
+        def carried(key: str) -> dict[str, list[Outage]]:
+            return {u: [_dated(o, earlier) for o in own] for u, own in listed(old, key).items()}
+
+        store(kept, RECORDED, listed(new, RECORDED) | carried(RECORDED))
+        if STATED not in new:
+            units = new["thermal_generators"]
+            store(
+                kept, STATED, {unit: own for unit, own in carried(STATED).items() if unit in units}
+            )
+    warn_of_dropped(old, kept)
+    return kept
+
+
+def warn_of_dropped(old: Document, new: Document) -> None:
+    """A file or a patch may end an outage by stating others, but not without a word."""
+    remaining = in_force(new)
+    for unit, outages in in_force(old).items():
+        ends = [(outage["from"], outage.get("until")) for outage in remaining.get(unit, [])]
+        for outage in outages:
+            if (outage["from"], outage.get("until")) not in ends and not is_over(outage):
+                log.warning("this revision ends the outage of %s %s", unit, describe(outage))
+
+
+def is_over(outage: Outage, by: datetime | None = None) -> bool:
+    """Whether it ends by a time, or else by now. One that is given by period never does."""
+    until = outage.get("until")
+    return isinstance(until, str) and datetime.fromisoformat(until) <= (by or datetime.now(UTC))
+
+
+def describe(outage: Outage) -> str:
+    def when(moment: int | str) -> str:
+        return moment if isinstance(moment, str) else f"period {moment}"
+
+    until = "further notice" if outage.get("until") is None else when(outage["until"])
+    counted = f", counted from {outage['counted_from']}" if outage.get("counted_from") else ""
+    return f"from {when(outage['from'])} until {until}{counted}"
+
+
+def _dated(outage: Outage, start: str | None) -> Outage:
+    """An outage by period must go on meaning the same hours in a file that begins at another."""
+    by_period = not isinstance(outage["from"], str)
+    if start and by_period and not outage.get("counted_from"):
+        return outage | {"counted_from": start}
+    return outage

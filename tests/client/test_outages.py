@@ -1,0 +1,55 @@
+"""Which outages a command ends, and which a new file keeps."""
+
+from datetime import UTC, datetime, timedelta
+from typing import Any
+
+import pytest
+from tieline.client import BadRequestError
+from tieline.client.outages import Change, Periods
+from tieline.client.unit_outages import carried_over, in_force
+
+UNTIMED = Periods(None, 60)
+FORCED, BOOKED, LATER = {"from": 8}, {"from": 20, "until": 22}, {"from": 30, "until": 31}
+
+
+@pytest.mark.parametrize(
+    ("before", "change", "after"),
+    [
+        ([FORCED], Change(20, 22), [FORCED, BOOKED]),
+        ([FORCED], Change(8), [FORCED]),
+        ([], Change(), [{"from": 0}]),
+        ([FORCED, BOOKED], Change(over=True), [BOOKED]),
+        ([FORCED, BOOKED], Change(20, over=True), [FORCED]),
+        ([FORCED, BOOKED], Change(until=9, over=True), [BOOKED, {"from": 8, "until": 9}]),
+        ([BOOKED, LATER], Change(over=True), []),
+    ],
+)
+def test_a_change_leaves_the_other_outages_alone(before: Any, change: Change, after: Any) -> None:
+    assert change.applied("g", before, UNTIMED) == after
+
+
+def test_over_ends_the_outage_that_is_under_way() -> None:
+    periods = Periods(datetime.now(UTC) - timedelta(hours=21), 60)
+    both = Change(30, 31).applied("g", Change(20, 23).applied("g", [], periods), periods)
+    assert Change(over=True).applied("g", both, periods) == both[1:]
+
+
+@pytest.mark.parametrize(
+    "change", [Change(9, over=True), Change(3, 3), Change(3, datetime.now(UTC))]
+)
+def test_a_change_that_makes_no_sense_is_refused(change: Change) -> None:
+    with pytest.raises(BadRequestError):
+        change.applied("g", [FORCED], UNTIMED)
+
+
+def test_a_new_file_keeps_the_outages_and_their_hours(caplog: pytest.LogCaptureFixture) -> None:
+    today, tomorrow, later = (f"2030-01-0{day}T00:00Z" for day in (1, 2, 3))
+    plain: dict[str, Any] = {"thermal_generators": {"g": {}}}
+    old = plain | {"start": today, "outages": {"g": BOOKED}, "recorded_outages": {"g": [FORCED]}}
+    dated = [outage | {"counted_from": today} for outage in (BOOKED, FORCED)]
+    kept = carried_over(carried_over(old, plain | {"start": tomorrow}), plain | {"start": later})
+    assert (in_force(kept), caplog.text) == ({"g": dated}, "")
+
+    stating_its_own = carried_over(old, plain | {"start": today, "outages": {"g": LATER}})
+    assert in_force(stating_its_own) == {"g": [LATER, FORCED]}
+    assert "ends the outage of g from period 20 until period 22" in caplog.text
