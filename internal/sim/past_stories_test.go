@@ -17,6 +17,13 @@ func plain(deadline time.Duration, hoursAgo time.Duration) *pb.SubmitRunRequest 
 	return &pb.SubmitRunRequest{Deadline: durationpb.New(deadline), Start: timestamppb.New(dawn.Add(-hoursAgo * time.Hour))}
 }
 
+// slowDown makes solves outlast the network's delays, so that the run which starts first ends first.
+func (s *story) slowDown() {
+	for _, worker := range s.workers {
+		worker.solveTime = 200 * ms
+	}
+}
+
 func (s *story) wantWarning(run *pb.Run, words string) {
 	s.t.Helper()
 	if got := strings.Join(run.Warnings, "; "); !strings.Contains(got, words) || words == "" && got != "" {
@@ -56,6 +63,7 @@ func TestARunIsTurnedAwayWhenEveryHourHasBegun(t *testing.T) {
 
 func TestARunWithNoPastIsRefusedWhenAnotherGivesItOne(t *testing.T) {
 	s := newStory(t, 3)
+	s.slowDown()
 	quick := s.submit(plain(time.Minute, 1))
 	s.until(ordersRound(2), carryOn)
 	overtaken := s.submit(plain(time.Minute, 1))
@@ -65,6 +73,7 @@ func TestARunWithNoPastIsRefusedWhenAnotherGivesItOne(t *testing.T) {
 
 func TestARunThatDropsAScenarioSaysSo(t *testing.T) {
 	s := newStory(t, 3)
+	s.slowDown()
 	s.do(func() { _ = s.desk(&process{}).LoadScenario(ctx, "storm", &pb.GridPatch{}) })
 	storm := func() *submission {
 		request := dayAhead(time.Minute)

@@ -278,12 +278,16 @@ func TestARunIsRefusedWhenTheHorizonRollsPastIt(t *testing.T) {
 func TestAFirstSlotIsRefusedWhenAnotherRunGivesItAPast(t *testing.T) {
 	s := newStory(t, 3)
 	s.startTimetable()
-	s.runTo(period - 20*ms)
+	// The run by hand is accepted well before the slot opens, and is too slow to be done by then.
+	s.slowDown()
+	s.runTo(period - 500*ms)
 	byHand := dayAhead(period / 2)
 	byHand.Start = timestamppb.New(dawn)
 	s.wantCommitted(s.submit(byHand), 1)
 	s.runTo(2*period + storm)
-	s.wantSlots("RC")
+	if refused := s.wantSlots("RC")[0]; !strings.Contains(refused.Reason, "periods that have begun") {
+		t.Errorf("the slot was refused for another reason: %v", refused)
+	}
 }
 
 func TestARunThatNeverConvergesDoesNotMakeASlotMiss(t *testing.T) {
