@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -94,5 +95,34 @@ func TestNothingLeavesTheStoreForTheWrongFolder(t *testing.T) {
 		if err := moveAll(t, a, 1); err == nil || len(a.Store.(storetest.Memory)) != before {
 			t.Errorf("a folder that is %s was used: %v", name, err)
 		}
+	}
+}
+
+func TestAnArchivedFileIsNeverOverwritten(t *testing.T) {
+	folder := Folder(t.TempDir())
+	if err := moveAll(t, publish.Archive{Store: committed(t, 0), Shelf: folder}, 1); err != nil {
+		t.Fatal(err)
+	}
+	original := map[string][]byte{}
+	for _, key := range []string{"version/000000000003", "basis/000000000002"} {
+		original[key], _ = folder.Get(key)
+	}
+
+	// A restore has rebuilt version 2 with another basis and no run, and has given number 3 a second content.
+	rebuilt := committed(t, 0)
+	_, _ = rebuilt.Write(t.Context(), store.Change{Delete: []store.Span{store.Key("run/run-2")}, Put: []store.Entry{
+		store.Record("basis/000000000002", &records.Basis{WarmStart: []byte("rebuilt")}), committed(t, 100)["version/000000000003"],
+	}})
+	a := publish.Archive{Store: rebuilt, Shelf: folder}
+	if err := moveAll(t, a, 1); err == nil || rebuilt["version/000000000003"].Value == nil || rebuilt["version/000000000002"].Value != nil {
+		t.Errorf("version 2 should have left the store, and version 3 stayed: %v", err)
+	}
+	for key, want := range original {
+		if got, err := folder.Get(key); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%s has become %q: %v", key, got, err)
+		}
+	}
+	if _, err := (publish.Ledger{Store: a}).Run(t.Context(), "run-2"); err != nil {
+		t.Errorf("the archived run is out of reach: %v", err)
 	}
 }

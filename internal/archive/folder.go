@@ -46,18 +46,23 @@ func (f Folder) Get(key string) ([]byte, error) {
 }
 
 // Put returns once a value is on disk and has been read back. The folder itself must exist.
+// A file that is there already stays as it is, and the error is then fs.ErrExist.
 func (f Folder) Put(key string, value []byte) error {
 	path := f.path(key)
 	if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
-	err := durable.Replace(path, func(file *os.File) error {
+	err := durable.Create(path, func(file *os.File) error {
 		writer := gzip.NewWriter(file)
 		writer.Name = key
 		_, err := writer.Write(value)
 		return errors.Join(err, writer.Close())
 	})
-	if err := errors.Join(err, durable.SyncFolder(string(f))); err != nil {
+	// Whoever wrote an existing file may have stopped before its name was on disk.
+	if err := errors.Join(durable.SyncFolder(filepath.Dir(path)), durable.SyncFolder(string(f))); err != nil {
+		return err
+	}
+	if err != nil {
 		return err
 	}
 	stored, err := f.Get(key)

@@ -128,22 +128,27 @@ func (d Desk) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run
 	if unconfirmed != nil {
 		return nil, unconfirmed
 	}
-	run, grid, err := d.draft(ctx, request, now.Earliest) // So that no wrong clock can put the deadline off.
+	work, err := d.draft(ctx, request, now.Earliest) // So that no wrong clock can put the deadline off.
 	if err == nil {
 		err = d.checkRoom(ctx, request) // The timetable's runs do not come this way.
 	}
 	if err != nil {
 		return nil, err
 	}
-	return d.Ledger.Accept(ctx, run, grid)
+	return d.Ledger.Accept(ctx, work)
 }
 
 // draft checks a request, and returns its run and the grid over its horizon.
-func (d Desk) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.Time) (*pb.Run, *pb.Grid, error) {
-	grid, err := d.gridFor(ctx, request)
-	var latest publish.Base
+func (d Desk) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.Time) (*publish.Work, error) {
+	// The grid is read last, so that it is no older than the version's, nor than a confirmation.
+	latest, err := d.Ledger.LatestBase(ctx)
+	var unconfirmed bool
+	if err == nil && !request.WhatIf {
+		unconfirmed, err = publish.FilesUnconfirmed(ctx, d.Ledger.Store)
+	}
+	var grid *pb.Grid
 	if err == nil {
-		latest, err = d.Ledger.LatestBase(ctx)
+		grid, err = d.gridFor(ctx, request)
 	}
 	if err == nil {
 		grid, err = followLatest(request, grid, latest)
@@ -152,7 +157,7 @@ func (d Desk) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.
 		grid, err = d.fixShape(ctx, grid, latest)
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	run := &pb.Run{
 		// Ids sort by time of submission, and a restored coordinator cannot repeat one.
@@ -161,10 +166,10 @@ func (d Desk) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.
 		Progress: &pb.Progress{Stage: pb.Progress_STAGE_QUEUED}, Start: grid.Start, PeriodMinutes: grid.PeriodMinutes,
 	}
 	if err := keepWhatHasBegun(run, grid, latest); err != nil {
-		return nil, nil, input.Errorf("%w", err)
+		return nil, input.Errorf("%w", err)
 	}
 	warnOfDroppedScenario(run, latest)
-	return run, grid, nil
+	return &publish.Work{Run: run, Grid: grid, GridReadAfter: latest.Version.Number, GridUnconfirmed: unconfirmed}, nil
 }
 
 // gridFor returns the grid in force, with the patch of the request's scenario applied.

@@ -13,26 +13,6 @@ import (
 	"tieline/internal/publish"
 )
 
-// followBase moves a publishing run on to a version that overtook it. An agreement with no past holds
-// on any base and need only be prepared again. Any other was reached on the wrong past. So was
-// one that lacks an area which has joined since.
-func (l *Leader) followBase(r *run) {
-	latest := l.latest.Version.Number
-	if r.Request.WhatIf {
-		return
-	}
-	if r.proposal != nil && r.proposal.Key.BaseVersion != latest {
-		r.withdraw()
-	}
-	if _, leadsIn := l.latest.Shift(r.horizon()); r.base != latest && (r.followsOn() || !leadsIn || l.outgrown(r.grid)) {
-		warmStart := l.inherited(r)
-		if agreement, _ := r.negotiation.Outcome(); agreement != nil {
-			warmStart = agreement.WarmStart
-		}
-		l.negotiate(r, warmStart)
-	}
-}
-
 func (r *run) withdraw() {
 	r.proposal, r.prepared, r.sealed = nil, nil, false
 	clear(r.orders)
@@ -79,6 +59,9 @@ func (r *run) count(area string, vote pb.Vote) {
 	case pb.Vote_VOTE_PLAN_LOST:
 		r.withdraw()
 		r.negotiation.Reopen()
+	case pb.Vote_VOTE_FILES_REVISED:
+		r.withdraw()
+		r.filesRevised = true
 	case pb.Vote_VOTE_PLAN_DIFFERS:
 		r.refuse(pb.Run_REFUSAL_AREA_FAILED, fmt.Sprintf("the plan that %s confirmed does not carry the agreed flows", area), area)
 	}

@@ -112,3 +112,9 @@ func (r *Recovery) Attend(string) {}
 
 // Refresh does nothing: no run can be submitted yet.
 func (r *Recovery) Refresh() {}
+
+// awaitsConfirmation is why runs are refused after a group has been reconciled.
+func awaitsConfirmation(group, person string) string {
+	return group + " was restored from a backup, and publishes nothing until its files have been loaded or confirmed again: " +
+		person + " must enter any outages since the backup, and then run `tieline load` or `tieline confirm`"
+}

@@ -33,6 +33,7 @@ type run struct {
 	*pb.Run
 	// submittedGrid is the scenario's grid, and grid the one being negotiated: see gridAfter.
 	submittedGrid, grid *pb.Grid
+	overtaking
 
 	negotiation Negotiation
 	// base is the version that the negotiation started from.
@@ -109,13 +110,16 @@ func (l *Leader) left(r *run) time.Duration {
 // takeUp ends a run's time in the queue.
 func (l *Leader) takeUp(r *run, work *publish.Work) {
 	r.queued, r.submittedGrid, r.grid = false, work.Grid, work.Grid
+	r.gridReadAfter, r.firstBase = work.GridReadAfter, l.latest.Version.Number
 	l.Log.Info("taking up a run", "run", r.Id, "round", r.progress.GetRound())
 	l.guard(r, func() { l.resume(r, work) })
 }
 
 // resume starts a run, or continues from where an earlier leader left it.
 func (l *Leader) resume(r *run, work *publish.Work) {
-	if !l.restore(r, work.Checkpoint) {
+	if work.GridUnconfirmed {
+		r.refuse(pb.Run_REFUSAL_FILES_UNCONFIRMED, awaitsConfirmation("the coordinator", "a dispatcher"))
+	} else if work.Checkpoint.GetBaseVersion() < work.GridChangedAfter || !l.restore(r, work.Checkpoint) {
 		l.negotiate(r, l.inherited(r))
 	}
 	if work.Proposal != nil {
@@ -184,6 +188,8 @@ type arrival struct {
 func (l *Leader) receive(r *run, area string, report *pb.Report) {
 	order := r.orders[area].GetOrder()
 	switch {
+	case report.GetDecline().GetCause() == pb.Decline_CAUSE_FILES_UNCONFIRMED:
+		r.refuse(pb.Run_REFUSAL_FILES_UNCONFIRMED, awaitsConfirmation(area, "its operator"), area)
 	case report.GetDecline() != nil:
 		r.refuse(pb.Run_REFUSAL_DECLINED, declineReason(area, order.Brief, report.GetDecline()), area)
 	case order.GetTask() != nil && report.GetAnswer() != nil:
@@ -220,7 +226,7 @@ func (l *Leader) advance(r *run) {
 	if r.refusal == nil {
 		l.followBase(r)
 	}
-	if r.refusal == nil && !r.sealed && !r.queued {
+	if r.refusal == nil && !r.sealed && !r.queued && !l.awaitsGrid(r) {
 		l.askAreas(r)
 	}
 	if r.refusal == nil && !l.timeOfDay().Before(r.Deadline.AsTime()) {
@@ -231,7 +237,7 @@ func (l *Leader) advance(r *run) {
 		l.refuse(r)
 	case r.sealed:
 		l.publish(r)
-	case !isWhatIf(r):
+	case !isWhatIf(r) && !l.awaitsGrid(r):
 		l.save(r, checkpointInterval)
 	}
 }
@@ -245,6 +251,7 @@ func (l *Leader) askAreas(r *run) {
 	switch {
 	case failure != nil:
 		r.refuse(failure.Refusal, failure.Reason, failure.Areas...)
+	case agreement != nil && l.waitsItsTurn(r):
 	case agreement != nil:
 		l.propose(r, agreement)
 	default:

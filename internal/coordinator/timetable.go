@@ -116,20 +116,19 @@ func (d Desk) FollowTimetable(ctx context.Context) (followed Followed, err error
 	if len(slots) == 0 {
 		return Followed{Next: nextSlot(read).Opens.AsTime()}, nil
 	}
-	var run *pb.Run
-	var grid *pb.Grid
+	var work *publish.Work
 	last := slots[len(slots)-1]
 	if now.Add(publish.SkewAllowance).Before(last.Closes.AsTime()) {
-		switch run, grid, err = d.draftSlot(ctx, timetable.From(read.Timetable), last, now); {
+		switch work, err = d.draftSlot(ctx, timetable.From(read.Timetable), last, now); {
 		case errors.As(err, &input.Error{}):
 			last.Reason = err.Error()
 		case err != nil:
 			return followed, err
 		default:
-			last.State, last.Reason, last.Run, run.Slot = pb.Slot_STATE_RUNNING, "", run.Id, last
+			last.State, last.Reason, last.Run, work.Run.Slot = pb.Slot_STATE_RUNNING, "", work.Run.Id, last
 		}
 	}
-	recorded, err := d.Ledger.Follow(ctx, read, slots, run, grid)
+	recorded, err := d.Ledger.Follow(ctx, read, slots, work)
 	if recorded {
 		followed = Followed{Slots: slots, Next: timetable.From(read.Timetable).Next(last.Opens.AsTime()).Opens.AsTime()}
 	}
@@ -142,19 +141,19 @@ type Followed struct {
 	Next  time.Time
 }
 
-func (d Desk) draftSlot(ctx context.Context, t timetable.Timetable, slot *pb.Slot, now time.Time) (*pb.Run, *pb.Grid, error) {
+func (d Desk) draftSlot(ctx context.Context, t timetable.Timetable, slot *pb.Slot, now time.Time) (*publish.Work, error) {
 	request := &pb.SubmitRunRequest{Deadline: durationpb.New(slot.Closes.AsTime().Sub(now))}
 	grid, err := d.gridFor(ctx, request)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	latest, err := d.Ledger.Schedule(ctx, 0)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	horizon := publish.HorizonOf(grid, latest.Start)
 	if err := t.Check(horizon); err != nil { // Until the first run, the grid's periods can change.
-		return nil, nil, input.Errorf("timetable: %w", err)
+		return nil, input.Errorf("timetable: %w", err)
 	}
 	start, from := t.Plan(slot, horizon)
 	request.Start, request.FromPeriod = timestamppb.New(start), uint32(from)
@@ -218,7 +217,7 @@ func passSlots(ctx context.Context, ledger publish.Ledger, source clock.Source) 
 		if err != nil || len(slots) == 0 {
 			return err
 		}
-		if _, err := ledger.Follow(ctx, read, slots, nil, nil); err != nil {
+		if _, err := ledger.Follow(ctx, read, slots, nil); err != nil {
 			return err
 		}
 	}

@@ -9,7 +9,13 @@ import (
 
 // Replace gives a file the content that `write` makes. Whenever the power fails, and whatever error
 // is returned, the file has all of the old content or all of the new.
-func Replace(path string, write func(*os.File) error) error {
+func Replace(path string, write func(*os.File) error) error { return put(path, write, os.Rename) }
+
+// Create is Replace for a file that must never be overwritten. If it exists it stays as it is, and the
+// error is fs.ErrExist. Unlike a rename, a hard link says so atomically, on network storage too.
+func Create(path string, write func(*os.File) error) error { return put(path, write, os.Link) }
+
+func put(path string, write func(*os.File) error, name func(partial, path string) error) error {
 	folder := filepath.Dir(path)
 	partial, err := os.CreateTemp(folder, ".partial-*")
 	if err != nil {
@@ -19,7 +25,7 @@ func Replace(path string, write func(*os.File) error) error {
 	if err := errors.Join(write(partial), partial.Sync(), partial.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(partial.Name(), path); err != nil {
+	if err := name(partial.Name(), path); err != nil {
 		return err
 	}
 	return SyncFolder(folder)

@@ -30,6 +30,8 @@ type run struct {
 
 	// joined is set once the run's inputs are fixed and its results have been read.
 	joined bool
+	// inputsKey names the copy of the area's files that is known to be stored.
+	inputsKey string
 	// admitted is the last brief that passed the operator's acceptance, and the only one that workers
 	// are given. answered is the run's entry in the list of answered runs, as it was last stored.
 	admitted *pb.Brief
@@ -60,7 +62,7 @@ func (l *Leader) advance(r *run) {
 	case r.finished != nil:
 		l.keep(r)
 	case r.reply != nil || r.order.Epoch != l.epoch || l.epoch != l.storedEpoch:
-	case !r.joined:
+	case !r.joined || r.inputsKey != publish.InputsKey(order.GetBrief()):
 		l.join(r)
 	case !proto.Equal(order.Brief, r.admitted):
 		l.admit(r)
@@ -109,10 +111,16 @@ func (l *Leader) respond(r *run, order *pb.Instruction, reply *pb.Report) {
 }
 
 func (l *Leader) join(r *run) {
-	brief := r.order.GetOrder().Brief
+	instruction, brief := r.order, r.order.GetOrder().Brief
 	l.errand(r, func(ctx context.Context) (func(), error) {
+		if !brief.WhatIf {
+			if unconfirmed, err := publish.FilesUnconfirmed(ctx, l.Area.Store); err != nil || unconfirmed {
+				decline := &pb.Report_Decline{Decline: &pb.Decline{Cause: pb.Decline_CAUSE_FILES_UNCONFIRMED}}
+				return func() { l.respond(r, instruction, &pb.Report{Body: decline}) }, err
+			}
+		}
 		results, err := joinRun(ctx, l.Area.Store, brief)
-		return func() { r.joined, r.results = true, results }, err
+		return func() { r.joined, r.inputsKey, r.results = true, publish.InputsKey(brief), results }, err
 	})
 }
 
@@ -258,6 +266,11 @@ func (l *Leader) vote(ctx context.Context, brief *pb.Brief, order *pb.Prepare) (
 	confirmed := result.Answer.Status == pb.Answer_STATUS_SOLVED
 	if !samePast || !confirmed || !publish.Meets(l.Name, brief, result.Answer.ExportsMw, planJSON, order.Flows) {
 		return pb.Vote_VOTE_PLAN_DIFFERS, nil
+	}
+	if !brief.WhatIf && result.BaseVersion != order.Key.BaseVersion { // The version that overtook the run may have newer files.
+		if revised, err := filesRevised(ctx, l.Area.Store, brief); err != nil || revised || result.BaseVersion != brief.BaseVersion {
+			return pb.Vote_VOTE_FILES_REVISED, err
+		}
 	}
 	return pb.Vote_VOTE_PREPARED, l.Area.Prepare(ctx, brief, order, plan)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/publish"
@@ -39,31 +41,47 @@ func planKey(run string, id uint64) string {
 	return fmt.Sprintf("%splan/%016x", publish.Scratch(run), id)
 }
 
-// joinRun copies the area's files for a run, unless an earlier leader has, and returns the results
-// stored so far. The run keeps these copies, whatever the operator loads later.
+// filesInForce reads the area's file and its patch for a scenario, as part of a larger read.
+func filesInForce(scenario string, into *records.Inputs) []store.Query {
+	return []store.Query{store.Bytes(areaKey, &into.AreaGzip), store.Bytes(patchPrefix+scenario, &into.PatchGzip)}
+}
+
+// joinRun copies the area's files for a brief, unless an earlier leader has, and returns the run's
+// results so far. The run keeps these copies, whatever the operator loads later, until it is overtaken.
 func joinRun(ctx context.Context, s store.Store, brief *pb.Brief) ([]*records.Result, error) {
 	var inputs records.Inputs
-	var joined bool
+	var joined, copied bool
 	var results []*records.Result
-	err := store.Read(ctx, s,
-		store.Bytes(areaKey, &inputs.AreaGzip), store.Bytes(patchPrefix+brief.Scenario, &inputs.PatchGzip),
-		store.Has(publish.InputsKey(brief.Run), &joined), store.All(store.Under(resultPrefix(brief.Run)), &results))
-	if err != nil || joined {
+	key, member := publish.InputsKey(brief), publish.Joined(brief.Run)
+	err := store.Read(ctx, s, append(filesInForce(brief.Scenario, &inputs),
+		store.Has(member.Key, &joined), store.Has(key, &copied), store.All(store.Under(resultPrefix(brief.Run)), &results))...)
+	if err != nil || copied {
 		return results, err
 	}
 	change := publish.JoinAs(brief)
-	change.If = append(change.If, store.Absent(publish.InputsKey(brief.Run)))
-	change.Put = append(change.Put, store.Record(publish.InputsKey(brief.Run), &inputs))
-	if joined, err = s.Write(ctx, change); err == nil && !joined {
+	if joined {
+		change = store.Change{If: []store.Condition{member}}
+	}
+	change.If = append(change.If, store.Absent(key))
+	change.Put = append(change.Put, store.Record(key, &inputs))
+	if copied, err = s.Write(ctx, change); err == nil && !copied {
 		err = publish.ErrRunOver // Or else an earlier attempt has landed, and the next will see that.
 	}
-	return nil, err
+	return results, err
+}
+
+// filesRevised reports whether the files in force differ from those that were copied for a brief.
+func filesRevised(ctx context.Context, s store.Store, brief *pb.Brief) (bool, error) {
+	var copied *records.Inputs
+	var inForce records.Inputs
+	err := store.Read(ctx, s, append(filesInForce(brief.Scenario, &inForce), store.One(publish.InputsKey(brief), &copied))...)
+	return !proto.Equal(copied, &inForce), err
 }
 
 // readInputs gathers what a worker builds the problem of a run from.
 func readInputs(ctx context.Context, area publish.Area, name string, brief *pb.Brief) (*pb.GetInputsResponse, error) {
 	var inputs *records.Inputs
-	if err := store.Read(ctx, area.Store, store.One(publish.InputsKey(brief.Run), &inputs)); err != nil {
+	if err := store.Read(ctx, area.Store, store.One(publish.InputsKey(brief), &inputs)); err != nil {
 		return nil, err
 	}
 	if inputs == nil {

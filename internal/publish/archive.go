@@ -1,13 +1,14 @@
 package publish
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/store"
@@ -22,6 +23,7 @@ const (
 
 // Shelf is durable storage that all of a group's replicas share. See archive.Folder.
 type Shelf interface {
+	// Put never replaces a value. It returns fs.ErrExist for a key that has one.
 	Put(key string, value []byte) error
 	// Get returns fs.ErrNotExist for a key that was never put.
 	Get(key string) ([]byte, error)
@@ -107,11 +109,11 @@ func (a Archive) MoveOne(ctx context.Context, keep uint64) (bool, error) {
 		return false, err
 	}
 	number := gone.versions + 1
-	entries, err := a.entriesOf(ctx, number)
+	version, entries, err := a.entriesOf(ctx, number)
 	if err != nil || len(entries) == 0 { // Another replica has just moved it.
 		return err == nil, err
 	}
-	if err := a.checkShelf(number, entries[0]); err != nil {
+	if err := a.checkShelf(version); err != nil {
 		return false, err
 	}
 	change := store.Change{
@@ -119,45 +121,75 @@ func (a Archive) MoveOne(ctx context.Context, keep uint64) (bool, error) {
 		Put: []store.Entry{store.Counter(archivedKey, number)},
 	}
 	for _, entry := range entries {
-		if err := a.Shelf.Put(entry.Key, entry.Value); err != nil {
+		if err := a.putUnlessPresent(entry); err != nil {
 			return false, err
 		}
 		change.Delete = append(change.Delete, store.Key(entry.Key))
-		if strings.HasPrefix(entry.Key, runPrefix) && entry.Key > string(gone.run) {
-			change.Put = append(change.Put, store.Entry{Key: archivedRunKey, Value: []byte(entry.Key)})
-		}
+	}
+	// The shelf may have the run even if a restore has taken it from the store.
+	if run := runPrefix + version.Key.GetRun(); run > max(string(gone.run), runPrefix) {
+		change.Put = append(change.Put, store.Entry{Key: archivedRunKey, Value: []byte(run)})
 	}
 	_, err = a.Store.Write(ctx, change)
 	return err == nil, err
 }
 
+// putUnlessPresent prefers what the shelf has, if that can be read. It is the original, whereas the
+// store may have what a restore rebuilt, without prices.
+func (a Archive) putUnlessPresent(entry store.Entry) error {
+	err := a.Shelf.Put(entry.Key, entry.Value)
+	if errors.Is(err, fs.ErrExist) {
+		_, err = a.Shelf.Get(entry.Key)
+	}
+	return err
+}
+
 // entriesOf reads a version, and then what goes with it: a basis and a run, or in an area a plan.
-func (a Archive) entriesOf(ctx context.Context, number uint64) (entries []store.Entry, err error) {
-	var version *pb.Version
+func (a Archive) entriesOf(ctx context.Context, number uint64) (version *pb.Version, entries []store.Entry, err error) {
 	if err := store.Read(ctx, a.Store, store.One(versionKey(number), &version)); err != nil || version == nil {
-		return nil, err
+		return nil, nil, err
 	}
 	found, err := a.Store.Read(ctx, []store.Span{
 		store.Key(versionKey(number)), store.Key(basisKey(number)), store.Key(planKey(number)), store.Key(runPrefix + version.Key.GetRun()),
 	})
 	if err != nil || len(found[0]) == 0 {
-		return nil, err
+		return nil, nil, err
 	}
-	return slices.Concat(found...), nil
+	return version, slices.Concat(found...), nil
 }
 
 // checkShelf catches a shelf that is not mounted, not shared between the replicas, or another group's.
-func (a Archive) checkShelf(number uint64, version store.Entry) error {
-	if number > 1 {
-		_, err := a.Shelf.Get(versionKey(number - 1))
-		return err
+func (a Archive) checkShelf(version *pb.Version) error {
+	if version.Number > 1 {
+		if _, err := a.Shelf.Get(versionKey(version.Number - 1)); err != nil {
+			return err
+		}
 	}
-	switch other, err := a.Shelf.Get(version.Key); {
+	var other pb.Version
+	switch err := readShelf(a.Shelf, versionKey(version.Number), &other); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return err
-	case !bytes.Equal(other, version.Value):
-		return errors.New("it already has another version 1")
+	case !version.Void && !proto.Equal(&other, version):
+		return fmt.Errorf("it already has another version %d", version.Number)
 	}
 	return nil
+}
+
+// shelfOf returns the shelf behind a store, or nil.
+func shelfOf(s store.Store) Shelf {
+	archive, _ := s.(Archive)
+	return archive.Shelf
+}
+
+// readShelf reads a record from a shelf, which may be nil, whatever the store says that it has archived.
+func readShelf(shelf Shelf, key string, into proto.Message) error {
+	if shelf == nil {
+		return fs.ErrNotExist
+	}
+	value, err := shelf.Get(key)
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(value, into)
 }

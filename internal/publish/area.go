@@ -85,7 +85,7 @@ func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, p
 	holding := &pb.Holding{Version: &pb.Version{Key: order.Key, Flows: order.Flows}, Ties: brief.Ties}
 	stored, err := a.Store.Write(ctx, store.Change{
 		If:  append(conditions, store.Absent(key)),
-		Put: []store.Entry{store.Record(key, &records.Prepared{Holding: holding, PlanGzip: planGzip}), store.Record(briefKey(brief.Run), brief)},
+		Put: []store.Entry{store.Record(key, &records.Prepared{Holding: holding, PlanGzip: planGzip}), store.Record(briefKey(order.Key), brief)},
 	})
 	if err != nil || stored {
 		return err

@@ -122,7 +122,7 @@ func (l Ledger) decide(ctx context.Context, record *records.Run, latest uint64, 
 	decision := store.Change{
 		If:     []store.Condition{store.Exists(OpenKey(id)), store.CounterAt(latestKey, latest)},
 		Put:    append(also, store.Record(runPrefix+id, record)),
-		Delete: []store.Span{store.Key(OpenKey(id)), store.Under(workPrefix(id))},
+		Delete: closing(id),
 	}
 	decided, err := l.Store.Write(ctx, decision)
 	if err != nil {

@@ -54,6 +54,10 @@ func StartOf(key *pb.PlanKey) *timestamppb.Timestamp {
 	return timestamppb.New(time.UnixMilli(key.StartUnixMs))
 }
 
+func periodMinutes(key *pb.PlanKey) float64 {
+	return (time.Duration(key.GetPeriodMs()) * time.Millisecond).Minutes()
+}
+
 // Shift counts the periods by which a horizon begins later than the version's. It reports whether
 // the version leads into that horizon, with no gap.
 func (b Base) Shift(h Horizon) (shift int, leadsIn bool) {

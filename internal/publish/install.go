@@ -83,9 +83,15 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 	var installed uint64
 	var plan []byte
 	var made sources
-	err := store.Read(ctx, a.Store, append(made.of(version.Key.GetRun()), store.Count(installedKey, &installed), store.Bytes(source, &plan))...)
+	err := store.Read(ctx, a.Store, made.briefOf(version.Key), store.Count(installedKey, &installed), store.Bytes(source, &plan))
 	if err != nil || installed+1 != version.Number {
 		return err
+	}
+	if err := made.readInputs(ctx, a.Store); err != nil {
+		return err
+	}
+	if plan == nil && !version.Absent && !version.Void {
+		plan = a.archivedPlan(version)
 	}
 	change := store.Change{
 		If:     []store.Condition{store.CounterAt(installedKey, installed)},
@@ -117,9 +123,12 @@ func (a Area) leave(ctx context.Context, ending *pb.Decisions_Ending) error {
 	queries := []store.Query{store.Has(joinedPrefix+run, &joined), store.Names(leftPrefix, &left)}
 	if ending.Evaluated != nil {
 		queries = append(queries, store.One(candidateKey(ending.Evaluated), &plan), store.Names(whatIfPrefix, &whatIfs))
-		queries = append(append(queries, made.of(run)...), store.Names(whatIfSourcesPrefix, &sourced))
+		queries = append(queries, made.briefOf(ending.Evaluated), store.Names(whatIfSourcesPrefix, &sourced))
 	}
 	if err := store.Read(ctx, a.Store, queries...); err != nil || !joined {
+		return err
+	}
+	if err := made.readInputs(ctx, a.Store); err != nil {
 		return err
 	}
 	change := store.Change{

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/store"
@@ -28,12 +30,14 @@ const (
 // OpenKey exists for as long as a run is undecided.
 func OpenKey(run string) string { return OpenPrefix + run }
 
-func workPrefix(run string) string    { return "work/" + run + "/" }
-func checkpointKey(run string) string { return workPrefix(run) + "checkpoint" }
-func progressKey(run string) string   { return workPrefix(run) + "progress" }
-func proposalKey(run string) string   { return workPrefix(run) + "proposal" }
-func versionKey(number uint64) string { return numbered("version", number) }
-func basisKey(number uint64) string   { return numbered("basis", number) }
+func workPrefix(run string) string     { return "work/" + run + "/" }
+func checkpointKey(run string) string  { return workPrefix(run) + "checkpoint" }
+func progressKey(run string) string    { return workPrefix(run) + "progress" }
+func proposalKey(run string) string    { return workPrefix(run) + "proposal" }
+func gridReadKey(run string) string    { return workPrefix(run) + "grid-read" }
+func gridChangedKey(run string) string { return workPrefix(run) + "grid-changed" }
+func versionKey(number uint64) string  { return numbered("version", number) }
+func basisKey(number uint64) string    { return numbered("basis", number) }
 
 // numbered makes keys that sort as their numbers do.
 func numbered(kind string, number uint64) string { return fmt.Sprintf("%s/%012d", kind, number) }
@@ -44,8 +48,9 @@ type Ledger struct {
 }
 
 // Accept stores a new run and returns it, or returns the run that already has its key.
-func (l Ledger) Accept(ctx context.Context, run *pb.Run, grid *pb.Grid) (*pb.Run, error) {
-	change := store.Change{If: []store.Condition{store.Absent(runPrefix + run.Id)}, Put: opening(run, grid)}
+func (l Ledger) Accept(ctx context.Context, work *Work) (*pb.Run, error) {
+	run := work.Run
+	change := store.Change{If: []store.Condition{store.Absent(runPrefix + run.Id)}, Put: opening(work)}
 	if key := run.Request.Key; key != "" {
 		change.If = append(change.If, store.Absent(keyPrefix+key))
 		change.Put = append(change.Put, store.Entry{Key: keyPrefix + key, Value: []byte(run.Id)})
@@ -56,8 +61,21 @@ func (l Ledger) Accept(ctx context.Context, run *pb.Run, grid *pb.Grid) (*pb.Run
 	return l.Submitted(ctx, run.Request)
 }
 
-func opening(run *pb.Run, grid *pb.Grid) []store.Entry {
-	return []store.Entry{store.Record(runPrefix+run.Id, &records.Run{Run: run}), store.Record(OpenKey(run.Id), grid)}
+func opening(work *Work) []store.Entry {
+	id := work.Run.Id
+	entries := []store.Entry{store.Record(runPrefix+id, &records.Run{Run: work.Run}), store.Record(OpenKey(id), work.Grid)}
+	if work.GridReadAfter > 0 {
+		entries = append(entries, store.Counter(gridReadKey(id), work.GridReadAfter))
+	}
+	if work.GridUnconfirmed {
+		entries = append(entries, store.Entry{Key: workPrefix(id) + unconfirmedKey})
+	}
+	return entries
+}
+
+// closing is what a run's outcome deletes.
+func closing(run string) []store.Span {
+	return []store.Span{store.Key(OpenKey(run)), store.Under(workPrefix(run))}
 }
 
 // Submitted returns the run that the request's key started, whatever else the request says.
@@ -144,10 +162,15 @@ func (l Ledger) Agenda(ctx context.Context) (*pb.Agenda, error) {
 
 // Work is all that is stored about an undecided run. Its last two fields may be nil.
 type Work struct {
-	Run        *pb.Run
-	Grid       *pb.Grid
-	Checkpoint *records.Checkpoint
-	Proposal   *records.Proposal
+	Run  *pb.Run
+	Grid *pb.Grid
+	// Grid was in force at some time after version GridReadAfter had committed. It differs from the grid
+	// that the run had on any base before version GridChangedAfter. See UpdateGrid.
+	GridReadAfter, GridChangedAfter uint64
+	// GridUnconfirmed means that Grid came from a backup, and that nobody had confirmed it yet.
+	GridUnconfirmed bool
+	Checkpoint      *records.Checkpoint
+	Proposal        *records.Proposal
 }
 
 // Resume reads those of the runs that are still undecided, in one read however many they are.
@@ -162,6 +185,8 @@ func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, e
 		f := &found[i]
 		queries = append(queries,
 			store.One(runPrefix+id, &f.record), store.One(OpenKey(id), &f.Grid), store.One(progressKey(id), &f.progress),
+			store.Count(gridReadKey(id), &f.GridReadAfter), store.Count(gridChangedKey(id), &f.GridChangedAfter),
+			store.Has(workPrefix(id)+unconfirmedKey, &f.GridUnconfirmed),
 			store.One(checkpointKey(id), &f.Checkpoint), store.One(proposalKey(id), &f.Proposal))
 	}
 	if err := store.Read(ctx, l.Store, queries...); err != nil {
@@ -175,6 +200,21 @@ func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, e
 		}
 	}
 	return undecided, nil
+}
+
+// UpdateGrid gives a run the grid that was read after a later version had committed. It reports false
+// if the run has been decided or updated since `work` was read. So a run has one grid for each base,
+// whichever leader negotiates on it.
+func (l Ledger) UpdateGrid(ctx context.Context, work *Work, grid *pb.Grid, readAfter uint64) (bool, error) {
+	id := work.Run.Id
+	change := store.Change{
+		If:  []store.Condition{store.Exists(OpenKey(id)), store.CounterAt(gridReadKey(id), work.GridReadAfter)},
+		Put: []store.Entry{store.Counter(gridReadKey(id), readAfter)},
+	}
+	if !proto.Equal(grid, work.Grid) {
+		change.Put = append(change.Put, store.Record(OpenKey(id), grid), store.Counter(gridChangedKey(id), readAfter))
+	}
+	return l.Store.Write(ctx, change)
 }
 
 // Save stores where a run stands, unless it has been decided.

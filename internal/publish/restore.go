@@ -13,7 +13,7 @@ import (
 )
 
 // reconcile brings an area that was restored from a backup up to date. The versions since the
-// backup get their flows back, but their plans were nowhere else and are lost.
+// backup get their flows back, but their plans are lost unless the archive has them.
 //
 // The area may also have forgotten a plan that it prepared for a run that is still open. A blank
 // one takes its place, so that the area does not answer alone until that run is decided.
@@ -29,11 +29,10 @@ func (a Area) reconcile(ctx context.Context, s standing) error {
 			return err
 		}
 	}
-	_, err = a.Store.Write(ctx, store.Change{
-		If:     []store.Condition{store.CounterAt(installedKey, decisions.LatestVersion)},
-		Put:    []store.Entry{{Key: shakenKey}},
-		Delete: []store.Span{store.Key(store.RestoredKey)},
-	})
+	change := reconciled()
+	change.If = append(change.If, store.CounterAt(installedKey, decisions.LatestVersion))
+	change.Put = append(change.Put, store.Entry{Key: shakenKey})
+	_, err = a.Store.Write(ctx, change)
 	return err
 }
 
@@ -72,20 +71,28 @@ func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error
 }
 
 // Recover rebuilds the versions after `latest` in a ledger that was restored from a backup, from
-// every area's reply to a Recall. It removes the RestoredKey, unless the areas have more to tell.
+// its archive and every area's reply to a Recall. It removes the RestoredKey, unless the areas have more to tell.
 // The founders are the areas of the first run, if the backup knows them.
 func (l Ledger) Recover(ctx context.Context, latest uint64, areas Testimony, founders []string, now clock.Source) error {
 	newest, err := areas.newest(latest)
 	if err != nil {
 		return err
 	}
-	for n := latest; n < min(newest, latest+versionsPerMessage); n++ {
-		if err := l.recoverVersion(ctx, n+1, areas, founders, now); err != nil {
+	for next := latest + 1; ; next++ {
+		if next > latest+versionsPerMessage {
+			return nil
+		}
+		archived, err := l.recoverArchived(ctx, next, areas)
+		if err == nil && !archived {
+			if next > newest {
+				break
+			}
+			err = l.recoverVersion(ctx, next, areas, founders, now)
+		}
+		if err != nil {
 			return err
 		}
-	}
-	if newest > latest+versionsPerMessage {
-		return nil
+		newest = max(newest, next) // The archive can know more than areas that were restored too.
 	}
 	if err := l.passDoubt(ctx, newest, areas, founders); err != nil {
 		return err
@@ -95,7 +102,7 @@ func (l Ledger) Recover(ctx context.Context, latest uint64, areas Testimony, fou
 	if err := l.RefuseOpenRuns(ctx, func(*pb.Run) bool { return true }, refusal, now); err != nil {
 		return err
 	}
-	_, err = l.Store.Write(ctx, store.Change{Delete: []store.Span{store.Key(store.RestoredKey)}})
+	_, err = l.Store.Write(ctx, reconciled())
 	return err
 }
 
@@ -115,7 +122,7 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Testimo
 		return err
 	}
 	if len(open) == 0 {
-		return l.append(ctx, base)
+		return l.append(ctx, appending(base))
 	}
 	run := open[0].Run
 	read, err := now(ctx)
@@ -127,8 +134,8 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Testimo
 	return err
 }
 
-// append adds consecutive versions that no open run has made.
-func (l Ledger) append(ctx context.Context, bases ...Base) error {
+// appending is the change that adds consecutive versions.
+func appending(bases ...Base) store.Change {
 	change := store.Change{
 		If:  []store.Condition{store.CounterAt(latestKey, bases[0].Version.Number-1)},
 		Put: []store.Entry{store.Counter(latestKey, bases[len(bases)-1].Version.Number)},
@@ -137,6 +144,11 @@ func (l Ledger) append(ctx context.Context, bases ...Base) error {
 		number := base.Version.Number
 		change.Put = append(change.Put, store.Record(versionKey(number), base.Version), store.Record(basisKey(number), base.Basis))
 	}
+	return change
+}
+
+// append makes such a change.
+func (l Ledger) append(ctx context.Context, change store.Change) error {
 	appended, err := l.Store.Write(ctx, change)
 	if err == nil && !appended {
 		return ErrBaseMoved
@@ -152,7 +164,7 @@ func (l Ledger) passDoubt(ctx context.Context, latest uint64, areas Testimony, f
 	if err != nil || !areas.inDoubt(latest, membersAfter(known, founders)) && known.Version.Number == latest {
 		return err
 	}
-	return l.append(ctx, void(latest+1), repeat(known, latest+2))
+	return l.append(ctx, appending(void(latest+1), repeat(known, latest+2)))
 }
 
 // membersAfter returns the areas without which no version could follow one. It is empty if the backup

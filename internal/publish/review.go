@@ -27,7 +27,7 @@ func (l Ledger) Overview(ctx context.Context) (*pb.GetOverviewResponse, error) {
 	overview := &pb.GetOverviewResponse{}
 	var open, refused, spent []string
 	err := store.Read(ctx, l.Store,
-		store.Count(latestKey, &overview.LatestVersion), store.Names(OpenPrefix, &open),
+		store.Count(latestKey, &overview.LatestVersion), store.Names(OpenPrefix, &open), store.Has(unconfirmedKey, &overview.FilesUnconfirmed),
 		store.LastNames(refusedPrefix, refusalsShown, &refused), store.LastNames(spentPrefix, whatIfsShown, &spent))
 	if err != nil {
 		return nil, err

@@ -43,13 +43,13 @@ func (l Ledger) SetTimetable(ctx context.Context, read *records.Timetable, timet
 // Follow records the timetable's next slots, and accepts the last one's run unless that is nil. All
 // of that is one write, which moves the record on and is void if it has moved since it was read.
 // So each slot is dealt with exactly once, whoever tries and however often.
-func (l Ledger) Follow(ctx context.Context, read *records.Timetable, slots []*pb.Slot, run *pb.Run, grid *pb.Grid) (bool, error) {
+func (l Ledger) Follow(ctx context.Context, read *records.Timetable, slots []*pb.Slot, work *Work) (bool, error) {
 	change := replacing(read, &records.Timetable{Timetable: read.Timetable, Followed: slots[len(slots)-1].Opens})
 	for _, slot := range slots {
 		change.Put = append(change.Put, slotEntry(slot))
 	}
-	if run != nil {
-		change.Put = append(change.Put, opening(run, grid)...)
+	if work != nil {
+		change.Put = append(change.Put, opening(work)...)
 	}
 	return l.Store.Write(ctx, change)
 }

@@ -16,20 +16,35 @@ const whatIfSourcesPrefix = "what-if-sources/"
 
 func sourcesKey(number uint64) string { return numbered("sources", number) }
 
-// InputsKey has an open run's own copy of the area's files.
-func InputsKey(run string) string { return Scratch(run) + "inputs" }
+// InputsKey has an open run's own copy of the area's files. A publishing run has one for each version
+// that it negotiates on, made after that version committed, so it is never older than that version's.
+// A what-if follows no version, and keeps its first.
+func InputsKey(brief *pb.Brief) string {
+	base := brief.GetBaseVersion()
+	if brief.GetWhatIf() {
+		base = 0
+	}
+	return Scratch(brief.GetRun()) + numbered("inputs", base)
+}
 
-// briefKey has the brief of the plan that an open run prepared last.
-func briefKey(run string) string { return Scratch(run) + "brief" }
+// briefKey has the brief of a plan that an open run has prepared.
+func briefKey(key *pb.PlanKey) string { return Scratch(key.GetRun()) + "brief/" + preparedKey(key) }
 
-// sources gathers them from an open run, as part of a larger read.
+// sources are those of a prepared plan.
 type sources struct {
 	inputs *records.Inputs
 	brief  *pb.Brief
 }
 
-func (s *sources) of(run string) []store.Query {
-	return []store.Query{store.One(InputsKey(run), &s.inputs), store.One(briefKey(run), &s.brief)}
+// briefOf is the first half of reading them, and part of a larger read.
+func (s *sources) briefOf(key *pb.PlanKey) store.Query { return store.One(briefKey(key), &s.brief) }
+
+// readInputs is the second half.
+func (s *sources) readInputs(ctx context.Context, from store.Store) error {
+	if s.brief == nil {
+		return nil
+	}
+	return store.Read(ctx, from, store.One(InputsKey(s.brief), &s.inputs))
 }
 
 // mostSourcesBytes leaves room for the plan in the one write that installs both, which must not fail.

@@ -145,8 +145,9 @@ func assemble(claim *pb.Version, parts []*pb.Holding, areas []string) (base Base
 			return Base{}, false, err
 		}
 	}
-	version, grid := heading(claim), &pb.Grid{}
+	version, grid := heading(claim), &pb.Grid{Start: StartOf(claim.Key), PeriodMinutes: periodMinutes(claim.Key)}
 	for _, name := range slices.Sorted(maps.Keys(flows)) {
+		grid.Periods = uint32(len(flows[name].Mw))
 		if version.Flows = append(version.Flows, flows[name]); ties[name] != nil {
 			grid.Ties = append(grid.Ties, ties[name])
 			areas = append(areas, ties[name].FromArea, ties[name].ToArea)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
@@ -80,8 +79,7 @@ func readSchedule(ctx context.Context, s store.Store, number uint64) (*pb.Schedu
 	case version.Void:
 		return nil, fmt.Errorf("version %d: %w: its number was given up when the coordinator was restored", number, ErrNotFound)
 	}
-	period := time.Duration(version.Key.GetPeriodMs()) * time.Millisecond
-	return &pb.Schedule{Version: number, Flows: version.Flows, Start: StartOf(version.Key), PeriodMinutes: period.Minutes(), Absent: version.Absent}, nil
+	return &pb.Schedule{Version: number, Flows: version.Flows, Start: StartOf(version.Key), PeriodMinutes: periodMinutes(version.Key), Absent: version.Absent}, nil
 }
 
 // Decisions answers an area's inquiry.

@@ -16,7 +16,7 @@ func TestTheLargestFilesAndPlanCanBeInstalled(t *testing.T) {
 	file, plan := make([]byte, store.MaxChangeBytes/3), make([]byte, store.MaxChangeBytes/2)
 	brief, key := &pb.Brief{Run: "run"}, &pb.PlanKey{Run: "run"}
 	join := publish.JoinAs(brief)
-	join.Put = append(join.Put, store.Record(publish.InputsKey("run"), &records.Inputs{AreaGzip: file, PatchGzip: file}))
+	join.Put = append(join.Put, store.Record(publish.InputsKey(brief), &records.Inputs{AreaGzip: file, PatchGzip: file}))
 	_, err := area.Store.Write(t.Context(), join)
 	if err := errors.Join(err, area.Prepare(t.Context(), brief, &pb.Prepare{Key: key}, plan)); err != nil {
 		t.Fatal(err)

@@ -60,6 +60,7 @@ func (w *world) backUp(g *group) (restore func()) {
 		g.life++
 		g.write(store.Change{Put: []store.Entry{{Key: store.RestoredKey}}})
 		w.loseMajority(g, restoreTakes)
+		w.callOperator(g)
 	}
 }
 

@@ -28,6 +28,9 @@ type group struct {
 	// deafUntil and muteUntil are when an area's links from and to the coordinator come back.
 	deafUntil, muteUntil time.Duration
 
+	// files outlives a restore, as what the operators have loaded.
+	files disk
+
 	// shelf is nil unless the group archives its versions.
 	shelf shelf
 

@@ -47,6 +47,10 @@ var plantedBugs = []struct {
 		", store.CounterAt(latestKey, latest)}", "}", "BROKEN",
 	},
 	{
+		"an area prepares an overtaken run's plan from older files", "gateway/workspace.go",
+		"return !proto.Equal(copied, &inForce), err", "return !proto.Equal(copied, copied), err", noOlderFiles,
+	},
+	{
 		"a slot is started without comparing the timetable", "publish/slots.go",
 		"If: []store.Condition{unchanged}", "If: []store.Condition{unchanged}[:0]", onceASlot,
 	},

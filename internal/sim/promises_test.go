@@ -30,7 +30,7 @@ const (
 
 	oneOutcome  = "a key has one run, and a run one outcome"
 	oneRound    = "a round has one content, and a replaced leader is not obeyed"
-	oneRevision = "a run keeps the files that it started with"
+	oneRevision = "a run keeps the files that it started with, unless another version overtakes it"
 	bounded     = "nothing is left over from a run"
 )
 
@@ -97,6 +97,7 @@ func amnesia(g *group) bool { return g.life > 0 }
 func (p *promises) stored(g *group, change store.Change) {
 	for _, entry := range change.Put {
 		p.opened(entry)
+		p.revised(g, entry)
 		if run, found := strings.CutSuffix(entry.Key, "/proposal"); found && g.area == "" {
 			if run = strings.TrimPrefix(run, "work/"); p.sealed[run].IsZero() {
 				p.sealed[run] = dawn.Add(p.world.now)
@@ -150,6 +151,9 @@ func (p *promises) shown(area, tie string) {
 
 func (p *promises) solved(inputs *pb.GetInputsResponse, result *pb.FinishJobRequest) {
 	name := areaRun{inputs.Area, inputs.Brief.Run}
+	if !inputs.Brief.WhatIf {
+		name.run += fmt.Sprint(" on version ", inputs.Brief.BaseVersion)
+	}
 	if earlier, found := p.revisions[name]; found && earlier != string(inputs.AreaJson) && !amnesia(p.world.area(inputs.Area)) {
 		p.broken(oneRevision, "%v had %s and now has %s", name, earlier, inputs.AreaJson)
 	}
@@ -212,6 +216,7 @@ func (p *promises) audit(submissions []*submission) {
 			p.broken("liveness", "%q does not know the latest version: %v", g.area, err)
 		}
 	}
+	p.auditFiles()
 	members := maps.Clone(p.founders)
 	for version := uint64(1); version <= p.newestSeen; version++ {
 		p.auditVersion(version, members)

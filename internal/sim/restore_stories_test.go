@@ -172,3 +172,46 @@ func TestACoordinatorThatIsFoundedAnewIsToldThatTheAreasAreAhead(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoredGroupPublishesNothingUntilItsFilesAreConfirmed(t *testing.T) {
+	for name, index := range map[string]int{"the coordinator": 0, "south": 2} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, 1)
+			s.operatorsTake = 1000 * time.Hour
+			s.startTimetable()
+			lost := s.groups()[index]
+			restore := s.backUp(lost)
+			s.must(s.reviseGrid)
+			s.must(func() error { return s.loadArea(s.south) })
+			s.runTo(period + time.Second)
+			s.wantLatest(1, s.groups()...)
+
+			restore()
+			s.runFor(restoreTakes + 2*day)
+			s.wantLatest(1, s.groups()...)
+			slots := s.auditSlots()
+			if last := slots[len(slots)-2]; last.State != pb.Slot_STATE_REFUSED || !strings.HasPrefix(last.Reason, name+" was restored") {
+				t.Errorf("a slot ended as %v", last)
+			}
+			s.wantRefused(s.submit(dayAhead(time.Minute)), pb.Run_REFUSAL_FILES_UNCONFIRMED, 1)
+			if run := s.await(s.submit(whatIf(time.Minute))); run.Outcome != pb.Run_OUTCOME_EVALUATED {
+				t.Errorf("a what-if publishes nothing anyway, but ended as %v", run)
+			}
+
+			s.must(func() error { return s.reloadAndConfirm(lost) })
+			s.wantCommitted(s.submit(dayAhead(time.Minute)), 2)
+		})
+	}
+}
+
+func TestARunThatWasSubmittedOnTheBackupsGridStaysRefused(t *testing.T) {
+	s := newStory(t, 1)
+	s.operatorsTake = 1000 * time.Hour
+	s.backUp(s.coordinator)()
+	s.runFor(restoreTakes + 3*time.Second)
+	s.pause(s.coordinator.leader(), 2*time.Second)
+	run := s.submit(dayAhead(time.Minute))
+	s.runFor(time.Second)
+	s.must(func() error { return s.reloadAndConfirm(s.coordinator) })
+	s.wantRefused(run, pb.Run_REFUSAL_FILES_UNCONFIRMED, 0)
+}

@@ -148,6 +148,7 @@ func restoreTwice(s *schedule) {
 }
 
 func (s *schedule) planRestore(backUp func() (restore func())) {
+	s.operatorsTake = pick(&s.scheduler, 0, storm)
 	s.after(s.upTo(storm/4), nil, func() { s.restore = sync.OnceFunc(backUp()) })
 	s.after(storm/4+s.upTo(storm/2), nil, func() { s.restore() })
 }
@@ -157,6 +158,7 @@ func (s *schedule) finish() {
 	for _, submitted := range s.submissions {
 		s.await(submitted)
 	}
+	s.awaitOperators()
 	last := s.submit(dayAhead(time.Minute))
 	if run := s.await(last); run.GetOutcome() != pb.Run_OUTCOME_COMMITTED {
 		s.promises.broken("liveness", "a run after the last fault ended as %v", run)
@@ -165,6 +167,9 @@ func (s *schedule) finish() {
 	for _, run := range s.promises.outcomes {
 		if run.Refusal == pb.Run_REFUSAL_DEADLINE && run.Request.Deadline.AsDuration() == time.Hour {
 			s.promises.broken("liveness", "a run with an hour to spare was starved: %v", run)
+		}
+		if run.Refusal == pb.Run_REFUSAL_FILES_UNCONFIRMED && !slices.ContainsFunc(s.groups(), amnesia) {
+			s.promises.broken("liveness", "no group was restored, but %v", run)
 		}
 		if run.Refusal == pb.Run_REFUSAL_COORDINATOR_FAILED && !amnesia(s.coordinator) || run.Refusal == pb.Run_REFUSAL_AREA_FAILED {
 			s.promises.broken("liveness", "faults should only cost time, but %v", run)

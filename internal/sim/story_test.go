@@ -42,6 +42,9 @@ func newStory(t *testing.T, rounds int) *story {
 }
 
 func (s *story) submit(request *pb.SubmitRunRequest) *submission {
+	if s.operatorsTake == 0 {
+		s.awaitOperators()
+	}
 	submitted := s.world.submit(request)
 	s.submissions = append(s.submissions, submitted)
 	return submitted

@@ -36,6 +36,9 @@ var everyPeriod = &pb.Timetable{
 type shelf map[string][]byte
 
 func (s shelf) Put(key string, value []byte) error {
+	if _, found := s[key]; found {
+		return fs.ErrExist
+	}
 	s[key] = value
 	return nil
 }

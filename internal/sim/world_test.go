@@ -36,6 +36,9 @@ type world struct {
 	wrongClock  wrongClock
 	promises    promises
 
+	// operatorsTake is how long the operator of a restored group needs, at most, once it has been reconciled.
+	operatorsTake time.Duration
+
 	// onStep may kill or pause the process that takes the step.
 	onStep func(step)
 	// stall, if onStep sets it, holds up the write that is about to start, and nothing else.

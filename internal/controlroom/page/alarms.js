@@ -7,11 +7,12 @@ import { clock, duration, moment, runKind, sentence, slotKind } from "./words.js
 /** A setback that a later version has made good is news for one shift. */
 const NEWS_MS = 12 * 3_600_000;
 
-export const alarms = () => html`${staleness()} ${setback()}`;
+export const alarms = () => html`${staleness()} ${restored()} ${setback()}`;
 
 /** For the title of a tab that is not in front. */
 export function alarmWord() {
   if (isStale(state.overviewAt)) return "STALE";
+  if (state.overview?.filesUnconfirmed) return "RESTORED";
   return setbacks().find((each) => !each.acknowledged)?.word;
 }
 
@@ -27,6 +28,15 @@ function staleness() {
     <div><strong>${cause}.</strong>
       <p>What you see is from ${clock(now() - ageMs)} UTC, and a newer version may exist. Still trying.</p></div>
     <b class="kept">${duration(ageMs)} old</b>
+  </div>`;
+}
+
+function restored() {
+  if (!state.overview?.filesUnconfirmed) return nothing;
+  return html`<div class="alarm standing" role="alert">
+    <b class="word">RESTORED</b>
+    <div><strong>The coordinator was restored from a backup, and publishes nothing.</strong>
+      <p>It waits for a dispatcher to load or confirm its files again.</p></div>
   </div>`;
 }
 

@@ -50,6 +50,7 @@ var (
 		api.CoordinatorServiceListScenariosProcedure:    viewers,
 		api.CoordinatorServiceChangeTieOutagesProcedure: dispatchers,
 		api.CoordinatorServiceListTieOutagesProcedure:   viewers,
+		api.CoordinatorServiceConfirmFilesProcedure:     dispatchers,
 		api.CoordinatorServiceSubmitRunProcedure:        dispatchers,
 		api.CoordinatorServiceCancelRunProcedure:        dispatchers,
 		api.CoordinatorServiceSetTimetableProcedure:     dispatchers,
@@ -146,6 +147,10 @@ func (s *Service) DeleteScenario(ctx context.Context, request *pb.DeleteScenario
 	return &pb.DeleteScenarioResponse{}, s.desk.DeleteScenario(ctx, request.Scenario)
 }
 
+func (s *Service) ConfirmFiles(ctx context.Context, _ *pb.ConfirmFilesRequest) (*pb.ConfirmFilesResponse, error) {
+	return &pb.ConfirmFilesResponse{}, publish.ConfirmFiles(ctx, s.desk.Ledger.Store)
+}
+
 func (s *Service) ListScenarios(ctx context.Context, _ *pb.ListScenariosRequest) (*pb.ListScenariosResponse, error) {
 	return s.desk.Scenarios(ctx)
 }
@@ -218,8 +223,12 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 		return nil, err
 	}
 	claim, names, err := presence.Status(ctx, s.replica, s.desk.Ledger.Store)
+	var unconfirmed bool
+	if err == nil {
+		unconfirmed, err = publish.FilesUnconfirmed(ctx, s.desk.Ledger.Store)
+	}
 	return &pb.GetStatusResponse{
 		Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, AttendingAreas: names,
-		Links: presence.Links(s.replica),
+		Links: presence.Links(s.replica), FilesUnconfirmed: unconfirmed,
 	}, err
 }

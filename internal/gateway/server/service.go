@@ -32,6 +32,7 @@ var (
 	policy = rpc.Policy{
 		api.GatewayServiceLoadAreaProcedure:      operators,
 		api.GatewayServiceGetAreaProcedure:       operators,
+		api.GatewayServiceConfirmFilesProcedure:  operators,
 		api.GatewayServiceListScenariosProcedure: operators,
 		api.GatewayServiceGetScheduleProcedure:   operators,
 		api.GatewayServiceGetPlanProcedure:       operators,
@@ -97,6 +98,10 @@ func (s *Service) GetArea(ctx context.Context, _ *pb.GetAreaRequest) (*pb.GetAre
 	return gateway.ReadArea(ctx, s.area.Store)
 }
 
+func (s *Service) ConfirmFiles(ctx context.Context, _ *pb.ConfirmFilesRequest) (*pb.ConfirmFilesResponse, error) {
+	return &pb.ConfirmFilesResponse{}, publish.ConfirmFiles(ctx, s.area.Store)
+}
+
 func (s *Service) ListScenarios(ctx context.Context, _ *pb.ListScenariosRequest) (*pb.ListScenariosResponse, error) {
 	return gateway.Scenarios(ctx, s.area.Store)
 }
@@ -120,8 +125,12 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 		return nil, err
 	}
 	claim, names, err := presence.Status(ctx, s.replica, s.area.Store)
+	var unconfirmed bool
+	if err == nil {
+		unconfirmed, err = publish.FilesUnconfirmed(ctx, s.area.Store)
+	}
 	return &pb.GetStatusResponse{
 		Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, Workers: names,
-		Links: presence.Links(s.replica),
+		Links: presence.Links(s.replica), FilesUnconfirmed: unconfirmed,
 	}, err
 }

@@ -39,7 +39,15 @@ PANELS: dict[str, tuple[Callable[..., None], ...]] = {
         scenarios.scenarios,
     ),
     "What your area answers": (acceptance.accepted, acceptance.answered, acceptance.what_ifs),
-    "Clusters": (nodes.up, nodes.status, nodes.load, nodes.down, nodes.worker, demo.demo),
+    "Clusters": (
+        nodes.up,
+        nodes.status,
+        nodes.load,
+        nodes.confirm,
+        nodes.down,
+        nodes.worker,
+        demo.demo,
+    ),
     "Studies": (
         studies.generate,
         studies.validate,

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 from tieline.client import Access, ControlRoom, Endpoint, Gateway, UnavailableError
 from tieline.cluster import Cluster, processes
-from tieline.cluster.survey import survey
+from tieline.cluster.survey import awaits_confirmation, survey
 from tieline.v1.control_room_pb2 import GetHealthResponse
 from tieline.v1.coordinator_pb2 import GetStatusResponse
 
@@ -76,7 +76,9 @@ class Health:
 
 def of_local(cluster: Cluster) -> Health:
     seen = survey(cluster, processes.find(cluster.nodes))
-    health = Health(obstacles=[obstacle.text for obstacle in seen.obstacles()])
+    health = Health(
+        obstacles=[obstacle.text for obstacle in (*seen.obstacles(), *seen.unconfirmed())]
+    )
     for node in cluster.nodes:
         state = seen.trouble(node) or ("leader" if seen.leads(node) else "ready")
         pid = seen.pids.get(node.name)
@@ -96,7 +98,9 @@ def from_afar(access: Access) -> Health:
     try:
         with ControlRoom(access.endpoint(), _PATIENCE_S) as room:
             seen = room.health()
-        _add_coordinators_view(health, seen, access)
+            _add_coordinators_view(health, seen, access)
+            if seen.epoch and room.overview().files_unconfirmed:
+                health.obstacles.append(awaits_confirmation(None))
     except UnavailableError as error:
         health.obstacles.append(f"the coordinator cannot be reached: {error}")
     for area in access.areas:
@@ -139,6 +143,8 @@ def _add_own_area(health: Health, area: str, endpoint: Endpoint, *, coordinator:
     for name, reply in replies.items():
         state = reply if isinstance(reply, str) else "leader" if name == group.leader else "ready"
         health.add(name, "gateway", area, state, address=endpoint.addresses[name])
+    if group.files_unconfirmed:
+        health.obstacles.append(awaits_confirmation(area))
     for worker in group.workers:
         health.add(worker, "worker", area, "ready")
     lack = f"{area} has no {'worker' if group.node else 'ready replica'}"

@@ -1,4 +1,4 @@
-"""`up`, `status`, `load`, `down` and `worker`."""
+"""`up`, `status`, `load`, `confirm`, `down` and `worker`."""
 
 import json
 from dataclasses import asdict
@@ -9,7 +9,7 @@ from typer import Argument, Exit, Option
 
 from tieline.cli import login, options
 from tieline.cli.exits import Status, tell
-from tieline.client import Access, BadRequestError
+from tieline.client import Access, BadRequestError, Coordinator, Gateway
 from tieline.cluster import Cluster, Settings, loading
 
 
@@ -81,6 +81,7 @@ def load(
         else:
             loading.accept_study(cluster)
         loading.load_scenarios(cluster)
+        loading.load_restored(cluster)
         study, parts = Path(cluster.settings.study), ["grid", *cluster.areas]
     elif study:
         parts = loading.load_own_part(Access.open(folder), study)
@@ -88,6 +89,20 @@ def load(
         raise BadRequestError("STUDY: is needed, because --dir is not a local cluster")
     text = f"Up to date with {study}, scenarios included: {', '.join(parts)}."
     tell(text, {"study": str(study), "loaded": parts}, as_json=as_json)
+
+
+def confirm(folder: options.Dir, as_json: options.Json = False) -> None:
+    """After a restore, say that the backup's files are current, so that runs can publish again."""
+    access = Access.open(folder)
+    waiting = loading.unconfirmed_groups(access)
+    for area in waiting:
+        with Gateway(access.endpoint(area)) if area else Coordinator(access.endpoint()) as group:
+            group.confirm_files()
+    names = [area or "the coordinator" for area in waiting]
+    text = (
+        f"Confirmed the files of {', '.join(names)}." if names else "Nothing awaits confirmation."
+    )
+    tell(text, {"confirmed": [area or "grid" for area in waiting]}, as_json=as_json)
 
 
 def down(folder: options.Dir, as_json: options.Json = False) -> None:

@@ -44,6 +44,10 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         request = pb.DeleteScenarioRequest(scenario=name)
         self.call(lambda stub: stub.DeleteScenario, request, self._patience_s)
 
+    def confirm_files(self) -> None:
+        """Lets the group publish again after a restore. At other times it does nothing."""
+        self.call(lambda stub: stub.ConfirmFiles, pb.ConfirmFilesRequest(), self._patience_s)
+
     def scenarios(self) -> pb.ListScenariosResponse:
         request = pb.ListScenariosRequest()
         return self.call(lambda stub: stub.ListScenarios, request, self._patience_s)

@@ -36,6 +36,12 @@ class Gateway(Replicas[GatewayServiceStub]):
         """Deletes the area's patch for a scenario, if it has one."""
         self.load_area(b"", name)
 
+    def confirm_files(self) -> None:
+        """Lets the group publish again after a restore. At other times it does nothing."""
+        self.call(
+            lambda stub: stub.ConfirmFiles, coordinator_pb2.ConfirmFilesRequest(), self._patience_s
+        )
+
     def scenarios(self) -> coordinator_pb2.ListScenariosResponse:
         """The scenarios for which the area has a patch."""
         request = coordinator_pb2.ListScenariosRequest()

@@ -104,6 +104,7 @@ class _Launch:
         self._cluster = cluster
         self._running = processes.find(cluster.nodes)
         self._starts: Counter[str] = Counter()
+        self._warned: set[Obstacle] = set()
         self._start_those_down()
         self._record()
 
@@ -117,6 +118,9 @@ class _Launch:
                 continue
             blocking, late = list(obstacles(seen)), self._late(seen)
             if not blocking and not late:
+                for waiting in set(seen.unconfirmed()) - self._warned:
+                    log.warning("%s", waiting.text)
+                    self._warned.add(waiting)
                 return True
             if fewest is None or len(blocking) + len(late) < fewest:
                 fewest, since = len(blocking) + len(late), time.monotonic()

@@ -9,7 +9,7 @@ from __future__ import annotations
 import hashlib
 import json
 import logging
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -168,6 +168,7 @@ def load_own_part(access: Access, folder: Path) -> list[str]:
 
     The scenarios become those of the folder: the others are deleted. An area also accepts the ties
     in the public files, and does only that if the folder has no private ones.
+    A group that was restored from a backup may publish again once it has its own files.
     """
     from tieline.client import revising
     from tieline.study import load_study, scenario_names
@@ -183,13 +184,33 @@ def load_own_part(access: Access, folder: Path) -> list[str]:
             for scenario in scenarios:
                 gateway.load_area(scenario.patch_json[area], scenario.scenario)
             _delete_all_but(gateway, names)
+            gateway.confirm_files()
     if not access.areas:
         with Coordinator(access.endpoint()) as coordinator:
             coordinator.load_grid(study.grid.message())
             for scenario in scenarios:
                 coordinator.load_scenario(scenario.scenario, scenario.grid_patch)
             _delete_all_but(coordinator, names)
+            coordinator.confirm_files()
     return areas or ["accepted ties" if access.areas else "grid"]
+
+
+def load_restored(cluster: Cluster) -> None:
+    """Gives the study to each group that was restored from a backup, whatever the digests say."""
+    access = cluster.access()
+    for area in unconfirmed_groups(access):
+        own = replace(access, gateways={area: access.endpoint(area)} if area else {})
+        load_own_part(own, Path(cluster.settings.study))
+
+
+def unconfirmed_groups(access: Access) -> list[str | None]:
+    """Of the areas that the keys can load, and None for the coordinator, those that wait for it."""
+    found: list[str | None] = []
+    if not access.is_one_area():
+        with Coordinator(access.endpoint()) as coordinator:
+            found += [None] * coordinator.status().files_unconfirmed
+    statuses = ask_gateways(access, access.areas, lambda gateway, _: gateway.status())
+    return found + [area for area, status in statuses.items() if status.files_unconfirmed]
 
 
 def _delete_all_but(group: Coordinator | Gateway, kept: list[str]) -> None:

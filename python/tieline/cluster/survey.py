@@ -59,6 +59,12 @@ class Survey:
             if not self.group(area):
                 yield Obstacle(area, f"no replica of {area or 'the coordinator'} is ready")
 
+    def unconfirmed(self) -> Iterator[Obstacle]:
+        """The restored groups that wait for a person. No amount of waiting clears these."""
+        for area in [None, *self.cluster.areas]:
+            if (group := self.group(area)) and group.files_unconfirmed:
+                yield Obstacle(area, awaits_confirmation(area))
+
     def obstacles(self) -> Iterator[Obstacle]:
         """All that would hold up a run."""
         yield from self.leaderless()
@@ -69,6 +75,13 @@ class Survey:
                     yield Obstacle(area, f"{area} has no worker")
                 elif coordinator and area not in coordinator.attending_areas:
                     yield Obstacle(area, f"{area} is not attending the coordinator")
+
+
+def awaits_confirmation(area: str | None) -> str:
+    return (
+        f"{area or 'the coordinator'} was restored from a backup, and publishes nothing until its "
+        "files have been loaded or confirmed again, with `tieline load` or `tieline confirm`"
+    )
 
 
 def survey(cluster: Cluster, running: Mapping[str, psutil.Process]) -> Survey:

@@ -36,6 +36,10 @@ class _VoteEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[_Vote.ValueType],
     """The area no longer has the plan, and must confirm another."""
     VOTE_PLAN_DIFFERS: _Vote.ValueType  # 3
     """The plan's flows are not the agreed flows."""
+    VOTE_FILES_REVISED: _Vote.ValueType  # 4
+    """Another version has overtaken the run, and the area's files have been revised since the plan was
+    made. The run must negotiate again. Which file, and how often, stays in the area.
+    """
 
 class Vote(_Vote, metaclass=_VoteEnumTypeWrapper):
     """Vote replies to a Prepare."""
@@ -47,6 +51,10 @@ VOTE_PLAN_LOST: Vote.ValueType  # 2
 """The area no longer has the plan, and must confirm another."""
 VOTE_PLAN_DIFFERS: Vote.ValueType  # 3
 """The plan's flows are not the agreed flows."""
+VOTE_FILES_REVISED: Vote.ValueType  # 4
+"""Another version has overtaken the run, and the area's files have been revised since the plan was
+made. The run must negotiate again. Which file, and how often, stays in the area.
+"""
 Global___Vote: _TypeAlias = Vote  # noqa: Y015
 
 @_typing.final
@@ -661,6 +669,8 @@ class Decline(_message.Message):
         CAUSE_WIDER_LIMIT: Decline._Cause.ValueType  # 5
         CAUSE_WHAT_IF_CAP: Decline._Cause.ValueType  # 6
         """The area answers no what-ifs, or has answered as many as its cap allows."""
+        CAUSE_FILES_UNCONFIRMED: Decline._Cause.ValueType  # 7
+        """The run would publish, but the area was restored from a backup and its files await confirmation."""
 
     class Cause(_Cause, metaclass=_CauseEnumTypeWrapper): ...
     CAUSE_UNSPECIFIED: Decline.Cause.ValueType  # 0
@@ -675,6 +685,8 @@ class Decline(_message.Message):
     CAUSE_WIDER_LIMIT: Decline.Cause.ValueType  # 5
     CAUSE_WHAT_IF_CAP: Decline.Cause.ValueType  # 6
     """The area answers no what-ifs, or has answered as many as its cap allows."""
+    CAUSE_FILES_UNCONFIRMED: Decline.Cause.ValueType  # 7
+    """The run would publish, but the area was restored from a backup and its files await confirmation."""
 
     CAUSE_FIELD_NUMBER: _builtins.int
     TIE_FIELD_NUMBER: _builtins.int

@@ -88,7 +88,10 @@ class GetOverviewResponse(_message.Message):
     WHAT_IFS_FIELD_NUMBER: _builtins.int
     NEXT_SLOT_FIELD_NUMBER: _builtins.int
     MISSED_SLOTS_FIELD_NUMBER: _builtins.int
+    FILES_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     latest_version: _builtins.int
+    files_unconfirmed: _builtins.bool
+    """The coordinator was restored from a backup, and publishes nothing until its files are confirmed."""
     @_builtins.property
     def now(self) -> _timestamp_pb2.Timestamp:
         """The time by which to count down to a deadline: the replica's, unless a majority outvotes it."""
@@ -123,10 +126,11 @@ class GetOverviewResponse(_message.Message):
         what_ifs: _abc.Iterable[_coordinator_pb2.Run] | None = ...,
         next_slot: _coordinator_pb2.Slot | None = ...,
         missed_slots: _abc.Iterable[_coordinator_pb2.Slot] | None = ...,
+        files_unconfirmed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["next_slot", b"next_slot", "now", b"now"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["latest_version", b"latest_version", "missed_slots", b"missed_slots", "next_slot", b"next_slot", "now", b"now", "open_runs", b"open_runs", "refusals", b"refusals", "what_ifs", b"what_ifs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["files_unconfirmed", b"files_unconfirmed", "latest_version", b"latest_version", "missed_slots", b"missed_slots", "next_slot", b"next_slot", "now", b"now", "open_runs", b"open_runs", "refusals", b"refusals", "what_ifs", b"what_ifs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

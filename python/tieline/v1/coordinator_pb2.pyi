@@ -366,6 +366,8 @@ class Run(_message.Message):
         """The coordinator met an error of its own, or was restored from a backup."""
         REFUSAL_HORIZON_MOVED: Run._Refusal.ValueType  # 7
         """Another run moved the horizon on, past the one that this run was for."""
+        REFUSAL_FILES_UNCONFIRMED: Run._Refusal.ValueType  # 8
+        """The coordinator, or the area at fault, was restored from a backup and awaits ConfirmFiles."""
         REFUSAL_DECLINED: Run._Refusal.ValueType  # 12
         """The operator of the area at fault has not accepted the run's ties, or has capped what-ifs."""
 
@@ -381,6 +383,8 @@ class Run(_message.Message):
     """The coordinator met an error of its own, or was restored from a backup."""
     REFUSAL_HORIZON_MOVED: Run.Refusal.ValueType  # 7
     """Another run moved the horizon on, past the one that this run was for."""
+    REFUSAL_FILES_UNCONFIRMED: Run.Refusal.ValueType  # 8
+    """The coordinator, or the area at fault, was restored from a backup and awaits ConfirmFiles."""
     REFUSAL_DECLINED: Run.Refusal.ValueType  # 12
     """The operator of the area at fault has not accepted the run's ties, or has capped what-ifs."""
 
@@ -849,6 +853,36 @@ class ListTieOutagesResponse(_message.Message):
 Global___ListTieOutagesResponse: _TypeAlias = ListTieOutagesResponse  # noqa: Y015
 
 @_typing.final
+class ConfirmFilesRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ConfirmFilesRequest: _TypeAlias = ConfirmFilesRequest  # noqa: Y015
+
+@_typing.final
+class ConfirmFilesResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ConfirmFilesResponse: _TypeAlias = ConfirmFilesResponse  # noqa: Y015
+
+@_typing.final
 class SubmitRunRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -1220,6 +1254,7 @@ class GetStatusResponse(_message.Message):
     NODE_FIELD_NUMBER: _builtins.int
     LEADER_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
+    FILES_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     ATTENDING_AREAS_FIELD_NUMBER: _builtins.int
     WORKERS_FIELD_NUMBER: _builtins.int
     LINKS_FIELD_NUMBER: _builtins.int
@@ -1227,6 +1262,8 @@ class GetStatusResponse(_message.Message):
     leader: _builtins.str
     """The replica that leads this group, and its epoch."""
     epoch: _builtins.int
+    files_unconfirmed: _builtins.bool
+    """The group was restored from a backup, and publishes nothing until ConfirmFiles is called."""
     @_builtins.property
     def attending_areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """At the coordinator: the areas that have replied to its leader in the last 2 s, and can answer a task."""
@@ -1243,13 +1280,14 @@ class GetStatusResponse(_message.Message):
         node: _builtins.str = ...,
         leader: _builtins.str = ...,
         epoch: _builtins.int = ...,
+        files_unconfirmed: _builtins.bool = ...,
         attending_areas: _abc.Iterable[_builtins.str] | None = ...,
         workers: _abc.Iterable[_builtins.str] | None = ...,
         links: _abc.Iterable[Global___GetStatusResponse.Link] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["attending_areas", b"attending_areas", "epoch", b"epoch", "leader", b"leader", "links", b"links", "node", b"node", "workers", b"workers"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attending_areas", b"attending_areas", "epoch", b"epoch", "files_unconfirmed", b"files_unconfirmed", "leader", b"leader", "links", b"links", "node", b"node", "workers", b"workers"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

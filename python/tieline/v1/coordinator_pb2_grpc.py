@@ -65,6 +65,11 @@ class CoordinatorServiceStub:
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.ListTieOutagesRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_coordinator__pb2.ListTieOutagesResponse.FromString,
                 _registered_method=True)
+        self.ConfirmFiles = channel.unary_unary(
+                '/tieline.v1.CoordinatorService/ConfirmFiles',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.ConfirmFilesRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.ConfirmFilesResponse.FromString,
+                _registered_method=True)
         self.SubmitRun = channel.unary_unary(
                 '/tieline.v1.CoordinatorService/SubmitRun',
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.SubmitRunRequest.SerializeToString,
@@ -147,6 +152,14 @@ class CoordinatorServiceServicer:
 
     def ListTieOutages(self, request, context):
         """Missing associated documentation comment in .proto file."""
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ConfirmFiles(self, request, context):
+        """ConfirmFiles says that the grid and the scenarios are current. After a restore, every publishing
+        run is refused until this has been called. At other times it does nothing.
+        """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
@@ -239,6 +252,11 @@ def add_CoordinatorServiceServicer_to_server(servicer, server):
                     servicer.ListTieOutages,
                     request_deserializer=tieline_dot_v1_dot_coordinator__pb2.ListTieOutagesRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_coordinator__pb2.ListTieOutagesResponse.SerializeToString,
+            ),
+            'ConfirmFiles': grpc.unary_unary_rpc_method_handler(
+                    servicer.ConfirmFiles,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.ConfirmFilesRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.ConfirmFilesResponse.SerializeToString,
             ),
             'SubmitRun': grpc.unary_unary_rpc_method_handler(
                     servicer.SubmitRun,
@@ -444,6 +462,33 @@ class CoordinatorService:
             '/tieline.v1.CoordinatorService/ListTieOutages',
             tieline_dot_v1_dot_coordinator__pb2.ListTieOutagesRequest.SerializeToString,
             tieline_dot_v1_dot_coordinator__pb2.ListTieOutagesResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ConfirmFiles(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.CoordinatorService/ConfirmFiles',
+            tieline_dot_v1_dot_coordinator__pb2.ConfirmFilesRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.ConfirmFilesResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -43,6 +43,10 @@ class CoordinatorServiceStub:
     ChangeTieOutages: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ChangeTieOutagesRequest, _coordinator_pb2.ChangeTieOutagesResponse]
     """ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm."""
     ListTieOutages: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListTieOutagesRequest, _coordinator_pb2.ListTieOutagesResponse]
+    ConfirmFiles: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ConfirmFilesRequest, _coordinator_pb2.ConfirmFilesResponse]
+    """ConfirmFiles says that the grid and the scenarios are current. After a restore, every publishing
+    run is refused until this has been called. At other times it does nothing.
+    """
     SubmitRun: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.SubmitRunRequest, _coordinator_pb2.SubmitRunResponse]
     """SubmitRun accepts a run durably. The same key again returns the same run and starts no other."""
     GetRun: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetRunRequest, _coordinator_pb2.GetRunResponse]
@@ -76,6 +80,10 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
     ChangeTieOutages: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ChangeTieOutagesRequest, _coordinator_pb2.ChangeTieOutagesResponse]  # type: ignore[assignment]
     """ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm."""
     ListTieOutages: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListTieOutagesRequest, _coordinator_pb2.ListTieOutagesResponse]  # type: ignore[assignment]
+    ConfirmFiles: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ConfirmFilesRequest, _coordinator_pb2.ConfirmFilesResponse]  # type: ignore[assignment]
+    """ConfirmFiles says that the grid and the scenarios are current. After a restore, every publishing
+    run is refused until this has been called. At other times it does nothing.
+    """
     SubmitRun: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.SubmitRunRequest, _coordinator_pb2.SubmitRunResponse]  # type: ignore[assignment]
     """SubmitRun accepts a run durably. The same key again returns the same run and starts no other."""
     GetRun: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetRunRequest, _coordinator_pb2.GetRunResponse]  # type: ignore[assignment]
@@ -142,6 +150,16 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _coordinator_pb2.ListTieOutagesRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.ListTieOutagesResponse, _abc.Awaitable[_coordinator_pb2.ListTieOutagesResponse]]: ...
+
+    @_abc_1.abstractmethod
+    def ConfirmFiles(
+        self,
+        request: _coordinator_pb2.ConfirmFilesRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.ConfirmFilesResponse, _abc.Awaitable[_coordinator_pb2.ConfirmFilesResponse]]:
+        """ConfirmFiles says that the grid and the scenarios are current. After a restore, every publishing
+        run is refused until this has been called. At other times it does nothing.
+        """
 
     @_abc_1.abstractmethod
     def SubmitRun(

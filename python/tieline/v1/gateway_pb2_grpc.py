@@ -52,6 +52,11 @@ class GatewayServiceStub:
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosResponse.FromString,
                 _registered_method=True)
+        self.ConfirmFiles = channel.unary_unary(
+                '/tieline.v1.GatewayService/ConfirmFiles',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.ConfirmFilesRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.ConfirmFilesResponse.FromString,
+                _registered_method=True)
         self.GetSchedule = channel.unary_unary(
                 '/tieline.v1.GatewayService/GetSchedule',
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.GetScheduleRequest.SerializeToString,
@@ -114,6 +119,14 @@ class GatewayServiceServicer:
 
     def ListScenarios(self, request, context):
         """ListScenarios names the scenarios for which the area has a patch.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ConfirmFiles(self, request, context):
+        """ConfirmFiles says that the area's file, outages and patches are current. After a restore, the area
+        takes part in no publishing run until this has been called. At other times it does nothing.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -192,6 +205,11 @@ def add_GatewayServiceServicer_to_server(servicer, server):
                     servicer.ListScenarios,
                     request_deserializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_coordinator__pb2.ListScenariosResponse.SerializeToString,
+            ),
+            'ConfirmFiles': grpc.unary_unary_rpc_method_handler(
+                    servicer.ConfirmFiles,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.ConfirmFilesRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.ConfirmFilesResponse.SerializeToString,
             ),
             'GetSchedule': grpc.unary_unary_rpc_method_handler(
                     servicer.GetSchedule,
@@ -316,6 +334,33 @@ class GatewayService:
             '/tieline.v1.GatewayService/ListScenarios',
             tieline_dot_v1_dot_coordinator__pb2.ListScenariosRequest.SerializeToString,
             tieline_dot_v1_dot_coordinator__pb2.ListScenariosResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ConfirmFiles(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.GatewayService/ConfirmFiles',
+            tieline_dot_v1_dot_coordinator__pb2.ConfirmFilesRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.ConfirmFilesResponse.FromString,
             options,
             channel_credentials,
             insecure,

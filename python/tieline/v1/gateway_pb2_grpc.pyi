@@ -41,6 +41,10 @@ class GatewayServiceStub:
     """GetArea reads the area's file as it was last loaded."""
     ListScenarios: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]
     """ListScenarios names the scenarios for which the area has a patch."""
+    ConfirmFiles: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ConfirmFilesRequest, _coordinator_pb2.ConfirmFilesResponse]
+    """ConfirmFiles says that the area's file, outages and patches are current. After a restore, the area
+    takes part in no publishing run until this has been called. At other times it does nothing.
+    """
     GetSchedule: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetScheduleRequest, _coordinator_pb2.GetScheduleResponse]
     """GetSchedule is a linearizable read of one version's flows on the area's own ties."""
     GetPlan: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetPlanRequest, _gateway_pb2.GetPlanResponse]
@@ -69,6 +73,10 @@ class GatewayServiceAsyncStub(GatewayServiceStub):
     """GetArea reads the area's file as it was last loaded."""
     ListScenarios: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]  # type: ignore[assignment]
     """ListScenarios names the scenarios for which the area has a patch."""
+    ConfirmFiles: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ConfirmFilesRequest, _coordinator_pb2.ConfirmFilesResponse]  # type: ignore[assignment]
+    """ConfirmFiles says that the area's file, outages and patches are current. After a restore, the area
+    takes part in no publishing run until this has been called. At other times it does nothing.
+    """
     GetSchedule: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetScheduleRequest, _coordinator_pb2.GetScheduleResponse]  # type: ignore[assignment]
     """GetSchedule is a linearizable read of one version's flows on the area's own ties."""
     GetPlan: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetPlanRequest, _gateway_pb2.GetPlanResponse]  # type: ignore[assignment]
@@ -112,6 +120,16 @@ class GatewayServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.ListScenariosResponse, _abc.Awaitable[_coordinator_pb2.ListScenariosResponse]]:
         """ListScenarios names the scenarios for which the area has a patch."""
+
+    @_abc_1.abstractmethod
+    def ConfirmFiles(
+        self,
+        request: _coordinator_pb2.ConfirmFilesRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.ConfirmFilesResponse, _abc.Awaitable[_coordinator_pb2.ConfirmFilesResponse]]:
+        """ConfirmFiles says that the area's file, outages and patches are current. After a restore, the area
+        takes part in no publishing run until this has been called. At other times it does nothing.
+        """
 
     @_abc_1.abstractmethod
     def GetSchedule(

@@ -149,7 +149,8 @@ func (h *history) plansFrom(r *run) time.Time {
 }
 
 // revisions: an area's files are numbered in order, none is lost, and a run has the one that was in
-// force at some time between its submission and the area's first answer.
+// force at some time between its submission and the area's first answer. A run that another version
+// has overtaken may have a later one. No version has an older one than the version before it.
 func revisions(h *history, complain complain) {
 	type file struct{ area, body string }
 	numbers, history := map[file]uint64{}, map[string][]record.Call{}
@@ -165,22 +166,51 @@ func revisions(h *history, complain complain) {
 		}
 		numbers[file{area, call.Body}], history[area] = call.Revision, append(history[area], call)
 	}
+	behind := map[string]map[uint64]uint64{} // By area and version.
 	for _, call := range h.answered(record.ReadInputs) {
 		r, area := h.byKey[call.Request.Key], h.group(call)
 		used, known := numbers[file{area, call.Body}]
 		if !known {
 			complain("%s is a file that nobody loaded", describe(call))
 		}
+		if known && r.Outcome == record.Committed {
+			if behind[area] == nil {
+				behind[area] = map[uint64]uint64{}
+			}
+			behind[area][r.Version] = used
+		}
+		overtaken := !r.request.WhatIf && !h.seenBefore(call.Base, r.Submitted)
 		reached := slices.IndexFunc(r.calls, func(c record.Call) bool { return c.Run.Reached == len(h.areas) })
 		for i, load := range history[area] {
 			switch {
 			case !known || load.Op != record.Revise:
 			case load.Revision > used && load.End.Before(r.known.Start):
 				complain("%s has revision %d of %s, though %s had loaded %d", r, used, area, describe(load), load.Revision)
-			case load.Revision == used && reached >= 0 && h.firstTry(load, history[area][i-1].End).After(r.calls[reached].End):
+			case load.Revision == used && !overtaken && reached >= 0 && h.firstTry(load, history[area][i-1].End).After(r.calls[reached].End):
 				complain("%s has revision %d of %s, loaded after %s showed it under way", r, used, area, describe(r.calls[reached]))
 			}
 		}
+	}
+	for area, used := range behind {
+		checkNeverOlder(area, used, complain)
+	}
+}
+
+// seenBefore reports whether some client had been told of a version by a time.
+func (h *history) seenBefore(version uint64, t time.Time) bool {
+	return version == 0 || slices.ContainsFunc(h.Calls, func(c record.Call) bool {
+		return c.Code == "" && max(c.Version, c.Run.Version) >= version && c.End.Before(t)
+	})
+}
+
+// checkNeverOlder takes the revision that an area used for each version whose inputs were read.
+func checkNeverOlder(area string, used map[uint64]uint64, complain complain) {
+	var before uint64
+	for _, version := range slices.Sorted(maps.Keys(used)) {
+		if used[version] < used[before] {
+			complain("version %d has revision %d of %s, after version %d had revision %d", version, used[version], area, before, used[before])
+		}
+		before = version
 	}
 }
 

@@ -111,6 +111,10 @@ func TestDoctoredDaysBreakExactlyTheirPromises(t *testing.T) {
 		}, []string{"survives"}},
 		{"a run has an old revision", func(s *story) { s.first(record.ReadInputs).Body = "file 1" }, []string{"revisions"}},
 		{"a run takes up a new revision", func(s *story) { s.first(record.ReadInputs).Body = "file 3" }, []string{"revisions"}},
+		{"a version has an older revision than the one before", func(s *story) {
+			s.Calls = append(s.Calls,
+				record.Call{Span: span(37, 38), Op: record.ReadInputs, Node: "n", Request: record.Request{Key: "2", Deadline: record.Patient}, Body: "file 3", Base: 1})
+		}, []string{"revisions"}},
 		{"a run has an unknown file", func(s *story) { s.first(record.ReadInputs).Body = "other" }, []string{"revisions"}},
 		{"a revision is lost", func(s *story) { s.repeat(record.ReadArea, span(90, 91)) }, []string{"revisions"}},
 		{"an archived version is not served", func(s *story) { s.Shelves[0].Versions = 2 }, []string{"archived"}},

@@ -37,6 +37,9 @@ const (
 	Vote_VOTE_PLAN_LOST Vote = 2
 	// The plan's flows are not the agreed flows.
 	Vote_VOTE_PLAN_DIFFERS Vote = 3
+	// Another version has overtaken the run, and the area's files have been revised since the plan was
+	// made. The run must negotiate again. Which file, and how often, stays in the area.
+	Vote_VOTE_FILES_REVISED Vote = 4
 )
 
 // Enum value maps for Vote.
@@ -46,12 +49,14 @@ var (
 		1: "VOTE_PREPARED",
 		2: "VOTE_PLAN_LOST",
 		3: "VOTE_PLAN_DIFFERS",
+		4: "VOTE_FILES_REVISED",
 	}
 	Vote_value = map[string]int32{
-		"VOTE_UNSPECIFIED":  0,
-		"VOTE_PREPARED":     1,
-		"VOTE_PLAN_LOST":    2,
-		"VOTE_PLAN_DIFFERS": 3,
+		"VOTE_UNSPECIFIED":   0,
+		"VOTE_PREPARED":      1,
+		"VOTE_PLAN_LOST":     2,
+		"VOTE_PLAN_DIFFERS":  3,
+		"VOTE_FILES_REVISED": 4,
 	}
 )
 
@@ -285,6 +290,8 @@ const (
 	Decline_CAUSE_WIDER_LIMIT Decline_Cause = 5
 	// The area answers no what-ifs, or has answered as many as its cap allows.
 	Decline_CAUSE_WHAT_IF_CAP Decline_Cause = 6
+	// The run would publish, but the area was restored from a backup and its files await confirmation.
+	Decline_CAUSE_FILES_UNCONFIRMED Decline_Cause = 7
 )
 
 // Enum value maps for Decline_Cause.
@@ -297,15 +304,17 @@ var (
 		4: "CAUSE_UNKNOWN_TIE",
 		5: "CAUSE_WIDER_LIMIT",
 		6: "CAUSE_WHAT_IF_CAP",
+		7: "CAUSE_FILES_UNCONFIRMED",
 	}
 	Decline_Cause_value = map[string]int32{
-		"CAUSE_UNSPECIFIED":      0,
-		"CAUSE_NOTHING_ACCEPTED": 1,
-		"CAUSE_MALFORMED":        2,
-		"CAUSE_OTHER_PERIODS":    3,
-		"CAUSE_UNKNOWN_TIE":      4,
-		"CAUSE_WIDER_LIMIT":      5,
-		"CAUSE_WHAT_IF_CAP":      6,
+		"CAUSE_UNSPECIFIED":       0,
+		"CAUSE_NOTHING_ACCEPTED":  1,
+		"CAUSE_MALFORMED":         2,
+		"CAUSE_OTHER_PERIODS":     3,
+		"CAUSE_UNKNOWN_TIE":       4,
+		"CAUSE_WIDER_LIMIT":       5,
+		"CAUSE_WHAT_IF_CAP":       6,
+		"CAUSE_FILES_UNCONFIRMED": 7,
 	}
 )
 
@@ -2248,10 +2257,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04vote\x18\x05 \x01(\x0e2\x10.tieline.v1.VoteH\x00R\x04vote\x12>\n" +
 	"\frecollection\x18\x06 \x01(\v2\x18.tieline.v1.RecollectionH\x00R\frecollection\x12/\n" +
 	"\adecline\x18\f \x01(\v2\x13.tieline.v1.DeclineH\x00R\adeclineB\x06\n" +
-	"\x04body\"\xfc\x01\n" +
+	"\x04body\"\x99\x02\n" +
 	"\aDecline\x12/\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x19.tieline.v1.Decline.CauseR\x05cause\x12\x10\n" +
-	"\x03tie\x18\x02 \x01(\rR\x03tie\"\xad\x01\n" +
+	"\x03tie\x18\x02 \x01(\rR\x03tie\"\xca\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CAUSE_NOTHING_ACCEPTED\x10\x01\x12\x13\n" +
@@ -2259,7 +2268,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x13CAUSE_OTHER_PERIODS\x10\x03\x12\x15\n" +
 	"\x11CAUSE_UNKNOWN_TIE\x10\x04\x12\x15\n" +
 	"\x11CAUSE_WIDER_LIMIT\x10\x05\x12\x15\n" +
-	"\x11CAUSE_WHAT_IF_CAP\x10\x06\"b\n" +
+	"\x11CAUSE_WHAT_IF_CAP\x10\x06\x12\x1b\n" +
+	"\x17CAUSE_FILES_UNCONFIRMED\x10\a\"b\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
@@ -2297,12 +2307,13 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\brestored\x18\x05 \x01(\bR\brestored\"]\n" +
 	"\aHolding\x12-\n" +
 	"\aversion\x18\x01 \x01(\v2\x13.tieline.v1.VersionR\aversion\x12#\n" +
-	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties*Z\n" +
+	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties*r\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x10VOTE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rVOTE_PREPARED\x10\x01\x12\x12\n" +
 	"\x0eVOTE_PLAN_LOST\x10\x02\x12\x15\n" +
-	"\x11VOTE_PLAN_DIFFERS\x10\x032\xfc\x01\n" +
+	"\x11VOTE_PLAN_DIFFERS\x10\x03\x12\x16\n" +
+	"\x12VOTE_FILES_REVISED\x10\x042\xfc\x01\n" +
 	"\rBorderService\x129\n" +
 	"\x06Attend\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x128\n" +
 	"\x05Relay\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x12?\n" +

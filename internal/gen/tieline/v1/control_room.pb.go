@@ -263,9 +263,11 @@ type GetOverviewResponse struct {
 	// Unset without a timetable.
 	NextSlot *Slot `protobuf:"bytes,6,opt,name=next_slot,json=nextSlot,proto3" json:"next_slot,omitempty"`
 	// Those of the last 100 slots that started no run, newest first.
-	MissedSlots   []*Slot `protobuf:"bytes,7,rep,name=missed_slots,json=missedSlots,proto3" json:"missed_slots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MissedSlots []*Slot `protobuf:"bytes,7,rep,name=missed_slots,json=missedSlots,proto3" json:"missed_slots,omitempty"`
+	// The coordinator was restored from a backup, and publishes nothing until its files are confirmed.
+	FilesUnconfirmed bool `protobuf:"varint,15,opt,name=files_unconfirmed,json=filesUnconfirmed,proto3" json:"files_unconfirmed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetOverviewResponse) Reset() {
@@ -345,6 +347,13 @@ func (x *GetOverviewResponse) GetMissedSlots() []*Slot {
 		return x.MissedSlots
 	}
 	return nil
+}
+
+func (x *GetOverviewResponse) GetFilesUnconfirmed() bool {
+	if x != nil {
+		return x.FilesUnconfirmed
+	}
+	return false
 }
 
 type ListVersionsRequest struct {
@@ -1030,7 +1039,7 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x17\n" +
 	"\aper_mwh\x18\x02 \x03(\x01R\x06perMwh\x12$\n" +
 	"\x0espread_per_mwh\x18\x03 \x03(\x01R\fspreadPerMwh\"\x14\n" +
-	"\x12GetOverviewRequest\"\xd5\x02\n" +
+	"\x12GetOverviewRequest\"\x82\x03\n" +
 	"\x13GetOverviewResponse\x12,\n" +
 	"\x03now\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12%\n" +
 	"\x0elatest_version\x18\x02 \x01(\x04R\rlatestVersion\x12,\n" +
@@ -1038,7 +1047,8 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\brefusals\x18\x04 \x03(\v2\x0f.tieline.v1.RunR\brefusals\x12*\n" +
 	"\bwhat_ifs\x18\x05 \x03(\v2\x0f.tieline.v1.RunR\awhatIfs\x12-\n" +
 	"\tnext_slot\x18\x06 \x01(\v2\x10.tieline.v1.SlotR\bnextSlot\x123\n" +
-	"\fmissed_slots\x18\a \x03(\v2\x10.tieline.v1.SlotR\vmissedSlots\"C\n" +
+	"\fmissed_slots\x18\a \x03(\v2\x10.tieline.v1.SlotR\vmissedSlots\x12+\n" +
+	"\x11files_unconfirmed\x18\x0f \x01(\bR\x10filesUnconfirmed\"C\n" +
 	"\x13ListVersionsRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\";\n" +

@@ -153,6 +153,8 @@ const (
 	Run_REFUSAL_COORDINATOR_FAILED Run_Refusal = 6
 	// Another run moved the horizon on, past the one that this run was for.
 	Run_REFUSAL_HORIZON_MOVED Run_Refusal = 7
+	// The coordinator, or the area at fault, was restored from a backup and awaits ConfirmFiles.
+	Run_REFUSAL_FILES_UNCONFIRMED Run_Refusal = 8
 	// The operator of the area at fault has not accepted the run's ties, or has capped what-ifs.
 	Run_REFUSAL_DECLINED Run_Refusal = 12
 )
@@ -168,6 +170,7 @@ var (
 		5:  "REFUSAL_AREA_FAILED",
 		6:  "REFUSAL_COORDINATOR_FAILED",
 		7:  "REFUSAL_HORIZON_MOVED",
+		8:  "REFUSAL_FILES_UNCONFIRMED",
 		12: "REFUSAL_DECLINED",
 	}
 	Run_Refusal_value = map[string]int32{
@@ -179,6 +182,7 @@ var (
 		"REFUSAL_AREA_FAILED":        5,
 		"REFUSAL_COORDINATOR_FAILED": 6,
 		"REFUSAL_HORIZON_MOVED":      7,
+		"REFUSAL_FILES_UNCONFIRMED":  8,
 		"REFUSAL_DECLINED":           12,
 	}
 )
@@ -1688,6 +1692,78 @@ func (x *ListTieOutagesResponse) GetPeriodMinutes() float64 {
 	return 0
 }
 
+type ConfirmFilesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmFilesRequest) Reset() {
+	*x = ConfirmFilesRequest{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmFilesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmFilesRequest) ProtoMessage() {}
+
+func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmFilesRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmFilesRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
+}
+
+type ConfirmFilesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmFilesResponse) Reset() {
+	*x = ConfirmFilesResponse{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmFilesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmFilesResponse) ProtoMessage() {}
+
+func (x *ConfirmFilesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmFilesResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmFilesResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
+}
+
 type SubmitRunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1709,7 +1785,7 @@ type SubmitRunRequest struct {
 
 func (x *SubmitRunRequest) Reset() {
 	*x = SubmitRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1797,7 @@ func (x *SubmitRunRequest) String() string {
 func (*SubmitRunRequest) ProtoMessage() {}
 
 func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1810,7 @@ func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SubmitRunRequest) GetKey() string {
@@ -1795,7 +1871,7 @@ type SubmitRunResponse struct {
 
 func (x *SubmitRunResponse) Reset() {
 	*x = SubmitRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1883,7 @@ func (x *SubmitRunResponse) String() string {
 func (*SubmitRunResponse) ProtoMessage() {}
 
 func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1896,7 @@ func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunResponse.ProtoReflect.Descriptor instead.
 func (*SubmitRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SubmitRunResponse) GetRun() *Run {
@@ -1840,7 +1916,7 @@ type GetRunRequest struct {
 
 func (x *GetRunRequest) Reset() {
 	*x = GetRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1928,7 @@ func (x *GetRunRequest) String() string {
 func (*GetRunRequest) ProtoMessage() {}
 
 func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1941,7 @@ func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunRequest.ProtoReflect.Descriptor instead.
 func (*GetRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetRunRequest) GetRun() string {
@@ -1891,7 +1967,7 @@ type GetRunResponse struct {
 
 func (x *GetRunResponse) Reset() {
 	*x = GetRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1979,7 @@ func (x *GetRunResponse) String() string {
 func (*GetRunResponse) ProtoMessage() {}
 
 func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1992,7 @@ func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunResponse.ProtoReflect.Descriptor instead.
 func (*GetRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetRunResponse) GetRun() *Run {
@@ -1936,7 +2012,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2024,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2037,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListRunsRequest) GetLimit() uint32 {
@@ -1980,7 +2056,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2068,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2081,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -2024,7 +2100,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2112,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2125,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -2068,7 +2144,7 @@ type CancelRunResponse struct {
 
 func (x *CancelRunResponse) Reset() {
 	*x = CancelRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2156,7 @@ func (x *CancelRunResponse) String() string {
 func (*CancelRunResponse) ProtoMessage() {}
 
 func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2169,7 @@ func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunResponse.ProtoReflect.Descriptor instead.
 func (*CancelRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CancelRunResponse) GetRun() *Run {
@@ -2113,7 +2189,7 @@ type GetScheduleRequest struct {
 
 func (x *GetScheduleRequest) Reset() {
 	*x = GetScheduleRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2201,7 @@ func (x *GetScheduleRequest) String() string {
 func (*GetScheduleRequest) ProtoMessage() {}
 
 func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2214,7 @@ func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*GetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetScheduleRequest) GetVersion() uint64 {
@@ -2157,7 +2233,7 @@ type GetScheduleResponse struct {
 
 func (x *GetScheduleResponse) Reset() {
 	*x = GetScheduleResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2245,7 @@ func (x *GetScheduleResponse) String() string {
 func (*GetScheduleResponse) ProtoMessage() {}
 
 func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2258,7 @@ func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleResponse.ProtoReflect.Descriptor instead.
 func (*GetScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetScheduleResponse) GetSchedule() *Schedule {
@@ -2202,7 +2278,7 @@ type SetTimetableRequest struct {
 
 func (x *SetTimetableRequest) Reset() {
 	*x = SetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2290,7 @@ func (x *SetTimetableRequest) String() string {
 func (*SetTimetableRequest) ProtoMessage() {}
 
 func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2303,7 @@ func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*SetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetTimetableRequest) GetTimetable() *Timetable {
@@ -2245,7 +2321,7 @@ type SetTimetableResponse struct {
 
 func (x *SetTimetableResponse) Reset() {
 	*x = SetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2333,7 @@ func (x *SetTimetableResponse) String() string {
 func (*SetTimetableResponse) ProtoMessage() {}
 
 func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2346,7 @@ func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*SetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 type GetTimetableRequest struct {
@@ -2285,7 +2361,7 @@ type GetTimetableRequest struct {
 
 func (x *GetTimetableRequest) Reset() {
 	*x = GetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2373,7 @@ func (x *GetTimetableRequest) String() string {
 func (*GetTimetableRequest) ProtoMessage() {}
 
 func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2386,7 @@ func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*GetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetTimetableRequest) GetLimit() uint32 {
@@ -2340,7 +2416,7 @@ type GetTimetableResponse struct {
 
 func (x *GetTimetableResponse) Reset() {
 	*x = GetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2428,7 @@ func (x *GetTimetableResponse) String() string {
 func (*GetTimetableResponse) ProtoMessage() {}
 
 func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2441,7 @@ func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*GetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetTimetableResponse) GetTimetable() *Timetable {
@@ -2397,7 +2473,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2485,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2498,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 type GetStatusResponse struct {
@@ -2431,6 +2507,8 @@ type GetStatusResponse struct {
 	// The replica that leads this group, and its epoch.
 	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	Epoch  uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The group was restored from a backup, and publishes nothing until ConfirmFiles is called.
+	FilesUnconfirmed bool `protobuf:"varint,15,opt,name=files_unconfirmed,json=filesUnconfirmed,proto3" json:"files_unconfirmed,omitempty"`
 	// At the coordinator: the areas that have replied to its leader in the last 2 s, and can answer a task.
 	AttendingAreas []string `protobuf:"bytes,4,rep,name=attending_areas,json=attendingAreas,proto3" json:"attending_areas,omitempty"`
 	// At a gateway: the workers that its leader has heard from lately.
@@ -2442,7 +2520,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2532,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2545,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetStatusResponse) GetNode() string {
@@ -2489,6 +2567,13 @@ func (x *GetStatusResponse) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetFilesUnconfirmed() bool {
+	if x != nil {
+		return x.FilesUnconfirmed
+	}
+	return false
 }
 
 func (x *GetStatusResponse) GetAttendingAreas() []string {
@@ -2526,7 +2611,7 @@ type Progress_Sample struct {
 
 func (x *Progress_Sample) Reset() {
 	*x = Progress_Sample{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2623,7 @@ func (x *Progress_Sample) String() string {
 func (*Progress_Sample) ProtoMessage() {}
 
 func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2680,7 @@ type GetStatusResponse_Link struct {
 
 func (x *GetStatusResponse_Link) Reset() {
 	*x = GetStatusResponse_Link{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2692,7 @@ func (x *GetStatusResponse_Link) String() string {
 func (*GetStatusResponse_Link) ProtoMessage() {}
 
 func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2705,7 @@ func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse_Link.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse_Link) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *GetStatusResponse_Link) GetTo() string {
@@ -2704,7 +2789,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\fSTAGE_COMMIT\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
-	"\rSTAGE_PUBLISH\x10\x06\"\xee\b\n" +
+	"\rSTAGE_PUBLISH\x10\x06\"\x8d\t\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.tieline.v1.SubmitRunRequestR\arequest\x128\n" +
@@ -2730,7 +2815,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x15\n" +
 	"\x11OUTCOME_EVALUATED\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_REFUSED\x10\x03\"\xea\x01\n" +
+	"\x0fOUTCOME_REFUSED\x10\x03\"\x89\x02\n" +
 	"\aRefusal\x12\x17\n" +
 	"\x13REFUSAL_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REFUSAL_DEADLINE\x10\x01\x12\x18\n" +
@@ -2739,7 +2824,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x11REFUSAL_BAD_INPUT\x10\x04\x12\x17\n" +
 	"\x13REFUSAL_AREA_FAILED\x10\x05\x12\x1e\n" +
 	"\x1aREFUSAL_COORDINATOR_FAILED\x10\x06\x12\x19\n" +
-	"\x15REFUSAL_HORIZON_MOVED\x10\a\x12\x14\n" +
+	"\x15REFUSAL_HORIZON_MOVED\x10\a\x12\x1d\n" +
+	"\x19REFUSAL_FILES_UNCONFIRMED\x10\b\x12\x14\n" +
 	"\x10REFUSAL_DECLINED\x10\f\"\x82\x02\n" +
 	"\tTimetable\x12C\n" +
 	"\x10day_ahead_closes\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x0edayAheadCloses\x12A\n" +
@@ -2788,7 +2874,9 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\aoutages\x18\x01 \x03(\v2\x15.tieline.v1.TieOutageR\aoutages\x12\x12\n" +
 	"\x04ties\x18\x02 \x03(\tR\x04ties\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
-	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\"\x86\x02\n" +
+	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\"\x15\n" +
+	"\x13ConfirmFilesRequest\"\x16\n" +
+	"\x14ConfirmFilesResponse\"\x86\x02\n" +
 	"\x10SubmitRunRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1a\n" +
@@ -2828,11 +2916,12 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x12$\n" +
 	"\x04next\x18\x02 \x01(\v2\x10.tieline.v1.SlotR\x04next\x12&\n" +
 	"\x05slots\x18\x03 \x03(\v2\x10.tieline.v1.SlotR\x05slots\"\x12\n" +
-	"\x10GetStatusRequest\"\xa0\x02\n" +
+	"\x10GetStatusRequest\"\xcd\x02\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12'\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12+\n" +
+	"\x11files_unconfirmed\x18\x0f \x01(\bR\x10filesUnconfirmed\x12'\n" +
 	"\x0fattending_areas\x18\x04 \x03(\tR\x0eattendingAreas\x12\x18\n" +
 	"\aworkers\x18\x05 \x03(\tR\aworkers\x128\n" +
 	"\x05links\x18\n" +
@@ -2840,14 +2929,15 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\bR\x03cut\x12\"\n" +
-	"\rround_trip_ms\x18\x03 \x01(\x01R\vroundTripMs2\xf1\b\n" +
+	"\rround_trip_ms\x18\x03 \x01(\x01R\vroundTripMs2\xc4\t\n" +
 	"\x12CoordinatorService\x12E\n" +
 	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12Q\n" +
 	"\fLoadScenario\x12\x1f.tieline.v1.LoadScenarioRequest\x1a .tieline.v1.LoadScenarioResponse\x12W\n" +
 	"\x0eDeleteScenario\x12!.tieline.v1.DeleteScenarioRequest\x1a\".tieline.v1.DeleteScenarioResponse\x12T\n" +
 	"\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12]\n" +
 	"\x10ChangeTieOutages\x12#.tieline.v1.ChangeTieOutagesRequest\x1a$.tieline.v1.ChangeTieOutagesResponse\x12W\n" +
-	"\x0eListTieOutages\x12!.tieline.v1.ListTieOutagesRequest\x1a\".tieline.v1.ListTieOutagesResponse\x12H\n" +
+	"\x0eListTieOutages\x12!.tieline.v1.ListTieOutagesRequest\x1a\".tieline.v1.ListTieOutagesResponse\x12Q\n" +
+	"\fConfirmFiles\x12\x1f.tieline.v1.ConfirmFilesRequest\x1a .tieline.v1.ConfirmFilesResponse\x12H\n" +
 	"\tSubmitRun\x12\x1c.tieline.v1.SubmitRunRequest\x1a\x1d.tieline.v1.SubmitRunResponse\x12?\n" +
 	"\x06GetRun\x12\x19.tieline.v1.GetRunRequest\x1a\x1a.tieline.v1.GetRunResponse\x12E\n" +
 	"\bListRuns\x12\x1b.tieline.v1.ListRunsRequest\x1a\x1c.tieline.v1.ListRunsResponse\x12H\n" +
@@ -2873,7 +2963,7 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Progress_Stage)(0),              // 0: tieline.v1.Progress.Stage
 	(Run_Outcome)(0),                 // 1: tieline.v1.Run.Outcome
@@ -2901,71 +2991,73 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(*ChangeTieOutagesResponse)(nil), // 23: tieline.v1.ChangeTieOutagesResponse
 	(*ListTieOutagesRequest)(nil),    // 24: tieline.v1.ListTieOutagesRequest
 	(*ListTieOutagesResponse)(nil),   // 25: tieline.v1.ListTieOutagesResponse
-	(*SubmitRunRequest)(nil),         // 26: tieline.v1.SubmitRunRequest
-	(*SubmitRunResponse)(nil),        // 27: tieline.v1.SubmitRunResponse
-	(*GetRunRequest)(nil),            // 28: tieline.v1.GetRunRequest
-	(*GetRunResponse)(nil),           // 29: tieline.v1.GetRunResponse
-	(*ListRunsRequest)(nil),          // 30: tieline.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),         // 31: tieline.v1.ListRunsResponse
-	(*CancelRunRequest)(nil),         // 32: tieline.v1.CancelRunRequest
-	(*CancelRunResponse)(nil),        // 33: tieline.v1.CancelRunResponse
-	(*GetScheduleRequest)(nil),       // 34: tieline.v1.GetScheduleRequest
-	(*GetScheduleResponse)(nil),      // 35: tieline.v1.GetScheduleResponse
-	(*SetTimetableRequest)(nil),      // 36: tieline.v1.SetTimetableRequest
-	(*SetTimetableResponse)(nil),     // 37: tieline.v1.SetTimetableResponse
-	(*GetTimetableRequest)(nil),      // 38: tieline.v1.GetTimetableRequest
-	(*GetTimetableResponse)(nil),     // 39: tieline.v1.GetTimetableResponse
-	(*GetStatusRequest)(nil),         // 40: tieline.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 41: tieline.v1.GetStatusResponse
-	nil,                              // 42: tieline.v1.Progress.SolvesEntry
-	(*Progress_Sample)(nil),          // 43: tieline.v1.Progress.Sample
-	(*GetStatusResponse_Link)(nil),   // 44: tieline.v1.GetStatusResponse.Link
-	(*Tie)(nil),                      // 45: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil),    // 46: google.protobuf.Timestamp
-	(*Flow)(nil),                     // 47: tieline.v1.Flow
-	(*durationpb.Duration)(nil),      // 48: google.protobuf.Duration
+	(*ConfirmFilesRequest)(nil),      // 26: tieline.v1.ConfirmFilesRequest
+	(*ConfirmFilesResponse)(nil),     // 27: tieline.v1.ConfirmFilesResponse
+	(*SubmitRunRequest)(nil),         // 28: tieline.v1.SubmitRunRequest
+	(*SubmitRunResponse)(nil),        // 29: tieline.v1.SubmitRunResponse
+	(*GetRunRequest)(nil),            // 30: tieline.v1.GetRunRequest
+	(*GetRunResponse)(nil),           // 31: tieline.v1.GetRunResponse
+	(*ListRunsRequest)(nil),          // 32: tieline.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),         // 33: tieline.v1.ListRunsResponse
+	(*CancelRunRequest)(nil),         // 34: tieline.v1.CancelRunRequest
+	(*CancelRunResponse)(nil),        // 35: tieline.v1.CancelRunResponse
+	(*GetScheduleRequest)(nil),       // 36: tieline.v1.GetScheduleRequest
+	(*GetScheduleResponse)(nil),      // 37: tieline.v1.GetScheduleResponse
+	(*SetTimetableRequest)(nil),      // 38: tieline.v1.SetTimetableRequest
+	(*SetTimetableResponse)(nil),     // 39: tieline.v1.SetTimetableResponse
+	(*GetTimetableRequest)(nil),      // 40: tieline.v1.GetTimetableRequest
+	(*GetTimetableResponse)(nil),     // 41: tieline.v1.GetTimetableResponse
+	(*GetStatusRequest)(nil),         // 42: tieline.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 43: tieline.v1.GetStatusResponse
+	nil,                              // 44: tieline.v1.Progress.SolvesEntry
+	(*Progress_Sample)(nil),          // 45: tieline.v1.Progress.Sample
+	(*GetStatusResponse_Link)(nil),   // 46: tieline.v1.GetStatusResponse.Link
+	(*Tie)(nil),                      // 47: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),    // 48: google.protobuf.Timestamp
+	(*Flow)(nil),                     // 49: tieline.v1.Flow
+	(*durationpb.Duration)(nil),      // 50: google.protobuf.Duration
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	45, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	46, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	47, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	48, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
 	6,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
-	46, // 3: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
-	46, // 4: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	48, // 3: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	48, // 4: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
 	8,  // 5: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
-	45, // 6: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	47, // 7: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	46, // 8: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	47, // 6: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	49, // 7: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	48, // 8: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
 	0,  // 9: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	42, // 10: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	43, // 11: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
-	26, // 12: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	46, // 13: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	46, // 14: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	46, // 15: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	44, // 10: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	45, // 11: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	28, // 12: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
+	48, // 13: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	48, // 14: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	48, // 15: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
 	10, // 16: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
 	1,  // 17: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
 	2,  // 18: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	47, // 19: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	46, // 20: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	49, // 19: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	48, // 20: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
 	13, // 21: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
-	48, // 22: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	48, // 23: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	48, // 24: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	48, // 25: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	50, // 22: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	50, // 23: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	50, // 24: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	50, // 25: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
 	3,  // 26: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	46, // 27: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	46, // 28: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	48, // 27: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	48, // 28: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
 	4,  // 29: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
 	5,  // 30: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
 	7,  // 31: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
 	6,  // 32: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
 	6,  // 33: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
 	6,  // 34: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	46, // 35: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	48, // 36: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	46, // 37: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	48, // 35: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	50, // 36: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	48, // 37: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
 	11, // 38: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	48, // 39: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	50, // 39: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
 	11, // 40: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
 	11, // 41: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
 	11, // 42: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
@@ -2974,7 +3066,7 @@ var file_tieline_v1_coordinator_proto_depIdxs = []int32{
 	12, // 45: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
 	13, // 46: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
 	13, // 47: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	44, // 48: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	46, // 48: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
 	0,  // 49: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
 	14, // 50: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
 	16, // 51: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
@@ -2982,30 +3074,32 @@ var file_tieline_v1_coordinator_proto_depIdxs = []int32{
 	20, // 53: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
 	22, // 54: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
 	24, // 55: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	26, // 56: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	28, // 57: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	30, // 58: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	32, // 59: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	34, // 60: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	36, // 61: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	38, // 62: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	40, // 63: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	15, // 64: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	17, // 65: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	19, // 66: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	21, // 67: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	23, // 68: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	25, // 69: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	27, // 70: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	29, // 71: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	31, // 72: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	33, // 73: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	35, // 74: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	37, // 75: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	39, // 76: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	41, // 77: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	64, // [64:78] is the sub-list for method output_type
-	50, // [50:64] is the sub-list for method input_type
+	26, // 56: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	28, // 57: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	30, // 58: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	32, // 59: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	34, // 60: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	36, // 61: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	38, // 62: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	40, // 63: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	42, // 64: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	15, // 65: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	17, // 66: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	19, // 67: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	21, // 68: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	23, // 69: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	25, // 70: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	27, // 71: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	29, // 72: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	31, // 73: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	33, // 74: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	35, // 75: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	37, // 76: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	39, // 77: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	41, // 78: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	43, // 79: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	65, // [65:80] is the sub-list for method output_type
+	50, // [50:65] is the sub-list for method input_type
 	50, // [50:50] is the sub-list for extension type_name
 	50, // [50:50] is the sub-list for extension extendee
 	0,  // [0:50] is the sub-list for field type_name
@@ -3023,7 +3117,7 @@ func file_tieline_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -492,11 +492,12 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x11GetFailureRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"(\n" +
 	"\x12GetFailureResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text2\xdf\x06\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text2\xb2\a\n" +
 	"\x0eGatewayService\x12E\n" +
 	"\bLoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12B\n" +
 	"\aGetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n" +
-	"\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12N\n" +
+	"\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12Q\n" +
+	"\fConfirmFiles\x12\x1f.tieline.v1.ConfirmFilesRequest\x1a .tieline.v1.ConfirmFilesResponse\x12N\n" +
 	"\vGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12B\n" +
 	"\aGetPlan\x12\x1a.tieline.v1.GetPlanRequest\x1a\x1b.tieline.v1.GetPlanResponse\x12K\n" +
 	"\n" +
@@ -536,46 +537,50 @@ var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*GetFailureResponse)(nil),    // 7: tieline.v1.GetFailureResponse
 	(*GetInputsResponse)(nil),     // 8: tieline.v1.GetInputsResponse
 	(*ListScenariosRequest)(nil),  // 9: tieline.v1.ListScenariosRequest
-	(*GetScheduleRequest)(nil),    // 10: tieline.v1.GetScheduleRequest
-	(*AcceptTiesRequest)(nil),     // 11: tieline.v1.AcceptTiesRequest
-	(*CapWhatIfsRequest)(nil),     // 12: tieline.v1.CapWhatIfsRequest
-	(*GetAcceptanceRequest)(nil),  // 13: tieline.v1.GetAcceptanceRequest
-	(*ListAnsweredRequest)(nil),   // 14: tieline.v1.ListAnsweredRequest
-	(*GetStatusRequest)(nil),      // 15: tieline.v1.GetStatusRequest
-	(*ListScenariosResponse)(nil), // 16: tieline.v1.ListScenariosResponse
-	(*GetScheduleResponse)(nil),   // 17: tieline.v1.GetScheduleResponse
-	(*AcceptTiesResponse)(nil),    // 18: tieline.v1.AcceptTiesResponse
-	(*CapWhatIfsResponse)(nil),    // 19: tieline.v1.CapWhatIfsResponse
-	(*GetAcceptanceResponse)(nil), // 20: tieline.v1.GetAcceptanceResponse
-	(*ListAnsweredResponse)(nil),  // 21: tieline.v1.ListAnsweredResponse
-	(*GetStatusResponse)(nil),     // 22: tieline.v1.GetStatusResponse
+	(*ConfirmFilesRequest)(nil),   // 10: tieline.v1.ConfirmFilesRequest
+	(*GetScheduleRequest)(nil),    // 11: tieline.v1.GetScheduleRequest
+	(*AcceptTiesRequest)(nil),     // 12: tieline.v1.AcceptTiesRequest
+	(*CapWhatIfsRequest)(nil),     // 13: tieline.v1.CapWhatIfsRequest
+	(*GetAcceptanceRequest)(nil),  // 14: tieline.v1.GetAcceptanceRequest
+	(*ListAnsweredRequest)(nil),   // 15: tieline.v1.ListAnsweredRequest
+	(*GetStatusRequest)(nil),      // 16: tieline.v1.GetStatusRequest
+	(*ListScenariosResponse)(nil), // 17: tieline.v1.ListScenariosResponse
+	(*ConfirmFilesResponse)(nil),  // 18: tieline.v1.ConfirmFilesResponse
+	(*GetScheduleResponse)(nil),   // 19: tieline.v1.GetScheduleResponse
+	(*AcceptTiesResponse)(nil),    // 20: tieline.v1.AcceptTiesResponse
+	(*CapWhatIfsResponse)(nil),    // 21: tieline.v1.CapWhatIfsResponse
+	(*GetAcceptanceResponse)(nil), // 22: tieline.v1.GetAcceptanceResponse
+	(*ListAnsweredResponse)(nil),  // 23: tieline.v1.ListAnsweredResponse
+	(*GetStatusResponse)(nil),     // 24: tieline.v1.GetStatusResponse
 }
 var file_tieline_v1_gateway_proto_depIdxs = []int32{
 	8,  // 0: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
 	0,  // 1: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
 	2,  // 2: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
 	9,  // 3: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	10, // 4: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	4,  // 5: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
-	6,  // 6: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
-	11, // 7: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
-	12, // 8: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
-	13, // 9: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
-	14, // 10: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
-	15, // 11: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	1,  // 12: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
-	3,  // 13: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
-	16, // 14: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	17, // 15: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	5,  // 16: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
-	7,  // 17: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
-	18, // 18: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
-	19, // 19: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
-	20, // 20: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
-	21, // 21: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
-	22, // 22: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	12, // [12:23] is the sub-list for method output_type
-	1,  // [1:12] is the sub-list for method input_type
+	10, // 4: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	11, // 5: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	4,  // 6: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
+	6,  // 7: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
+	12, // 8: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
+	13, // 9: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
+	14, // 10: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
+	15, // 11: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
+	16, // 12: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	1,  // 13: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
+	3,  // 14: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
+	17, // 15: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	18, // 16: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	19, // 17: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	5,  // 18: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
+	7,  // 19: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
+	20, // 20: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
+	21, // 21: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
+	22, // 22: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
+	23, // 23: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
+	24, // 24: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	13, // [13:25] is the sub-list for method output_type
+	1,  // [1:13] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name

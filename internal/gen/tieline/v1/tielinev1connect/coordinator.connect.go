@@ -53,6 +53,9 @@ const (
 	// CoordinatorServiceListTieOutagesProcedure is the fully-qualified name of the CoordinatorService's
 	// ListTieOutages RPC.
 	CoordinatorServiceListTieOutagesProcedure = "/tieline.v1.CoordinatorService/ListTieOutages"
+	// CoordinatorServiceConfirmFilesProcedure is the fully-qualified name of the CoordinatorService's
+	// ConfirmFiles RPC.
+	CoordinatorServiceConfirmFilesProcedure = "/tieline.v1.CoordinatorService/ConfirmFiles"
 	// CoordinatorServiceSubmitRunProcedure is the fully-qualified name of the CoordinatorService's
 	// SubmitRun RPC.
 	CoordinatorServiceSubmitRunProcedure = "/tieline.v1.CoordinatorService/SubmitRun"
@@ -91,6 +94,9 @@ type CoordinatorServiceClient interface {
 	// ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm.
 	ChangeTieOutages(context.Context, *v1.ChangeTieOutagesRequest) (*v1.ChangeTieOutagesResponse, error)
 	ListTieOutages(context.Context, *v1.ListTieOutagesRequest) (*v1.ListTieOutagesResponse, error)
+	// ConfirmFiles says that the grid and the scenarios are current. After a restore, every publishing
+	// run is refused until this has been called. At other times it does nothing.
+	ConfirmFiles(context.Context, *v1.ConfirmFilesRequest) (*v1.ConfirmFilesResponse, error)
 	// SubmitRun accepts a run durably. The same key again returns the same run and starts no other.
 	SubmitRun(context.Context, *v1.SubmitRunRequest) (*v1.SubmitRunResponse, error)
 	// GetRun reads a run. With `wait` it returns at the outcome, or with the progress after that long.
@@ -156,6 +162,12 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("ListTieOutages")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmFiles: connect.NewClient[v1.ConfirmFilesRequest, v1.ConfirmFilesResponse](
+			httpClient,
+			baseURL+CoordinatorServiceConfirmFilesProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("ConfirmFiles")),
+			connect.WithClientOptions(opts...),
+		),
 		submitRun: connect.NewClient[v1.SubmitRunRequest, v1.SubmitRunResponse](
 			httpClient,
 			baseURL+CoordinatorServiceSubmitRunProcedure,
@@ -215,6 +227,7 @@ type coordinatorServiceClient struct {
 	listScenarios    *connect.Client[v1.ListScenariosRequest, v1.ListScenariosResponse]
 	changeTieOutages *connect.Client[v1.ChangeTieOutagesRequest, v1.ChangeTieOutagesResponse]
 	listTieOutages   *connect.Client[v1.ListTieOutagesRequest, v1.ListTieOutagesResponse]
+	confirmFiles     *connect.Client[v1.ConfirmFilesRequest, v1.ConfirmFilesResponse]
 	submitRun        *connect.Client[v1.SubmitRunRequest, v1.SubmitRunResponse]
 	getRun           *connect.Client[v1.GetRunRequest, v1.GetRunResponse]
 	listRuns         *connect.Client[v1.ListRunsRequest, v1.ListRunsResponse]
@@ -273,6 +286,15 @@ func (c *coordinatorServiceClient) ChangeTieOutages(ctx context.Context, req *v1
 // ListTieOutages calls tieline.v1.CoordinatorService.ListTieOutages.
 func (c *coordinatorServiceClient) ListTieOutages(ctx context.Context, req *v1.ListTieOutagesRequest) (*v1.ListTieOutagesResponse, error) {
 	response, err := c.listTieOutages.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ConfirmFiles calls tieline.v1.CoordinatorService.ConfirmFiles.
+func (c *coordinatorServiceClient) ConfirmFiles(ctx context.Context, req *v1.ConfirmFilesRequest) (*v1.ConfirmFilesResponse, error) {
+	response, err := c.confirmFiles.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -363,6 +385,9 @@ type CoordinatorServiceHandler interface {
 	// ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm.
 	ChangeTieOutages(context.Context, *v1.ChangeTieOutagesRequest) (*v1.ChangeTieOutagesResponse, error)
 	ListTieOutages(context.Context, *v1.ListTieOutagesRequest) (*v1.ListTieOutagesResponse, error)
+	// ConfirmFiles says that the grid and the scenarios are current. After a restore, every publishing
+	// run is refused until this has been called. At other times it does nothing.
+	ConfirmFiles(context.Context, *v1.ConfirmFilesRequest) (*v1.ConfirmFilesResponse, error)
 	// SubmitRun accepts a run durably. The same key again returns the same run and starts no other.
 	SubmitRun(context.Context, *v1.SubmitRunRequest) (*v1.SubmitRunResponse, error)
 	// GetRun reads a run. With `wait` it returns at the outcome, or with the progress after that long.
@@ -422,6 +447,12 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		CoordinatorServiceListTieOutagesProcedure,
 		svc.ListTieOutages,
 		connect.WithSchema(coordinatorServiceMethods.ByName("ListTieOutages")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceConfirmFilesHandler := connect.NewUnaryHandlerSimple(
+		CoordinatorServiceConfirmFilesProcedure,
+		svc.ConfirmFiles,
+		connect.WithSchema(coordinatorServiceMethods.ByName("ConfirmFiles")),
 		connect.WithHandlerOptions(opts...),
 	)
 	coordinatorServiceSubmitRunHandler := connect.NewUnaryHandlerSimple(
@@ -486,6 +517,8 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceChangeTieOutagesHandler.ServeHTTP(w, r)
 		case CoordinatorServiceListTieOutagesProcedure:
 			coordinatorServiceListTieOutagesHandler.ServeHTTP(w, r)
+		case CoordinatorServiceConfirmFilesProcedure:
+			coordinatorServiceConfirmFilesHandler.ServeHTTP(w, r)
 		case CoordinatorServiceSubmitRunProcedure:
 			coordinatorServiceSubmitRunHandler.ServeHTTP(w, r)
 		case CoordinatorServiceGetRunProcedure:
@@ -533,6 +566,10 @@ func (UnimplementedCoordinatorServiceHandler) ChangeTieOutages(context.Context, 
 
 func (UnimplementedCoordinatorServiceHandler) ListTieOutages(context.Context, *v1.ListTieOutagesRequest) (*v1.ListTieOutagesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.ListTieOutages is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) ConfirmFiles(context.Context, *v1.ConfirmFilesRequest) (*v1.ConfirmFilesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.ConfirmFiles is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) SubmitRun(context.Context, *v1.SubmitRunRequest) (*v1.SubmitRunResponse, error) {

@@ -42,6 +42,9 @@ const (
 	// GatewayServiceListScenariosProcedure is the fully-qualified name of the GatewayService's
 	// ListScenarios RPC.
 	GatewayServiceListScenariosProcedure = "/tieline.v1.GatewayService/ListScenarios"
+	// GatewayServiceConfirmFilesProcedure is the fully-qualified name of the GatewayService's
+	// ConfirmFiles RPC.
+	GatewayServiceConfirmFilesProcedure = "/tieline.v1.GatewayService/ConfirmFiles"
 	// GatewayServiceGetScheduleProcedure is the fully-qualified name of the GatewayService's
 	// GetSchedule RPC.
 	GatewayServiceGetScheduleProcedure = "/tieline.v1.GatewayService/GetSchedule"
@@ -75,6 +78,9 @@ type GatewayServiceClient interface {
 	GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error)
 	// ListScenarios names the scenarios for which the area has a patch.
 	ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error)
+	// ConfirmFiles says that the area's file, outages and patches are current. After a restore, the area
+	// takes part in no publishing run until this has been called. At other times it does nothing.
+	ConfirmFiles(context.Context, *v1.ConfirmFilesRequest) (*v1.ConfirmFilesResponse, error)
 	// GetSchedule is a linearizable read of one version's flows on the area's own ties.
 	GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error)
 	// GetPlan reads the area's plan for a version or for an evaluated what-if.
@@ -120,6 +126,12 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+GatewayServiceListScenariosProcedure,
 			connect.WithSchema(gatewayServiceMethods.ByName("ListScenarios")),
+			connect.WithClientOptions(opts...),
+		),
+		confirmFiles: connect.NewClient[v1.ConfirmFilesRequest, v1.ConfirmFilesResponse](
+			httpClient,
+			baseURL+GatewayServiceConfirmFilesProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("ConfirmFiles")),
 			connect.WithClientOptions(opts...),
 		),
 		getSchedule: connect.NewClient[v1.GetScheduleRequest, v1.GetScheduleResponse](
@@ -178,6 +190,7 @@ type gatewayServiceClient struct {
 	loadArea      *connect.Client[v1.LoadAreaRequest, v1.LoadAreaResponse]
 	getArea       *connect.Client[v1.GetAreaRequest, v1.GetAreaResponse]
 	listScenarios *connect.Client[v1.ListScenariosRequest, v1.ListScenariosResponse]
+	confirmFiles  *connect.Client[v1.ConfirmFilesRequest, v1.ConfirmFilesResponse]
 	getSchedule   *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
 	getPlan       *connect.Client[v1.GetPlanRequest, v1.GetPlanResponse]
 	getFailure    *connect.Client[v1.GetFailureRequest, v1.GetFailureResponse]
@@ -209,6 +222,15 @@ func (c *gatewayServiceClient) GetArea(ctx context.Context, req *v1.GetAreaReque
 // ListScenarios calls tieline.v1.GatewayService.ListScenarios.
 func (c *gatewayServiceClient) ListScenarios(ctx context.Context, req *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error) {
 	response, err := c.listScenarios.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ConfirmFiles calls tieline.v1.GatewayService.ConfirmFiles.
+func (c *gatewayServiceClient) ConfirmFiles(ctx context.Context, req *v1.ConfirmFilesRequest) (*v1.ConfirmFilesResponse, error) {
+	response, err := c.confirmFiles.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -295,6 +317,9 @@ type GatewayServiceHandler interface {
 	GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error)
 	// ListScenarios names the scenarios for which the area has a patch.
 	ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error)
+	// ConfirmFiles says that the area's file, outages and patches are current. After a restore, the area
+	// takes part in no publishing run until this has been called. At other times it does nothing.
+	ConfirmFiles(context.Context, *v1.ConfirmFilesRequest) (*v1.ConfirmFilesResponse, error)
 	// GetSchedule is a linearizable read of one version's flows on the area's own ties.
 	GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error)
 	// GetPlan reads the area's plan for a version or for an evaluated what-if.
@@ -336,6 +361,12 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		GatewayServiceListScenariosProcedure,
 		svc.ListScenarios,
 		connect.WithSchema(gatewayServiceMethods.ByName("ListScenarios")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayServiceConfirmFilesHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceConfirmFilesProcedure,
+		svc.ConfirmFiles,
+		connect.WithSchema(gatewayServiceMethods.ByName("ConfirmFiles")),
 		connect.WithHandlerOptions(opts...),
 	)
 	gatewayServiceGetScheduleHandler := connect.NewUnaryHandlerSimple(
@@ -394,6 +425,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceGetAreaHandler.ServeHTTP(w, r)
 		case GatewayServiceListScenariosProcedure:
 			gatewayServiceListScenariosHandler.ServeHTTP(w, r)
+		case GatewayServiceConfirmFilesProcedure:
+			gatewayServiceConfirmFilesHandler.ServeHTTP(w, r)
 		case GatewayServiceGetScheduleProcedure:
 			gatewayServiceGetScheduleHandler.ServeHTTP(w, r)
 		case GatewayServiceGetPlanProcedure:
@@ -429,6 +462,10 @@ func (UnimplementedGatewayServiceHandler) GetArea(context.Context, *v1.GetAreaRe
 
 func (UnimplementedGatewayServiceHandler) ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.ListScenarios is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) ConfirmFiles(context.Context, *v1.ConfirmFilesRequest) (*v1.ConfirmFilesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.ConfirmFiles is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error) {
