@@ -231,7 +231,9 @@ func TestSlotsAreMissedWithoutAMajorityAndRefusedWithoutAnArea(t *testing.T) {
 	s.runTo(period + storm)
 	s.loseMajority(s.coordinator, 2*period+storm+500*ms)
 	s.runTo(5*period - 100*ms)
-	s.cutOff(s.west, period, period)
+	// West stays away until the slot is decided. Were it back sooner, the run could be waiting for another area.
+	s.cutOff(s.west, 2*period, 2*period)
+	s.until(writes(endWrite, "refused/"), func(*leader) { s.cutOff(s.west, 0, 0) })
 	s.runTo(6*period + storm)
 	if refused := s.wantSlots("CMMCRC")[4]; refused.Version != 2 || !strings.Contains(refused.Reason, "west") {
 		t.Errorf("the slot should name the version kept and the area at fault: %v", refused)
