@@ -8,6 +8,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/identity"
+	"tieline/internal/presence"
 )
 
 // peerPatience is how long another replica may take before it counts as unreachable.
@@ -28,8 +29,10 @@ func (s *Service) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.Ge
 			health.Epoch, health.Areas = view.Epoch, view.Areas
 		}
 	}
+	asker := identity.FromContext(ctx).Area
 	for _, area := range health.Areas {
-		if area.Name == identity.FromContext(ctx).Area {
+		area.CertificateExpiring = (asker == "" || asker == area.Name) && warnsOfExpiry(area.Name, views)
+		if area.Name == asker {
 			hearGateways(area, views)
 		} else {
 			area.Gateways = nil
@@ -61,6 +64,12 @@ func hearGateways(area *pb.GetHealthResponse_Area, views []*pb.GetHealthResponse
 	for _, gateway := range area.Gateways {
 		gateway.Heard = heard[gateway.Name]
 	}
+}
+
+// warnsOfExpiry reports whether the area has told any replica that a certificate is about to expire.
+func warnsOfExpiry(area string, views []*pb.GetHealthResponse) bool {
+	warns := func(seen *pb.GetHealthResponse_Area) bool { return seen.Name == area && seen.CertificateExpiring }
+	return slices.ContainsFunc(views, func(view *pb.GetHealthResponse) bool { return slices.ContainsFunc(view.GetAreas(), warns) })
 }
 
 // pages lists where the replicas that answer serve the page, this one first.
@@ -96,6 +105,7 @@ func (s *Service) views(ctx context.Context, members []identity.Member, own *pb.
 func (s *Service) ownView() *pb.GetHealthResponse {
 	epoch, areas := s.Attendance()
 	self := &pb.GetHealthResponse_Replica{Name: s.Node.Name, State: pb.GetHealthResponse_Replica_STATE_FOLLOWING}
+	self.Expiry = presence.Expiries(s.Node.Credentials)[0]
 	if s.Node.Page != nil {
 		self.PageUrl = s.Node.Page.URL
 	}

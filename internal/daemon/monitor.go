@@ -21,7 +21,7 @@ func serveMonitor(node *config.Node, subject monitor.Subject) (io.Closer, error)
 		return nil, fmt.Errorf("monitor.listen: %w", err)
 	}
 	listener = connlimit.Listen(listener, connlimit.Port{
-		Name: "monitor", Waiting: connlimit.Share(32, 1024), Handshaking: mostProbes, HandshakesPerSecond: probesPerSecond,
+		Name: "monitor", Waiting: 48, Handshaking: 16, HandshakesPerSecond: probesPerSecond,
 		Handshake: connlimit.Anonymous(nil, connlimit.Class{Connections: mostProbes, BytesPerSecond: 1 << 20}),
 	})
 	server := newAnonymousServer(monitor.Handler(withCredentials{subject, node.Credentials}, node.Monitor.Token), probesPerSecond)
@@ -37,6 +37,6 @@ type withCredentials struct {
 
 func (w withCredentials) Gauges(gauge monitor.Gauge) {
 	w.Subject.Gauges(gauge)
-	gauge("certificate_expiry_timestamp_seconds", "When the replica's certificate expires.", float64(w.credentials.Certificate().Leaf.NotAfter.Unix()))
+	gauge("certificate_expiry_timestamp_seconds", "The earliest expiry in the node's chain, authorities included.", float64(w.credentials.Expiry().At.Unix()))
 	gauge("trust_serial", "The serial of the trust file in force.", float64(w.credentials.Trust().Own.Serial))
 }

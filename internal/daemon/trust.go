@@ -9,6 +9,7 @@ import (
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/identity"
 	"tieline/internal/input"
+	"tieline/internal/presence"
 	"tieline/internal/release"
 	"tieline/internal/replica"
 	"tieline/internal/rpc"
@@ -44,6 +45,7 @@ func (t trustService) ExchangeTrust(ctx context.Context, request *pb.ExchangeTru
 		Certificate: t.node.Credentials.Certificate().Leaf.SerialNumber.Text(16), Release: release.String(),
 	}
 	if len(request.TrustJson) > 0 {
+		response.Expiries = presence.Expiries(t.node.Credentials)
 		if err := t.node.Offer(request.TrustJson); err != nil {
 			return nil, input.Errorf("trust.json: %w", err)
 		}

@@ -35,10 +35,10 @@ func OfConnection(conn net.Conn) Identity {
 }
 
 func caller(state *tls.ConnectionState) (Identity, bool) {
-	if state == nil || len(state.PeerCertificates) == 0 || len(state.PeerCertificates[0].URIs) != 1 {
+	if state == nil {
 		return Identity{}, false
 	}
-	id, err := Parse(state.PeerCertificates[0].URIs[0].String())
+	id, err := holderOf(state.PeerCertificates)
 	return id, err == nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,6 +18,8 @@ const patience = 3 * time.Second
 type conn struct {
 	net.Conn
 	owner *Credentials
+	// caller is set on an accepted connection once its other end has proved who it is.
+	caller atomic.Pointer[Identity]
 }
 
 // shown is what the other end of a connection has proved itself with.
@@ -76,11 +79,6 @@ func (c *Credentials) closeWhere(unfit func(*shown) bool) {
 	})
 }
 
-// CloseExpired ends the connections that have outlived the certificate at their other end.
-func (c *Credentials) CloseExpired(now time.Time) {
-	c.closeWhere(func(other *shown) bool { return now.After(other.chain[0].NotAfter) })
-}
-
 // Dialer makes a connection, as for http.Transport.
 type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
 
@@ -98,7 +96,7 @@ func (c *Credentials) Secure(dial Dialer, area string, protocols ...string) Dial
 		if err != nil {
 			return nil, err
 		}
-		dialled := &conn{plain, c}
+		dialled := &conn{Conn: plain, owner: c}
 		config := dialled.config(x509.ExtKeyUsageServerAuth, replicaOfArea, protocols)
 		config.RootCAs = card.roots
 		config.ServerName = hostOf(address)

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -28,15 +29,15 @@ func NewCredentials(certificate tls.Certificate, trust *Trust) (c *Credentials, 
 }
 
 func (c *Credentials) holder(certificate tls.Certificate) (Identity, error) {
-	var chain []*x509.Certificate
-	for _, der := range certificate.Certificate {
-		parsed, err := x509.ParseCertificate(der)
-		if err != nil {
-			return Identity{}, err
-		}
-		chain = append(chain, parsed)
+	chain, err := parseChain(certificate)
+	if err != nil {
+		return Identity{}, err
 	}
 	return c.Verify(chain)
+}
+
+func parseChain(certificate tls.Certificate) ([]*x509.Certificate, error) {
+	return x509.ParseCertificates(bytes.Join(certificate.Certificate, nil))
 }
 
 // Certificate returns the one that new connections are shown.

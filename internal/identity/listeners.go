@@ -52,12 +52,13 @@ func (c *Credentials) classOf(id Identity) connlimit.Class {
 // yet to prove that it has the key, and anybody could use up a party's places with a copy of it.
 func (c *Credentials) handshake(admit func(Identity) bool, classOf func(Identity) connlimit.Class, protocols ...string) connlimit.Handshake {
 	return func(plain net.Conn, takeTurn func() error) (net.Conn, connlimit.Caller, error) {
-		accepted := &conn{plain, c}
+		accepted := &conn{Conn: plain, owner: c}
 		secure, err := connlimit.ServeTLS(accepted, accepted.config(x509.ExtKeyUsageClientAuth, admit, protocols), takeTurn)
 		if err != nil {
 			return nil, connlimit.Caller{}, err
 		}
 		id := OfConnection(secure)
+		accepted.caller.Store(&id)
 		return secure, connlimit.Caller{Class: classOf(id), Name: id.String()}, nil
 	}
 }

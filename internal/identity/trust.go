@@ -2,12 +2,14 @@ package identity
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Card is what one party says of itself, all of it public.
@@ -136,25 +138,31 @@ func (t *Trust) Allows(next *Trust) error {
 // Verify returns the identity in a chain of certificates, leaf first, if the party that it names
 // has signed it for this usage, and has not revoked it.
 func (t *Trust) Verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (Identity, error) {
+	return t.verifyAt(time.Now(), chain, usage)
+}
+
+// holderOf returns the identity that a chain claims.
+func holderOf(chain []*x509.Certificate) (Identity, error) {
 	if len(chain) == 0 {
 		return Identity{}, errors.New("no certificate")
 	}
-	if err := checkSize(chain); err != nil {
+	if uris := len(chain[0].URIs); uris != 1 {
+		return Identity{}, fmt.Errorf("the certificate has %d URIs, not one", uris)
+	}
+	return Parse(chain[0].URIs[0].String())
+}
+
+func (t *Trust) verifyAt(now time.Time, chain []*x509.Certificate, usage x509.ExtKeyUsage) (Identity, error) {
+	id, err := holderOf(chain)
+	if err = cmp.Or(err, checkSize(chain)); err != nil {
 		return Identity{}, err
 	}
 	leaf := chain[0]
-	if len(leaf.URIs) != 1 {
-		return Identity{}, fmt.Errorf("the certificate has %d URIs, not one", len(leaf.URIs))
-	}
-	id, err := Parse(leaf.URIs[0].String())
-	if err != nil {
-		return Identity{}, err
-	}
 	card := t.Card(id.Area)
 	if card == nil {
 		return Identity{}, fmt.Errorf("the party of %s has not been admitted here", id)
 	}
-	options := x509.VerifyOptions{Roots: card.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	options := x509.VerifyOptions{CurrentTime: now, Roots: card.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}

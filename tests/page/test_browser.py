@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 import pytest
 from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
+from tieline.party.party import Party
 
 from tests.cluster.rig import BASIN, PERIODS
 from tests.page.room import Room, ask, read
@@ -200,3 +201,12 @@ def test_an_ended_login_leaves_nothing_on_the_screen(room: Room, page: Page) -> 
     expect(page.locator(".area")).to_have_count(3)
     page.get_by_role("button", name="Log out").click()
     expect(page.locator("body")).to_contain_text("You are not logged in")
+
+
+def test_a_certificate_that_is_about_to_expire_is_shown(room: Room, page: Page) -> None:
+    party, folder = Party(room.keys(None).folder), room.folder / "nodes" / "coordinator-1"
+    page.goto(room.links()[0])
+    party.enrol(folder, "coordinator", folder.name, 20)
+    expect(region(page, "Health")).to_contain_text("The certificate of coordinator-1 expires on")
+    party.enrol(folder, "coordinator", folder.name)
+    expect(region(page, "Health")).not_to_contain_text("expires")

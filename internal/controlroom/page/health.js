@@ -28,7 +28,19 @@ export function whyAway(names) {
 /** An area's operator is told of its own replicas, and of no others. */
 const unheard = (area) =>
   (area.gateways ?? []).filter(({ heard }) => !heard).map(({ name }) => name);
-const isWeak = (area) => Boolean(area.relayedBy) || unheard(area).length > 0;
+const isWeak = (area) =>
+  Boolean(area.relayedBy || area.certificateExpiring) || unheard(area).length > 0;
+
+/** A sentence for each certificate or authority that has less than a month left. */
+function expiryWarnings() {
+  const { replicas, areas = [] } = state.health;
+  const ofReplica = ({ holder, at, ofAuthority }) =>
+    `The ${ofAuthority ? "authority" : "certificate"} of ${holder} expires on ${at.slice(0, 10)}`;
+  const ofArea = ({ name }) => `A certificate of ${name} expires within 30 days`;
+  const near = replicas.map(({ expiry }) => expiry).filter((expiry) => expiry?.near);
+  const warned = areas.filter((area) => area.certificateExpiring);
+  return [...new Set(near.map(ofReplica)), ...warned.map(ofArea)];
+}
 
 /** How grave things are, and why in a few words. */
 export function healthSummary() {
@@ -46,6 +58,8 @@ export function healthSummary() {
   if (down.length) return { level: "weak", text: `${few(down, 2)} down` };
   if (silent.length) return { level: "weak", text: `${few(silent, 2)} not heard from` };
   if (relayed.length) return { level: "weak", text: `${few(relayed, 1)} reached through a relay` };
+  const [expiry] = expiryWarnings();
+  if (expiry) return { level: "weak", text: expiry };
   return { level: "good", text: `Coordinator and ${count(areas.length, "area")} in touch` };
 }
 
@@ -65,6 +79,7 @@ export function health() {
       ${knownAreas()
         .filter((area) => area.relayedBy)
         .map(relayView)}
+      ${(known ? expiryWarnings() : []).map((warning) => html`<p class="weak">${warning}</p>`)}
       <ul class=${terse ? "dots" : "areas"}>${areas.map((area) => areaView(area, known, terse))}</ul>
     </div>
   </section>`;

@@ -16,6 +16,8 @@ const longestProbeSilence = 3 * time.Second
 type gatewayReplicas struct {
 	credentials *identity.Credentials
 	heard       sync.Map // from identity.Identity to time.Time
+	// warned has the time at which each area last said that a certificate is about to expire.
+	warned sync.Map
 }
 
 // members lists the replicas on an area's card. Only these are remembered, which bounds the memory.
@@ -26,7 +28,10 @@ func (g *gatewayReplicas) members(area string) []identity.Member {
 	return nil
 }
 
-func (g *gatewayReplicas) hear(caller identity.Identity) {
+func (g *gatewayReplicas) hear(caller identity.Identity, probe *pb.LocateRequest) {
+	if probe.CertificateExpiring {
+		g.warned.Store(caller.Area, time.Now())
+	}
 	if slices.ContainsFunc(g.members(caller.Area), func(m identity.Member) bool { return m.Name == caller.Name }) {
 		g.heard.Store(caller, time.Now())
 	}
@@ -39,4 +44,9 @@ func (g *gatewayReplicas) describe(area string) (replicas []*pb.GetHealthRespons
 		replicas = append(replicas, &pb.GetHealthResponse_Area_Gateway{Name: member.Name, Heard: heard})
 	}
 	return replicas
+}
+
+func (g *gatewayReplicas) warnOfExpiry(area string) bool {
+	at, warned := g.warned.Load(area)
+	return warned && time.Since(at.(time.Time)) < longestProbeSilence
 }

@@ -22,8 +22,8 @@ const relayedFor = "Tieline-Relayed-For"
 var errNoRelay = connect.NewError(connect.CodeUnavailable, errors.New("this replica follows no leader"))
 
 // Locate tells a gateway's replica how far this one is from the leader.
-func (b *border) Locate(ctx context.Context, _ *pb.LocateRequest) (*pb.LeaderDistance, error) {
-	b.gatewayReplicas.hear(identity.FromContext(ctx))
+func (b *border) Locate(ctx context.Context, request *pb.LocateRequest) (*pb.LeaderDistance, error) {
+	b.gatewayReplicas.hear(identity.FromContext(ctx), request)
 	leader, distance := b.replica.LeaderName(), placement.Distance{}
 	if leader != b.node.Name {
 		distance = b.replica.Peer(leader).Distance

@@ -2,11 +2,13 @@ package server
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/identity"
 	"tieline/internal/placement"
 )
 
@@ -23,7 +25,8 @@ func (g *coordinatorGroup) probe(ctx context.Context, ready func() error) {
 				if err := ready(); err != nil {
 					return nil, err // The coordinator must not take it for a working replica.
 				}
-				return replica.Locate(ctx, &pb.LocateRequest{})
+				expiring := slices.ContainsFunc(g.credentials.Expiries(), identity.Expiry.IsNear)
+				return replica.Locate(ctx, &pb.LocateRequest{CertificateExpiring: expiring})
 			})
 		})
 	}

@@ -131,6 +131,6 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	}
 	return &pb.GetStatusResponse{
 		Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, Workers: names,
-		Links: presence.Links(s.replica), FilesUnconfirmed: unconfirmed,
+		Links: presence.Links(s.replica), FilesUnconfirmed: unconfirmed, Expiries: presence.Expiries(s.node.Credentials),
 	}, err
 }

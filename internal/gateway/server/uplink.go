@@ -14,6 +14,7 @@ import (
 	"tieline/internal/config"
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/identity"
 	"tieline/internal/machine"
 	"tieline/internal/placement"
 	"tieline/internal/probe"
@@ -30,13 +31,14 @@ const (
 // coordinatorGroup is the coordinator's replicas as a gateway sees them. Its methods make the only
 // calls that leave the area, and the gateway is their client: no error of its own can cross.
 type coordinatorGroup struct {
-	replicas []api.BorderServiceClient
-	links    *probe.Links[*pb.LeaderDistance]
-	log      *slog.Logger
+	replicas    []api.BorderServiceClient
+	credentials *identity.Credentials
+	links       *probe.Links[*pb.LeaderDistance]
+	log         *slog.Logger
 }
 
 func dialCoordinator(node *config.Node, log *slog.Logger) *coordinatorGroup {
-	group := &coordinatorGroup{links: probe.NewLinks[*pb.LeaderDistance](probePause), log: log}
+	group := &coordinatorGroup{credentials: node.Credentials, links: probe.NewLinks[*pb.LeaderDistance](probePause), log: log}
 	for _, client := range rpc.CoordinatorClients(node) {
 		group.replicas = append(group.replicas,
 			api.NewBorderServiceClient(client, rpc.CoordinatorURL, connect.WithReadMaxBytes(maxInstructionBytes)))

@@ -1,15 +1,17 @@
 """How every node is, as far as the asker can see."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+from tieline.cli import expiries
 from tieline.client import Access, ControlRoom, Endpoint, Gateway, UnavailableError
 from tieline.cluster import Cluster, processes
 from tieline.cluster.survey import awaits_confirmation, survey
 from tieline.v1.control_room_pb2 import GetHealthResponse
 from tieline.v1.coordinator_pb2 import GetStatusResponse
+from tieline.v1.trust_pb2 import Expiry
 
 _PATIENCE_S = 5.0
 # A round trip that is worth an operator's attention.
@@ -64,6 +66,9 @@ class Health:
             if area.relayed_by
         ]
 
+    def warn_of_expiries(self, reported: Iterable[Expiry]) -> None:
+        self.warnings += expiries.warnings(reported)
+
     def verdict(self) -> str:
         if self.obstacles:
             return "\n".join(self.warnings + self.obstacles)
@@ -85,6 +90,7 @@ def of_local(cluster: Cluster) -> Health:
         health.add(node.name, node.role, node.area, state, pid=pid, address=node.api)
     coordinator = seen.group(None)
     health.warn_of_links(seen.statuses.values(), coordinator=coordinator is not None)
+    health.warn_of_expiries(each for status in seen.statuses.values() for each in status.expiries)
     if coordinator and coordinator.leader in seen.statuses:
         leader = cluster.endpoint().only(coordinator.leader)
         with suppress(UnavailableError), ControlRoom(leader, _PATIENCE_S) as room:
@@ -113,6 +119,7 @@ def _add_coordinators_view(health: Health, seen: GetHealthResponse, access: Acce
         state = replica.trouble or _REPLICA_STATES.get(replica.state, "unreachable")
         address = access.endpoint().addresses.get(replica.name)
         health.add(replica.name, "coordinator", None, state, address=address)
+    health.warn_of_expiries(replica.expiry for replica in seen.replicas)
     if not seen.epoch:
         health.obstacles.append("the coordinator has no leader")
         return
@@ -120,6 +127,8 @@ def _add_coordinators_view(health: Health, seen: GetHealthResponse, access: Acce
         state = _AREA_STATES.get(area.state, "unknown")
         if area.name not in access.areas:
             health.add(area.replica or area.name, "gateway", area.name, state)
+            if area.certificate_expiring:
+                health.warnings.append(f"a certificate of {area.name} expires within 30 days")
         if area.state == _Area.STATE_NO_WORKER:
             health.obstacles.append(f"{area.name} has no worker")
         elif area.state != _Area.STATE_ATTENDING:
@@ -139,6 +148,7 @@ def _add_own_area(health: Health, area: str, endpoint: Endpoint, *, coordinator:
         replies = dict(zip(endpoint.addresses, pool.map(ask, endpoint.addresses), strict=True))
     ready = [reply for reply in replies.values() if not isinstance(reply, str)]
     health.warn_of_links(ready, coordinator=coordinator)
+    health.warn_of_expiries(each for status in ready for each in status.expiries)
     group = max(ready, key=lambda status: status.epoch, default=GetStatusResponse())
     for name, reply in replies.items():
         state = reply if isinstance(reply, str) else "leader" if name == group.leader else "ready"

@@ -186,8 +186,10 @@ def status(folder: Own, as_json: options.Json = False) -> None:
     """Publish the trust file again, and show the replicas and certificates.
 
     The exit status is 0 only if every replica has caught up, so that any one may be stopped.
+    It is 3 if they have, but a certificate or an authority expires within 30 days.
     """
-    from tieline.cli import screen
+    from tieline.cli import expiries, screen
+    from tieline.party import expiry
     from tieline.party.party import Party
 
     party, replies = Party(folder), exchange.publish(folder)
@@ -211,11 +213,18 @@ def status(folder: Own, as_json: options.Json = False) -> None:
         for rows in filter(None, (replicas, certificates)):
             screen.show_table(rows, list(rows[0]))
     lines = [f"Admitted {title}: {fingerprint}" for title, fingerprint in partners.items()]
-    lines.append(f"Own card: {party.card.fingerprint}")
+    ends = [f"{at:%Y-%m-%d}" for at in expiry.of_authorities(party.trust.own)]
+    lines.append(f"Own card: {party.card.fingerprint}. Its authority expires on {min(ends)}.")
+    in_use = [each for reply in replies.values() for each in reply.expiries]
+    warnings = expiries.warnings([*expiry.of_party(party), *in_use])
+    lines += (f"Warning: {warning}." for warning in warnings)
     facts = {"replicas": replicas, "certificates": certificates, "partners": partners}
-    _say(as_json, lines, **facts, fingerprint=party.card.fingerprint)
+    dates = {"authority_expires": min(ends), "warnings": warnings}
+    _say(as_json, lines, **facts, **dates, fingerprint=party.card.fingerprint)
     if any(reply.trouble for reply in replies.values()):
         raise Exit(Status.UNAVAILABLE)
+    if warnings:
+        raise Exit(Status.REFUSED)
 
 
 @enrol_app.command()

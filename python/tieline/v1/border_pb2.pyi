@@ -743,12 +743,19 @@ Global___Receipt: _TypeAlias = Receipt  # noqa: Y015
 class LocateRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    CERTIFICATE_EXPIRING_FIELD_NUMBER: _builtins.int
+    certificate_expiring: _builtins.bool
+    """The certificate of this replica or of one of its workers, or the area's authority, expires within
+    30 days. It never says whose, or when.
+    """
     def __init__(
         self,
+        *,
+        certificate_expiring: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate_expiring", b"certificate_expiring"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

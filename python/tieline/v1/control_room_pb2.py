@@ -26,47 +26,48 @@ from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb
 from google.protobuf import timestamp_pb2 as google_dot_protobuf_dot_timestamp__pb2
 from tieline.v1 import border_pb2 as tieline_dot_v1_dot_border__pb2
 from tieline.v1 import coordinator_pb2 as tieline_dot_v1_dot_coordinator__pb2
+from tieline.v1 import trust_pb2 as tieline_dot_v1_dot_trust__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1dtieline/v1/control_room.proto\x12\ntieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\"=\n\x05Price\x12\x0b\n\x03tie\x18\x01 \x01(\t\x12\x0f\n\x07per_mwh\x18\x02 \x03(\x01\x12\x16\n\x0espread_per_mwh\x18\x03 \x03(\x01\"\x14\n\x12GetOverviewRequest\"\xa8\x02\n\x13GetOverviewResponse\x12\'\n\x03now\x18\x01 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x16\n\x0elatest_version\x18\x02 \x01(\x04\x12\"\n\topen_runs\x18\x03 \x03(\x0b\x32\x0f.tieline.v1.Run\x12!\n\x08refusals\x18\x04 \x03(\x0b\x32\x0f.tieline.v1.Run\x12!\n\x08what_ifs\x18\x05 \x03(\x0b\x32\x0f.tieline.v1.Run\x12#\n\tnext_slot\x18\x06 \x01(\x0b\x32\x10.tieline.v1.Slot\x12&\n\x0cmissed_slots\x18\x07 \x03(\x0b\x32\x10.tieline.v1.Slot\x12\x19\n\x11\x66iles_unconfirmed\x18\x0f \x01(\x08\"4\n\x13ListVersionsRequest\x12\x0e\n\x06\x62\x65\x66ore\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\"5\n\x14ListVersionsResponse\x12\x1d\n\x04runs\x18\x01 \x03(\x0b\x32\x0f.tieline.v1.Run\":\n\x10GetDetailRequest\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\r\n\x03run\x18\x02 \x01(\tH\x00\x42\x04\n\x02of\"\x95\x01\n\x11GetDetailResponse\x12\x1c\n\x03run\x18\x01 \x01(\x0b\x32\x0f.tieline.v1.Run\x12\x1e\n\x04grid\x18\x02 \x01(\x0b\x32\x10.tieline.v1.Grid\x12\x1f\n\x05\x66lows\x18\x03 \x03(\x0b\x32\x10.tieline.v1.Flow\x12!\n\x06prices\x18\x04 \x03(\x0b\x32\x11.tieline.v1.Price\"\x12\n\x10GetHealthRequest\"\xac\x06\n\x11GetHealthResponse\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x37\n\x08replicas\x18\x03 \x03(\x0b\x32%.tieline.v1.GetHealthResponse.Replica\x12\x31\n\x05\x61reas\x18\x04 \x03(\x0b\x32\".tieline.v1.GetHealthResponse.Area\x1a\x83\x02\n\x07Replica\x12\x0c\n\x04name\x18\x01 \x01(\t\x12:\n\x05state\x18\x02 \x01(\x0e\x32+.tieline.v1.GetHealthResponse.Replica.State\x12\x10\n\x08page_url\x18\x03 \x01(\t\x12\x0f\n\x07trouble\x18\x04 \x01(\t\"\x8a\x01\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n\rSTATE_LEADING\x10\x01\x12\x13\n\x0fSTATE_FOLLOWING\x10\x02\x12\x11\n\rSTATE_JOINING\x10\x03\x12\x15\n\x11STATE_UNREACHABLE\x10\x04\x12\x18\n\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\x87\x03\n\x04\x41rea\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x37\n\x05state\x18\x02 \x01(\x0e\x32(.tieline.v1.GetHealthResponse.Area.State\x12\x0f\n\x07replica\x18\x03 \x01(\t\x12.\n\nlast_heard\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x12\n\nrelayed_by\x18\x05 \x01(\t\x12<\n\x08gateways\x18\x06 \x03(\x0b\x32*.tieline.v1.GetHealthResponse.Area.Gateway\x1a&\n\x07Gateway\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05heard\x18\x02 \x01(\x08\"}\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x13\n\x0fSTATE_ATTENDING\x10\x01\x12\x10\n\x0cSTATE_SILENT\x10\x02\x12\x10\n\x0cSTATE_ABSENT\x10\x03\x12\x0f\n\x0bSTATE_AHEAD\x10\x04\x12\x13\n\x0fSTATE_NO_WORKER\x10\x05\"A\n\x12\x43reateLoginRequest\x12+\n\x08lifetime\x18\x01 \x01(\x0b\x32\x19.google.protobuf.Duration\"Q\n\x13\x43reateLoginResponse\x12\r\n\x05links\x18\x01 \x03(\t\x12+\n\x07\x65xpires\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp2\x9b\x03\n\x12\x43ontrolRoomService\x12N\n\x0bGetOverview\x12\x1e.tieline.v1.GetOverviewRequest\x1a\x1f.tieline.v1.GetOverviewResponse\x12Q\n\x0cListVersions\x12\x1f.tieline.v1.ListVersionsRequest\x1a .tieline.v1.ListVersionsResponse\x12H\n\tGetDetail\x12\x1c.tieline.v1.GetDetailRequest\x1a\x1d.tieline.v1.GetDetailResponse\x12H\n\tGetHealth\x12\x1c.tieline.v1.GetHealthRequest\x1a\x1d.tieline.v1.GetHealthResponse\x12N\n\x0b\x43reateLogin\x12\x1e.tieline.v1.CreateLoginRequest\x1a\x1f.tieline.v1.CreateLoginResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1dtieline/v1/control_room.proto\x12\ntieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x16tieline/v1/trust.proto\"=\n\x05Price\x12\x0b\n\x03tie\x18\x01 \x01(\t\x12\x0f\n\x07per_mwh\x18\x02 \x03(\x01\x12\x16\n\x0espread_per_mwh\x18\x03 \x03(\x01\"\x14\n\x12GetOverviewRequest\"\xa8\x02\n\x13GetOverviewResponse\x12\'\n\x03now\x18\x01 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x16\n\x0elatest_version\x18\x02 \x01(\x04\x12\"\n\topen_runs\x18\x03 \x03(\x0b\x32\x0f.tieline.v1.Run\x12!\n\x08refusals\x18\x04 \x03(\x0b\x32\x0f.tieline.v1.Run\x12!\n\x08what_ifs\x18\x05 \x03(\x0b\x32\x0f.tieline.v1.Run\x12#\n\tnext_slot\x18\x06 \x01(\x0b\x32\x10.tieline.v1.Slot\x12&\n\x0cmissed_slots\x18\x07 \x03(\x0b\x32\x10.tieline.v1.Slot\x12\x19\n\x11\x66iles_unconfirmed\x18\x0f \x01(\x08\"4\n\x13ListVersionsRequest\x12\x0e\n\x06\x62\x65\x66ore\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\"5\n\x14ListVersionsResponse\x12\x1d\n\x04runs\x18\x01 \x03(\x0b\x32\x0f.tieline.v1.Run\":\n\x10GetDetailRequest\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\r\n\x03run\x18\x02 \x01(\tH\x00\x42\x04\n\x02of\"\x95\x01\n\x11GetDetailResponse\x12\x1c\n\x03run\x18\x01 \x01(\x0b\x32\x0f.tieline.v1.Run\x12\x1e\n\x04grid\x18\x02 \x01(\x0b\x32\x10.tieline.v1.Grid\x12\x1f\n\x05\x66lows\x18\x03 \x03(\x0b\x32\x10.tieline.v1.Flow\x12!\n\x06prices\x18\x04 \x03(\x0b\x32\x11.tieline.v1.Price\"\x12\n\x10GetHealthRequest\"\xee\x06\n\x11GetHealthResponse\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x37\n\x08replicas\x18\x03 \x03(\x0b\x32%.tieline.v1.GetHealthResponse.Replica\x12\x31\n\x05\x61reas\x18\x04 \x03(\x0b\x32\".tieline.v1.GetHealthResponse.Area\x1a\xa7\x02\n\x07Replica\x12\x0c\n\x04name\x18\x01 \x01(\t\x12:\n\x05state\x18\x02 \x01(\x0e\x32+.tieline.v1.GetHealthResponse.Replica.State\x12\x10\n\x08page_url\x18\x03 \x01(\t\x12\x0f\n\x07trouble\x18\x04 \x01(\t\x12\"\n\x06\x65xpiry\x18\x14 \x01(\x0b\x32\x12.tieline.v1.Expiry\"\x8a\x01\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n\rSTATE_LEADING\x10\x01\x12\x13\n\x0fSTATE_FOLLOWING\x10\x02\x12\x11\n\rSTATE_JOINING\x10\x03\x12\x15\n\x11STATE_UNREACHABLE\x10\x04\x12\x18\n\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\xa5\x03\n\x04\x41rea\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x37\n\x05state\x18\x02 \x01(\x0e\x32(.tieline.v1.GetHealthResponse.Area.State\x12\x0f\n\x07replica\x18\x03 \x01(\t\x12.\n\nlast_heard\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x12\n\nrelayed_by\x18\x05 \x01(\t\x12<\n\x08gateways\x18\x06 \x03(\x0b\x32*.tieline.v1.GetHealthResponse.Area.Gateway\x12\x1c\n\x14\x63\x65rtificate_expiring\x18\x14 \x01(\x08\x1a&\n\x07Gateway\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05heard\x18\x02 \x01(\x08\"}\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x13\n\x0fSTATE_ATTENDING\x10\x01\x12\x10\n\x0cSTATE_SILENT\x10\x02\x12\x10\n\x0cSTATE_ABSENT\x10\x03\x12\x0f\n\x0bSTATE_AHEAD\x10\x04\x12\x13\n\x0fSTATE_NO_WORKER\x10\x05\"A\n\x12\x43reateLoginRequest\x12+\n\x08lifetime\x18\x01 \x01(\x0b\x32\x19.google.protobuf.Duration\"Q\n\x13\x43reateLoginResponse\x12\r\n\x05links\x18\x01 \x03(\t\x12+\n\x07\x65xpires\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp2\x9b\x03\n\x12\x43ontrolRoomService\x12N\n\x0bGetOverview\x12\x1e.tieline.v1.GetOverviewRequest\x1a\x1f.tieline.v1.GetOverviewResponse\x12Q\n\x0cListVersions\x12\x1f.tieline.v1.ListVersionsRequest\x1a .tieline.v1.ListVersionsResponse\x12H\n\tGetDetail\x12\x1c.tieline.v1.GetDetailRequest\x1a\x1d.tieline.v1.GetDetailResponse\x12H\n\tGetHealth\x12\x1c.tieline.v1.GetHealthRequest\x1a\x1d.tieline.v1.GetHealthResponse\x12N\n\x0b\x43reateLogin\x12\x1e.tieline.v1.CreateLoginRequest\x1a\x1f.tieline.v1.CreateLoginResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'tieline.v1.control_room_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_PRICE']._serialized_start=165
-  _globals['_PRICE']._serialized_end=226
-  _globals['_GETOVERVIEWREQUEST']._serialized_start=228
-  _globals['_GETOVERVIEWREQUEST']._serialized_end=248
-  _globals['_GETOVERVIEWRESPONSE']._serialized_start=251
-  _globals['_GETOVERVIEWRESPONSE']._serialized_end=547
-  _globals['_LISTVERSIONSREQUEST']._serialized_start=549
-  _globals['_LISTVERSIONSREQUEST']._serialized_end=601
-  _globals['_LISTVERSIONSRESPONSE']._serialized_start=603
-  _globals['_LISTVERSIONSRESPONSE']._serialized_end=656
-  _globals['_GETDETAILREQUEST']._serialized_start=658
-  _globals['_GETDETAILREQUEST']._serialized_end=716
-  _globals['_GETDETAILRESPONSE']._serialized_start=719
-  _globals['_GETDETAILRESPONSE']._serialized_end=868
-  _globals['_GETHEALTHREQUEST']._serialized_start=870
-  _globals['_GETHEALTHREQUEST']._serialized_end=888
-  _globals['_GETHEALTHRESPONSE']._serialized_start=891
-  _globals['_GETHEALTHRESPONSE']._serialized_end=1703
-  _globals['_GETHEALTHRESPONSE_REPLICA']._serialized_start=1050
-  _globals['_GETHEALTHRESPONSE_REPLICA']._serialized_end=1309
-  _globals['_GETHEALTHRESPONSE_REPLICA_STATE']._serialized_start=1171
-  _globals['_GETHEALTHRESPONSE_REPLICA_STATE']._serialized_end=1309
-  _globals['_GETHEALTHRESPONSE_AREA']._serialized_start=1312
-  _globals['_GETHEALTHRESPONSE_AREA']._serialized_end=1703
-  _globals['_GETHEALTHRESPONSE_AREA_GATEWAY']._serialized_start=1538
-  _globals['_GETHEALTHRESPONSE_AREA_GATEWAY']._serialized_end=1576
-  _globals['_GETHEALTHRESPONSE_AREA_STATE']._serialized_start=1578
-  _globals['_GETHEALTHRESPONSE_AREA_STATE']._serialized_end=1703
-  _globals['_CREATELOGINREQUEST']._serialized_start=1705
-  _globals['_CREATELOGINREQUEST']._serialized_end=1770
-  _globals['_CREATELOGINRESPONSE']._serialized_start=1772
-  _globals['_CREATELOGINRESPONSE']._serialized_end=1853
-  _globals['_CONTROLROOMSERVICE']._serialized_start=1856
-  _globals['_CONTROLROOMSERVICE']._serialized_end=2267
+  _globals['_PRICE']._serialized_start=189
+  _globals['_PRICE']._serialized_end=250
+  _globals['_GETOVERVIEWREQUEST']._serialized_start=252
+  _globals['_GETOVERVIEWREQUEST']._serialized_end=272
+  _globals['_GETOVERVIEWRESPONSE']._serialized_start=275
+  _globals['_GETOVERVIEWRESPONSE']._serialized_end=571
+  _globals['_LISTVERSIONSREQUEST']._serialized_start=573
+  _globals['_LISTVERSIONSREQUEST']._serialized_end=625
+  _globals['_LISTVERSIONSRESPONSE']._serialized_start=627
+  _globals['_LISTVERSIONSRESPONSE']._serialized_end=680
+  _globals['_GETDETAILREQUEST']._serialized_start=682
+  _globals['_GETDETAILREQUEST']._serialized_end=740
+  _globals['_GETDETAILRESPONSE']._serialized_start=743
+  _globals['_GETDETAILRESPONSE']._serialized_end=892
+  _globals['_GETHEALTHREQUEST']._serialized_start=894
+  _globals['_GETHEALTHREQUEST']._serialized_end=912
+  _globals['_GETHEALTHRESPONSE']._serialized_start=915
+  _globals['_GETHEALTHRESPONSE']._serialized_end=1793
+  _globals['_GETHEALTHRESPONSE_REPLICA']._serialized_start=1074
+  _globals['_GETHEALTHRESPONSE_REPLICA']._serialized_end=1369
+  _globals['_GETHEALTHRESPONSE_REPLICA_STATE']._serialized_start=1231
+  _globals['_GETHEALTHRESPONSE_REPLICA_STATE']._serialized_end=1369
+  _globals['_GETHEALTHRESPONSE_AREA']._serialized_start=1372
+  _globals['_GETHEALTHRESPONSE_AREA']._serialized_end=1793
+  _globals['_GETHEALTHRESPONSE_AREA_GATEWAY']._serialized_start=1628
+  _globals['_GETHEALTHRESPONSE_AREA_GATEWAY']._serialized_end=1666
+  _globals['_GETHEALTHRESPONSE_AREA_STATE']._serialized_start=1668
+  _globals['_GETHEALTHRESPONSE_AREA_STATE']._serialized_end=1793
+  _globals['_CREATELOGINREQUEST']._serialized_start=1795
+  _globals['_CREATELOGINREQUEST']._serialized_end=1860
+  _globals['_CREATELOGINRESPONSE']._serialized_start=1862
+  _globals['_CREATELOGINRESPONSE']._serialized_end=1943
+  _globals['_CONTROLROOMSERVICE']._serialized_start=1946
+  _globals['_CONTROLROOMSERVICE']._serialized_end=2357
 # @@protoc_insertion_point(module_scope)

@@ -14,6 +14,7 @@ from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from tieline.v1 import border_pb2 as _border_pb2
 from tieline.v1 import coordinator_pb2 as _coordinator_pb2
+from tieline.v1 import trust_pb2 as _trust_pb2
 import builtins as _builtins
 import sys
 import typing as _typing
@@ -302,12 +303,15 @@ class GetHealthResponse(_message.Message):
         STATE_FIELD_NUMBER: _builtins.int
         PAGE_URL_FIELD_NUMBER: _builtins.int
         TROUBLE_FIELD_NUMBER: _builtins.int
+        EXPIRY_FIELD_NUMBER: _builtins.int
         name: _builtins.str
         state: Global___GetHealthResponse.Replica.State.ValueType
         page_url: _builtins.str
         """Where it serves the page, if it does."""
         trouble: _builtins.str
         """The replica's own words about its state, if it has any."""
+        @_builtins.property
+        def expiry(self) -> _trust_pb2.Expiry: ...
         def __init__(
             self,
             *,
@@ -315,10 +319,11 @@ class GetHealthResponse(_message.Message):
             state: Global___GetHealthResponse.Replica.State.ValueType = ...,
             page_url: _builtins.str = ...,
             trouble: _builtins.str = ...,
+            expiry: _trust_pb2.Expiry | None = ...,
         ) -> None: ...
-        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        _HasFieldArgType: _TypeAlias = _typing.Literal["expiry", b"expiry"]  # noqa: Y015
         def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["name", b"name", "page_url", b"page_url", "state", b"state", "trouble", b"trouble"]  # noqa: Y015
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["expiry", b"expiry", "name", b"name", "page_url", b"page_url", "state", b"state", "trouble", b"trouble"]  # noqa: Y015
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -386,12 +391,15 @@ class GetHealthResponse(_message.Message):
         LAST_HEARD_FIELD_NUMBER: _builtins.int
         RELAYED_BY_FIELD_NUMBER: _builtins.int
         GATEWAYS_FIELD_NUMBER: _builtins.int
+        CERTIFICATE_EXPIRING_FIELD_NUMBER: _builtins.int
         name: _builtins.str
         state: Global___GetHealthResponse.Area.State.ValueType
         replica: _builtins.str
         """The replica that was heard from last, and when. Neither is set if none was in this term."""
         relayed_by: _builtins.str
         """The follower that relays for the area, while its own link to the leader is cut or slow."""
+        certificate_expiring: _builtins.bool
+        """A certificate of one of its nodes, or its authority, expires within 30 days. Other areas are not shown this."""
         @_builtins.property
         def last_heard(self) -> _timestamp_pb2.Timestamp: ...
         @_builtins.property
@@ -407,10 +415,11 @@ class GetHealthResponse(_message.Message):
             last_heard: _timestamp_pb2.Timestamp | None = ...,
             relayed_by: _builtins.str = ...,
             gateways: _abc.Iterable[Global___GetHealthResponse.Area.Gateway] | None = ...,
+            certificate_expiring: _builtins.bool = ...,
         ) -> None: ...
         _HasFieldArgType: _TypeAlias = _typing.Literal["last_heard", b"last_heard"]  # noqa: Y015
         def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["gateways", b"gateways", "last_heard", b"last_heard", "name", b"name", "relayed_by", b"relayed_by", "replica", b"replica", "state", b"state"]  # noqa: Y015
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate_expiring", b"certificate_expiring", "gateways", b"gateways", "last_heard", b"last_heard", "name", b"name", "relayed_by", b"relayed_by", "replica", b"replica", "state", b"state"]  # noqa: Y015
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -11,6 +11,7 @@ from google.protobuf import timestamp_pb2 as _timestamp_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from tieline.v1 import border_pb2 as _border_pb2
+from tieline.v1 import trust_pb2 as _trust_pb2
 import builtins as _builtins
 import sys
 import typing as _typing
@@ -1258,6 +1259,7 @@ class GetStatusResponse(_message.Message):
     ATTENDING_AREAS_FIELD_NUMBER: _builtins.int
     WORKERS_FIELD_NUMBER: _builtins.int
     LINKS_FIELD_NUMBER: _builtins.int
+    EXPIRIES_FIELD_NUMBER: _builtins.int
     node: _builtins.str
     leader: _builtins.str
     """The replica that leads this group, and its epoch."""
@@ -1274,6 +1276,10 @@ class GetStatusResponse(_message.Message):
 
     @_builtins.property
     def links(self) -> _containers.RepeatedCompositeFieldContainer[Global___GetStatusResponse.Link]: ...
+    @_builtins.property
+    def expiries(self) -> _containers.RepeatedCompositeFieldContainer[_trust_pb2.Expiry]:
+        """This replica's own, and those of the workers connected to it."""
+
     def __init__(
         self,
         *,
@@ -1284,10 +1290,11 @@ class GetStatusResponse(_message.Message):
         attending_areas: _abc.Iterable[_builtins.str] | None = ...,
         workers: _abc.Iterable[_builtins.str] | None = ...,
         links: _abc.Iterable[Global___GetStatusResponse.Link] | None = ...,
+        expiries: _abc.Iterable[_trust_pb2.Expiry] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["attending_areas", b"attending_areas", "epoch", b"epoch", "files_unconfirmed", b"files_unconfirmed", "leader", b"leader", "links", b"links", "node", b"node", "workers", b"workers"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attending_areas", b"attending_areas", "epoch", b"epoch", "expiries", b"expiries", "files_unconfirmed", b"files_unconfirmed", "leader", b"leader", "links", b"links", "node", b"node", "workers", b"workers"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

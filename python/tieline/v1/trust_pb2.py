@@ -22,19 +22,22 @@ _runtime_version.ValidateProtobufRuntimeVersion(
 _sym_db = _symbol_database.Default()
 
 
+from google.protobuf import timestamp_pb2 as google_dot_protobuf_dot_timestamp__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16tieline/v1/trust.proto\x12\ntieline.v1\":\n\x14\x45xchangeTrustRequest\x12\x0e\n\x06serial\x18\x01 \x01(\x04\x12\x12\n\ntrust_json\x18\x02 \x01(\x0c\"r\n\x15\x45xchangeTrustResponse\x12\x0e\n\x06serial\x18\x01 \x01(\x04\x12\x12\n\ntrust_json\x18\x02 \x01(\x0c\x12\x0f\n\x07trouble\x18\x03 \x01(\t\x12\x13\n\x0b\x63\x65rtificate\x18\x04 \x01(\t\x12\x0f\n\x07release\x18\x05 \x01(\t2d\n\x0cTrustService\x12T\n\rExchangeTrust\x12 .tieline.v1.ExchangeTrustRequest\x1a!.tieline.v1.ExchangeTrustResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16tieline/v1/trust.proto\x12\ntieline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\":\n\x14\x45xchangeTrustRequest\x12\x0e\n\x06serial\x18\x01 \x01(\x04\x12\x12\n\ntrust_json\x18\x02 \x01(\x0c\"\x98\x01\n\x15\x45xchangeTrustResponse\x12\x0e\n\x06serial\x18\x01 \x01(\x04\x12\x12\n\ntrust_json\x18\x02 \x01(\x0c\x12\x0f\n\x07trouble\x18\x03 \x01(\t\x12\x13\n\x0b\x63\x65rtificate\x18\x04 \x01(\t\x12\x0f\n\x07release\x18\x05 \x01(\t\x12$\n\x08\x65xpiries\x18\x14 \x03(\x0b\x32\x12.tieline.v1.Expiry\"d\n\x06\x45xpiry\x12\x0e\n\x06holder\x18\x01 \x01(\t\x12&\n\x02\x61t\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x14\n\x0cof_authority\x18\x03 \x01(\x08\x12\x0c\n\x04near\x18\x04 \x01(\x08\x32\x64\n\x0cTrustService\x12T\n\rExchangeTrust\x12 .tieline.v1.ExchangeTrustRequest\x1a!.tieline.v1.ExchangeTrustResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'tieline.v1.trust_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_EXCHANGETRUSTREQUEST']._serialized_start=38
-  _globals['_EXCHANGETRUSTREQUEST']._serialized_end=96
-  _globals['_EXCHANGETRUSTRESPONSE']._serialized_start=98
-  _globals['_EXCHANGETRUSTRESPONSE']._serialized_end=212
-  _globals['_TRUSTSERVICE']._serialized_start=214
-  _globals['_TRUSTSERVICE']._serialized_end=314
+  _globals['_EXCHANGETRUSTREQUEST']._serialized_start=71
+  _globals['_EXCHANGETRUSTREQUEST']._serialized_end=129
+  _globals['_EXCHANGETRUSTRESPONSE']._serialized_start=132
+  _globals['_EXCHANGETRUSTRESPONSE']._serialized_end=284
+  _globals['_EXPIRY']._serialized_start=286
+  _globals['_EXPIRY']._serialized_end=386
+  _globals['_TRUSTSERVICE']._serialized_start=388
+  _globals['_TRUSTSERVICE']._serialized_end=488
 # @@protoc_insertion_point(module_scope)

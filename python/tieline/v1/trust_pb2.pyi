@@ -3,8 +3,11 @@
 isort:skip_file
 How a party tells its own nodes whom to trust. None of this leaves the party."""
 
+from collections import abc as _abc
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
+from google.protobuf import timestamp_pb2 as _timestamp_pb2
+from google.protobuf.internal import containers as _containers
 import builtins as _builtins
 import sys
 import typing as _typing
@@ -49,6 +52,7 @@ class ExchangeTrustResponse(_message.Message):
     TROUBLE_FIELD_NUMBER: _builtins.int
     CERTIFICATE_FIELD_NUMBER: _builtins.int
     RELEASE_FIELD_NUMBER: _builtins.int
+    EXPIRIES_FIELD_NUMBER: _builtins.int
     serial: _builtins.int
     """The serial of the replica's file, and the file itself if that is above the caller's."""
     trust_json: _builtins.bytes
@@ -60,6 +64,10 @@ class ExchangeTrustResponse(_message.Message):
     """The serial number of the certificate that the replica shows, in hexadecimal."""
     release: _builtins.str
     """The release that the replica runs."""
+    @_builtins.property
+    def expiries(self) -> _containers.RepeatedCompositeFieldContainer[Global___Expiry]:
+        """For a caller that publishes: the replica's own, and those of the workers connected to it."""
+
     def __init__(
         self,
         *,
@@ -68,11 +76,46 @@ class ExchangeTrustResponse(_message.Message):
         trouble: _builtins.str = ...,
         certificate: _builtins.str = ...,
         release: _builtins.str = ...,
+        expiries: _abc.Iterable[Global___Expiry] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "release", b"release", "serial", b"serial", "trouble", b"trouble", "trust_json", b"trust_json"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "expiries", b"expiries", "release", b"release", "serial", b"serial", "trouble", b"trouble", "trust_json", b"trust_json"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___ExchangeTrustResponse: _TypeAlias = ExchangeTrustResponse  # noqa: Y015
+
+@_typing.final
+class Expiry(_message.Message):
+    """Expiry is the earliest in a holder's chain of certificates and among its party's authorities."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    HOLDER_FIELD_NUMBER: _builtins.int
+    AT_FIELD_NUMBER: _builtins.int
+    OF_AUTHORITY_FIELD_NUMBER: _builtins.int
+    NEAR_FIELD_NUMBER: _builtins.int
+    holder: _builtins.str
+    """The node, or for an authority its party."""
+    of_authority: _builtins.bool
+    """It is an authority's, so that renewing the certificate will not help."""
+    near: _builtins.bool
+    """It is less than 30 days away."""
+    @_builtins.property
+    def at(self) -> _timestamp_pb2.Timestamp: ...
+    def __init__(
+        self,
+        *,
+        holder: _builtins.str = ...,
+        at: _timestamp_pb2.Timestamp | None = ...,
+        of_authority: _builtins.bool = ...,
+        near: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["at", b"at"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["at", b"at", "holder", b"holder", "near", b"near", "of_authority", b"of_authority"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Expiry: _TypeAlias = Expiry  # noqa: Y015

@@ -24,6 +24,10 @@ SOLVER_STARTS = Counter("tieline_solver_starts", "Solver processes started, the 
 SOLVER_MEMORY = Gauge(
     "tieline_solver_resident_memory_bytes", "Of a solver's process.", ["priority"]
 )
+CERTIFICATE_EXPIRY = Gauge(
+    "tieline_certificate_expiry_timestamp_seconds",
+    "The earliest expiry in the node's chain, authorities included.",
+)
 
 
 class _Server(ThreadingTCPServer):

@@ -10,7 +10,8 @@ from tieline.client.trust import Trust
 from tieline.party import exchange
 from tieline.v1.trust_pb2 import ExchangeTrustRequest
 from tieline.v1.worker_pb2_grpc import WorkerServiceStub
-from tieline.worker.config import WorkerConfig
+from tieline.worker import monitor
+from tieline.worker.config import Tls, WorkerConfig
 
 log = logging.getLogger(__name__)
 
@@ -20,8 +21,21 @@ INTERVAL_S = 3.0
 def connect(config: WorkerConfig) -> Replicas[WorkerServiceStub]:
     """The gateways, by connections that are replaced when what they were made from changes."""
     gateways = Replicas(config.endpoint(), WorkerServiceStub)
+    monitor.CERTIFICATE_EXPIRY.set_function(lambda: _earliest_expiry_s(config.tls))
     threading.Thread(target=_follow, args=(config, gateways), daemon=True).start()
     return gateways
+
+
+def _earliest_expiry_s(tls: Tls) -> float:
+    from cryptography import x509  # slow to import, and only a scrape needs it
+
+    try:
+        chain = x509.load_pem_x509_certificates(tls.cert.read_bytes() + tls.ca.read_bytes())
+    except (OSError, ValueError):
+        return (
+            0.0  # The worker could not connect again with these files, so this is worth an alert.
+        )
+    return min(link.not_valid_after_utc for link in chain).timestamp()
 
 
 def _follow(config: WorkerConfig, gateways: Replicas[WorkerServiceStub]) -> NoReturn:

@@ -1592,9 +1592,12 @@ func (x *Receipt) GetNoWorker() bool {
 }
 
 type LocateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The certificate of this replica or of one of its workers, or the area's authority, expires within
+	// 30 days. It never says whose, or when.
+	CertificateExpiring bool `protobuf:"varint,1,opt,name=certificate_expiring,json=certificateExpiring,proto3" json:"certificate_expiring,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LocateRequest) Reset() {
@@ -1625,6 +1628,13 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LocateRequest) GetCertificateExpiring() bool {
+	if x != nil {
+		return x.CertificateExpiring
+	}
+	return false
 }
 
 // LeaderDistance is how far a replica of the coordinator is from its leader.
@@ -2273,8 +2283,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
-	"\tno_worker\x18\x03 \x01(\bR\bnoWorker\"\x0f\n" +
-	"\rLocateRequest\"\\\n" +
+	"\tno_worker\x18\x03 \x01(\bR\bnoWorker\"B\n" +
+	"\rLocateRequest\x121\n" +
+	"\x14certificate_expiring\x18\x01 \x01(\bR\x13certificateExpiring\"\\\n" +
 	"\x0eLeaderDistance\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x19\n" +
 	"\busual_ms\x18\x02 \x01(\rR\ausualMs\x12\x19\n" +

@@ -824,7 +824,8 @@ type GetHealthResponse_Replica struct {
 	// Where it serves the page, if it does.
 	PageUrl string `protobuf:"bytes,3,opt,name=page_url,json=pageUrl,proto3" json:"page_url,omitempty"`
 	// The replica's own words about its state, if it has any.
-	Trouble       string `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Trouble       string  `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Expiry        *Expiry `protobuf:"bytes,20,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -887,6 +888,13 @@ func (x *GetHealthResponse_Replica) GetTrouble() string {
 	return ""
 }
 
+func (x *GetHealthResponse_Replica) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
 // Area is a gateway's group, as far as the coordinator can see it.
 type GetHealthResponse_Area struct {
 	state protoimpl.MessageState       `protogen:"open.v1"`
@@ -898,9 +906,11 @@ type GetHealthResponse_Area struct {
 	// The follower that relays for the area, while its own link to the leader is cut or slow.
 	RelayedBy string `protobuf:"bytes,5,opt,name=relayed_by,json=relayedBy,proto3" json:"relayed_by,omitempty"`
 	// Only the area's own operator is shown these.
-	Gateways      []*GetHealthResponse_Area_Gateway `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gateways []*GetHealthResponse_Area_Gateway `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// A certificate of one of its nodes, or its authority, expires within 30 days. Other areas are not shown this.
+	CertificateExpiring bool `protobuf:"varint,20,opt,name=certificate_expiring,json=certificateExpiring,proto3" json:"certificate_expiring,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetHealthResponse_Area) Reset() {
@@ -975,6 +985,13 @@ func (x *GetHealthResponse_Area) GetGateways() []*GetHealthResponse_Area_Gateway
 	return nil
 }
 
+func (x *GetHealthResponse_Area) GetCertificateExpiring() bool {
+	if x != nil {
+		return x.CertificateExpiring
+	}
+	return false
+}
+
 // Gateway is one of the area's replicas.
 type GetHealthResponse_Area_Gateway struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1034,7 +1051,7 @@ var File_tieline_v1_control_room_proto protoreflect.FileDescriptor
 const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\n" +
 	"\x1dtieline/v1/control_room.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\"X\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x16tieline/v1/trust.proto\"X\n" +
 	"\x05Price\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x17\n" +
 	"\aper_mwh\x18\x02 \x03(\x01R\x06perMwh\x12$\n" +
@@ -1063,24 +1080,25 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12)\n" +
 	"\x06prices\x18\x04 \x03(\v2\x11.tieline.v1.PriceR\x06prices\"\x12\n" +
-	"\x10GetHealthRequest\"\xac\a\n" +
+	"\x10GetHealthRequest\"\x8b\b\n" +
 	"\x11GetHealthResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12A\n" +
 	"\breplicas\x18\x03 \x03(\v2%.tieline.v1.GetHealthResponse.ReplicaR\breplicas\x128\n" +
-	"\x05areas\x18\x04 \x03(\v2\".tieline.v1.GetHealthResponse.AreaR\x05areas\x1a\xa2\x02\n" +
+	"\x05areas\x18\x04 \x03(\v2\".tieline.v1.GetHealthResponse.AreaR\x05areas\x1a\xce\x02\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12A\n" +
 	"\x05state\x18\x02 \x01(\x0e2+.tieline.v1.GetHealthResponse.Replica.StateR\x05state\x12\x19\n" +
 	"\bpage_url\x18\x03 \x01(\tR\apageUrl\x12\x18\n" +
-	"\atrouble\x18\x04 \x01(\tR\atrouble\"\x8a\x01\n" +
+	"\atrouble\x18\x04 \x01(\tR\atrouble\x12*\n" +
+	"\x06expiry\x18\x14 \x01(\v2\x12.tieline.v1.ExpiryR\x06expiry\"\x8a\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_LEADING\x10\x01\x12\x13\n" +
 	"\x0fSTATE_FOLLOWING\x10\x02\x12\x11\n" +
 	"\rSTATE_JOINING\x10\x03\x12\x15\n" +
 	"\x11STATE_UNREACHABLE\x10\x04\x12\x18\n" +
-	"\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\xca\x03\n" +
+	"\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\xfd\x03\n" +
 	"\x04Area\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\x05state\x18\x02 \x01(\x0e2(.tieline.v1.GetHealthResponse.Area.StateR\x05state\x12\x18\n" +
@@ -1089,7 +1107,8 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"last_heard\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tlastHeard\x12\x1d\n" +
 	"\n" +
 	"relayed_by\x18\x05 \x01(\tR\trelayedBy\x12F\n" +
-	"\bgateways\x18\x06 \x03(\v2*.tieline.v1.GetHealthResponse.Area.GatewayR\bgateways\x1a3\n" +
+	"\bgateways\x18\x06 \x03(\v2*.tieline.v1.GetHealthResponse.Area.GatewayR\bgateways\x121\n" +
+	"\x14certificate_expiring\x18\x14 \x01(\bR\x13certificateExpiring\x1a3\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\"}\n" +
@@ -1152,6 +1171,7 @@ var file_tieline_v1_control_room_proto_goTypes = []any{
 	(*Grid)(nil),                           // 19: tieline.v1.Grid
 	(*Flow)(nil),                           // 20: tieline.v1.Flow
 	(*durationpb.Duration)(nil),            // 21: google.protobuf.Duration
+	(*Expiry)(nil),                         // 22: tieline.v1.Expiry
 }
 var file_tieline_v1_control_room_proto_depIdxs = []int32{
 	16, // 0: tieline.v1.GetOverviewResponse.now:type_name -> google.protobuf.Timestamp
@@ -1170,24 +1190,25 @@ var file_tieline_v1_control_room_proto_depIdxs = []int32{
 	21, // 13: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
 	16, // 14: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
 	0,  // 15: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
-	1,  // 16: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
-	16, // 17: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
-	15, // 18: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
-	3,  // 19: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
-	5,  // 20: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
-	7,  // 21: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
-	9,  // 22: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
-	11, // 23: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
-	4,  // 24: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
-	6,  // 25: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
-	8,  // 26: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
-	10, // 27: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
-	12, // 28: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
-	24, // [24:29] is the sub-list for method output_type
-	19, // [19:24] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	22, // 16: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
+	1,  // 17: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
+	16, // 18: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
+	15, // 19: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
+	3,  // 20: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
+	5,  // 21: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
+	7,  // 22: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
+	9,  // 23: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
+	11, // 24: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
+	4,  // 25: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
+	6,  // 26: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
+	8,  // 27: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
+	10, // 28: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
+	12, // 29: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
+	25, // [25:30] is the sub-list for method output_type
+	20, // [20:25] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_control_room_proto_init() }
@@ -1197,6 +1218,7 @@ func file_tieline_v1_control_room_proto_init() {
 	}
 	file_tieline_v1_border_proto_init()
 	file_tieline_v1_coordinator_proto_init()
+	file_tieline_v1_trust_proto_init()
 	file_tieline_v1_control_room_proto_msgTypes[5].OneofWrappers = []any{
 		(*GetDetailRequest_Version)(nil),
 		(*GetDetailRequest_Run)(nil),

@@ -2512,8 +2512,10 @@ type GetStatusResponse struct {
 	// At the coordinator: the areas that have replied to its leader in the last 2 s, and can answer a task.
 	AttendingAreas []string `protobuf:"bytes,4,rep,name=attending_areas,json=attendingAreas,proto3" json:"attending_areas,omitempty"`
 	// At a gateway: the workers that its leader has heard from lately.
-	Workers       []string                  `protobuf:"bytes,5,rep,name=workers,proto3" json:"workers,omitempty"`
-	Links         []*GetStatusResponse_Link `protobuf:"bytes,10,rep,name=links,proto3" json:"links,omitempty"`
+	Workers []string                  `protobuf:"bytes,5,rep,name=workers,proto3" json:"workers,omitempty"`
+	Links   []*GetStatusResponse_Link `protobuf:"bytes,10,rep,name=links,proto3" json:"links,omitempty"`
+	// This replica's own, and those of the workers connected to it.
+	Expiries      []*Expiry `protobuf:"bytes,20,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2593,6 +2595,13 @@ func (x *GetStatusResponse) GetWorkers() []string {
 func (x *GetStatusResponse) GetLinks() []*GetStatusResponse_Link {
 	if x != nil {
 		return x.Links
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetExpiries() []*Expiry {
+	if x != nil {
+		return x.Expiries
 	}
 	return nil
 }
@@ -2734,7 +2743,7 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\"\x99\x02\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\x1a\x16tieline/v1/trust.proto\"\x99\x02\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
@@ -2916,7 +2925,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x12$\n" +
 	"\x04next\x18\x02 \x01(\v2\x10.tieline.v1.SlotR\x04next\x12&\n" +
 	"\x05slots\x18\x03 \x03(\v2\x10.tieline.v1.SlotR\x05slots\"\x12\n" +
-	"\x10GetStatusRequest\"\xcd\x02\n" +
+	"\x10GetStatusRequest\"\xfd\x02\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -2925,7 +2934,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x0fattending_areas\x18\x04 \x03(\tR\x0eattendingAreas\x12\x18\n" +
 	"\aworkers\x18\x05 \x03(\tR\aworkers\x128\n" +
 	"\x05links\x18\n" +
-	" \x03(\v2\".tieline.v1.GetStatusResponse.LinkR\x05links\x1aL\n" +
+	" \x03(\v2\".tieline.v1.GetStatusResponse.LinkR\x05links\x12.\n" +
+	"\bexpiries\x18\x14 \x03(\v2\x12.tieline.v1.ExpiryR\bexpiries\x1aL\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\bR\x03cut\x12\"\n" +
@@ -3016,6 +3026,7 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil),    // 48: google.protobuf.Timestamp
 	(*Flow)(nil),                     // 49: tieline.v1.Flow
 	(*durationpb.Duration)(nil),      // 50: google.protobuf.Duration
+	(*Expiry)(nil),                   // 51: tieline.v1.Expiry
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
 	47, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
@@ -3067,42 +3078,43 @@ var file_tieline_v1_coordinator_proto_depIdxs = []int32{
 	13, // 46: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
 	13, // 47: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
 	46, // 48: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	0,  // 49: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	14, // 50: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	16, // 51: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	18, // 52: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	20, // 53: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	22, // 54: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	24, // 55: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	26, // 56: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	28, // 57: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	30, // 58: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	32, // 59: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	34, // 60: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	36, // 61: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	38, // 62: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	40, // 63: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	42, // 64: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	15, // 65: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	17, // 66: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	19, // 67: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	21, // 68: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	23, // 69: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	25, // 70: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	27, // 71: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	29, // 72: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	31, // 73: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	33, // 74: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	35, // 75: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	37, // 76: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	39, // 77: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	41, // 78: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	43, // 79: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	65, // [65:80] is the sub-list for method output_type
-	50, // [50:65] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	51, // 49: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	0,  // 50: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	14, // 51: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	16, // 52: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	18, // 53: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	20, // 54: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	22, // 55: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	24, // 56: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	26, // 57: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	28, // 58: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	30, // 59: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	32, // 60: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	34, // 61: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	36, // 62: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	38, // 63: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	40, // 64: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	42, // 65: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	15, // 66: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	17, // 67: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	19, // 68: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	21, // 69: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	23, // 70: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	25, // 71: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	27, // 72: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	29, // 73: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	31, // 74: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	33, // 75: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	35, // 76: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	37, // 77: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	39, // 78: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	41, // 79: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	43, // 80: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	66, // [66:81] is the sub-list for method output_type
+	51, // [51:66] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -3111,6 +3123,7 @@ func file_tieline_v1_coordinator_proto_init() {
 		return
 	}
 	file_tieline_v1_border_proto_init()
+	file_tieline_v1_trust_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

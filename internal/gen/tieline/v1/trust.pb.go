@@ -11,6 +11,7 @@ package tielinev1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -88,7 +89,9 @@ type ExchangeTrustResponse struct {
 	// The serial number of the certificate that the replica shows, in hexadecimal.
 	Certificate string `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The release that the replica runs.
-	Release       string `protobuf:"bytes,5,opt,name=release,proto3" json:"release,omitempty"`
+	Release string `protobuf:"bytes,5,opt,name=release,proto3" json:"release,omitempty"`
+	// For a caller that publishes: the replica's own, and those of the workers connected to it.
+	Expiries      []*Expiry `protobuf:"bytes,20,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,23 +161,108 @@ func (x *ExchangeTrustResponse) GetRelease() string {
 	return ""
 }
 
+func (x *ExchangeTrustResponse) GetExpiries() []*Expiry {
+	if x != nil {
+		return x.Expiries
+	}
+	return nil
+}
+
+// Expiry is the earliest in a holder's chain of certificates and among its party's authorities.
+type Expiry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node, or for an authority its party.
+	Holder string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	At     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
+	// It is an authority's, so that renewing the certificate will not help.
+	OfAuthority bool `protobuf:"varint,3,opt,name=of_authority,json=ofAuthority,proto3" json:"of_authority,omitempty"`
+	// It is less than 30 days away.
+	Near          bool `protobuf:"varint,4,opt,name=near,proto3" json:"near,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expiry) Reset() {
+	*x = Expiry{}
+	mi := &file_tieline_v1_trust_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiry) ProtoMessage() {}
+
+func (x *Expiry) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_trust_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
+func (*Expiry) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_trust_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Expiry) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Expiry) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Expiry) GetOfAuthority() bool {
+	if x != nil {
+		return x.OfAuthority
+	}
+	return false
+}
+
+func (x *Expiry) GetNear() bool {
+	if x != nil {
+		return x.Near
+	}
+	return false
+}
+
 var File_tieline_v1_trust_proto protoreflect.FileDescriptor
 
 const file_tieline_v1_trust_proto_rawDesc = "" +
 	"\n" +
 	"\x16tieline/v1/trust.proto\x12\n" +
-	"tieline.v1\"M\n" +
+	"tieline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"M\n" +
 	"\x14ExchangeTrustRequest\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1d\n" +
 	"\n" +
-	"trust_json\x18\x02 \x01(\fR\ttrustJson\"\xa4\x01\n" +
+	"trust_json\x18\x02 \x01(\fR\ttrustJson\"\xd4\x01\n" +
 	"\x15ExchangeTrustResponse\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1d\n" +
 	"\n" +
 	"trust_json\x18\x02 \x01(\fR\ttrustJson\x12\x18\n" +
 	"\atrouble\x18\x03 \x01(\tR\atrouble\x12 \n" +
 	"\vcertificate\x18\x04 \x01(\tR\vcertificate\x12\x18\n" +
-	"\arelease\x18\x05 \x01(\tR\arelease2d\n" +
+	"\arelease\x18\x05 \x01(\tR\arelease\x12.\n" +
+	"\bexpiries\x18\x14 \x03(\v2\x12.tieline.v1.ExpiryR\bexpiries\"\x83\x01\n" +
+	"\x06Expiry\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12*\n" +
+	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12!\n" +
+	"\fof_authority\x18\x03 \x01(\bR\vofAuthority\x12\x12\n" +
+	"\x04near\x18\x04 \x01(\bR\x04near2d\n" +
 	"\fTrustService\x12T\n" +
 	"\rExchangeTrust\x12 .tieline.v1.ExchangeTrustRequest\x1a!.tieline.v1.ExchangeTrustResponseB\x90\x01\n" +
 	"\x0ecom.tieline.v1B\n" +
@@ -194,19 +282,23 @@ func file_tieline_v1_trust_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_trust_proto_rawDescData
 }
 
-var file_tieline_v1_trust_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_tieline_v1_trust_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_tieline_v1_trust_proto_goTypes = []any{
 	(*ExchangeTrustRequest)(nil),  // 0: tieline.v1.ExchangeTrustRequest
 	(*ExchangeTrustResponse)(nil), // 1: tieline.v1.ExchangeTrustResponse
+	(*Expiry)(nil),                // 2: tieline.v1.Expiry
+	(*timestamppb.Timestamp)(nil), // 3: google.protobuf.Timestamp
 }
 var file_tieline_v1_trust_proto_depIdxs = []int32{
-	0, // 0: tieline.v1.TrustService.ExchangeTrust:input_type -> tieline.v1.ExchangeTrustRequest
-	1, // 1: tieline.v1.TrustService.ExchangeTrust:output_type -> tieline.v1.ExchangeTrustResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: tieline.v1.ExchangeTrustResponse.expiries:type_name -> tieline.v1.Expiry
+	3, // 1: tieline.v1.Expiry.at:type_name -> google.protobuf.Timestamp
+	0, // 2: tieline.v1.TrustService.ExchangeTrust:input_type -> tieline.v1.ExchangeTrustRequest
+	1, // 3: tieline.v1.TrustService.ExchangeTrust:output_type -> tieline.v1.ExchangeTrustResponse
+	3, // [3:4] is the sub-list for method output_type
+	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_trust_proto_init() }
@@ -220,7 +312,7 @@ func file_tieline_v1_trust_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_trust_proto_rawDesc), len(file_tieline_v1_trust_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

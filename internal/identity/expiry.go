@@ -1,0 +1,77 @@
+package identity
+
+import (
+	"cmp"
+	"crypto/x509"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// expiryNotice is how far ahead an expiry is warned of.
+const expiryNotice = 30 * 24 * time.Hour
+
+// Expiry is the earliest in a holder's chain of certificates and among its party's authorities.
+type Expiry struct {
+	// Holder is the node's name, or its party's if it is an authority that expires first.
+	Holder string
+	At     time.Time
+	// OfAuthority says that a renewal will not help, and that the authority must be rotated.
+	OfAuthority bool
+}
+
+// IsNear reports whether it is time to warn.
+func (e Expiry) IsNear() bool { return time.Until(e.At) < expiryNotice }
+
+// expiry counts both authorities during a rotation, since some partners may know only the old one.
+func (t *Trust) expiry(holder Identity, chain []*x509.Certificate) Expiry {
+	earliest := Expiry{Holder: holder.Name, At: chain[0].NotAfter}
+	authorities := chain[1:]
+	if card := t.Card(holder.Area); card != nil {
+		authorities = slices.Concat(authorities, card.authorities)
+	}
+	for _, authority := range authorities {
+		if !authority.NotAfter.After(earliest.At) {
+			earliest = Expiry{cmp.Or(holder.Area, "the coordination service"), authority.NotAfter, true}
+		}
+	}
+	return earliest
+}
+
+// Expiry returns this process's own.
+func (c *Credentials) Expiry() Expiry {
+	chain, _ := parseChain(*c.Certificate()) // It was checked before it was taken up.
+	return c.Trust().expiry(c.Self, chain)
+}
+
+// Expiries returns a replica's own, and then by name those of its party's workers that are connected
+// to it. These are the certificates in use, which a renewal that never arrived has not replaced.
+func (c *Credentials) Expiries() []Expiry {
+	trust, workers := c.Trust(), map[string]Expiry{}
+	c.open.Range(func(connection, other any) bool {
+		caller := connection.(*conn).caller.Load()
+		if caller != nil && caller.Is(Worker) && caller.Area == c.Self.Area {
+			// A worker that has just been renewed may not have closed its old connection yet.
+			if expiry := trust.expiry(*caller, other.(*shown).chain); expiry.At.After(workers[caller.Name].At) {
+				workers[caller.Name] = expiry
+			}
+		}
+		return true
+	})
+	byHolder := func(a, b Expiry) int { return strings.Compare(a.Holder, b.Holder) }
+	return append([]Expiry{c.Expiry()}, slices.SortedFunc(maps.Values(workers), byHolder)...)
+}
+
+// CloseExpired ends the connections that a handshake would no longer admit, because the certificate
+// at their other end has expired, or its authority has.
+func (c *Credentials) CloseExpired(now time.Time) {
+	trust := c.Trust()
+	c.closeWhere(func(other *shown) bool {
+		if holder, _ := holderOf(other.chain); now.Before(trust.expiry(holder, other.chain).At) {
+			return false
+		}
+		_, err := trust.verifyAt(now, other.chain, other.usage)
+		return err != nil
+	})
+}
