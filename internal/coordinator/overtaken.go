@@ -36,9 +36,7 @@ type overtaking struct {
 	renegotiated bool
 }
 
-// followBase moves a publishing run on to a version that overtook it. An agreement with no past holds
-// on any base and need only be prepared again, unless its files have been revised. Any other was reached
-// on the wrong past. So was one that lacks an area which has joined since.
+// followBase moves a publishing run on to a version that overtook it.
 func (l *Leader) followBase(r *run) {
 	latest := l.latest.Version.Number
 	if r.Request.WhatIf {
@@ -51,7 +49,7 @@ func (l *Leader) followBase(r *run) {
 		l.readGridAgain(r)
 		return
 	}
-	if _, leadsIn := l.latest.Shift(r.horizon()); r.filesRevised || r.base != latest && (r.followsOn() || !leadsIn || l.outgrown(r.grid)) {
+	if r.filesRevised || r.base != latest && !l.holdsOnLatest(r) {
 		warmStart := l.inherited(r)
 		if agreement, _ := r.negotiation.Outcome(); agreement != nil {
 			warmStart = agreement.WarmStart
@@ -62,6 +60,19 @@ func (l *Leader) followBase(r *run) {
 		l.negotiate(r, warmStart)
 	}
 }
+
+// holdsOnLatest reports whether a negotiation on an earlier base is worth finishing. An agreement with no
+// past holds on any base and need only be prepared again, unless its files have been revised. Any other
+// was reached on the wrong past. So was one that lacks an area which has joined since.
+func (l *Leader) holdsOnLatest(r *run) bool {
+	_, leadsIn := l.latest.Shift(r.horizon())
+	// A run that was publishing just as this one began again must not cost it a whole negotiation more.
+	justBegunAgain := r.renegotiated && r.ownRounds() <= 1
+	return leadsIn && !r.followsOn() && !l.outgrown(r.grid) && !justBegunAgain
+}
+
+// ownRounds counts the rounds of the present negotiation.
+func (r *run) ownRounds() int { return int(r.progress.GetRound()) - int(r.earlier.GetRound()) }
 
 // awaitsGrid reports whether the run's grid may be older than the latest version's. Until that is
 // settled, the run gives no new order and writes no checkpoint.
@@ -136,6 +147,6 @@ func (l *Leader) waitsItsTurn(r *run) bool {
 
 // isStarving reports whether a run has had to start again, and has been overtaken more than once.
 func (l *Leader) isStarving(r *run) bool {
-	hopeful := r.refusal == nil && r.progress.GetRound() < r.earlier.GetRound()+hardRunRounds
+	hopeful := r.refusal == nil && r.ownRounds() < hardRunRounds
 	return r.renegotiated && l.latest.Version.Number >= r.firstBase+2 && hopeful
 }

@@ -57,6 +57,7 @@ type Leader struct {
 	lostVersion, lostEpoch error
 	oldEpochSince          time.Time
 
+	confirmation  confirmation
 	whatIfErrands machine.Turnstile[*run]
 
 	raising, following machine.Chore
@@ -77,6 +78,7 @@ func (l *Leader) Tick() {
 		l.began = l.Host.Now()
 	}
 	l.raiseEpoch()
+	l.watchConfirmation()
 	l.follow(l.agenda)
 	l.advanceAll()
 	l.pool.Dispatch()
@@ -138,7 +140,8 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 		l.doubt(instruction)
 		return
 	}
-	agenda, receipt := instruction.GetAgenda(), &pb.Receipt{Ahead: l.lostVersion != nil, NoWorker: l.lacksWorkers()}
+	agenda := instruction.GetAgenda()
+	receipt := &pb.Receipt{Ahead: l.lostVersion != nil, NoWorker: l.lacksWorkers(), FilesUnconfirmed: l.confirmation.awaited}
 	if !proto.Equal(agenda, l.agenda.GetAgenda()) {
 		l.following.Hasten()
 	}

@@ -113,11 +113,9 @@ func (l *Leader) respond(r *run, order *pb.Instruction, reply *pb.Report) {
 func (l *Leader) join(r *run) {
 	instruction, brief := r.order, r.order.GetOrder().Brief
 	l.errand(r, func(ctx context.Context) (func(), error) {
-		if !brief.WhatIf {
-			if unconfirmed, err := publish.FilesUnconfirmed(ctx, l.Area.Store); err != nil || unconfirmed {
-				decline := &pb.Report_Decline{Decline: &pb.Decline{Cause: pb.Decline_CAUSE_FILES_UNCONFIRMED}}
-				return func() { l.respond(r, instruction, &pb.Report{Body: decline}) }, err
-			}
+		if unconfirmed, err := l.cannotPublish(ctx, brief); err != nil || unconfirmed {
+			decline := &pb.Report_Decline{Decline: &pb.Decline{Cause: pb.Decline_CAUSE_FILES_UNCONFIRMED}}
+			return func() { l.respond(r, instruction, &pb.Report{Body: decline}) }, err
 		}
 		results, err := joinRun(ctx, l.Area.Store, brief)
 		return func() { r.joined, r.inputsKey, r.results = true, publish.InputsKey(brief), results }, err

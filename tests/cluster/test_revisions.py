@@ -87,6 +87,8 @@ def test_a_restored_gateway_waits_for_its_operator(rig: Rig) -> None:
     nodes.restore(replica, backup)
     rig.up()
     assert rig.run().json(3)["reason"].startswith(f"{NORTH} was restored from a backup")
-    assert tieline("status", *operator).status == 4
+    for keys in (operator, ("--dir", rig.folder / "credentials/coordination")):
+        (obstacle,) = tieline("status", *keys, "--json").json(4)["obstacles"]
+        assert obstacle.startswith(f"{NORTH} was restored from a backup")
     assert tieline("confirm", *operator, "--json").json() == {"confirmed": [NORTH]}
     rig.commit()

@@ -175,3 +175,4 @@ def test_a_restored_coordinator_believes_no_false_history(
     eventually(lie)
     nodes.up(cluster)
     assert coordinator.schedule() == truth
+    coordinator.confirm_files()

@@ -9,6 +9,7 @@ const isDisputed = ({ state }) => state === "STATE_CLOCK_DISPUTED";
 /** With more areas than this, those that are well are only dots. */
 const MOST_NAMED = 15;
 
+const isConnected = (state) => /^STATE_(NO_WORKER|FILES_UNCONFIRMED)$/.test(state);
 const knownAreas = () => (isStale(state.healthAt) ? [] : (state.health?.areas ?? []));
 
 /** The areas that are known to be unable to answer. */
@@ -22,7 +23,7 @@ export function whyAway(names) {
   const lacksWorker = (area) => area.state === "STATE_NO_WORKER";
   const areas = knownAreas().filter((area) => names.includes(area.name));
   if (areas.every(lacksWorker)) return "without a worker";
-  return areas.some(lacksWorker) ? "unable to answer" : "not attending";
+  return areas.some((area) => isConnected(area.state)) ? "unable to answer" : "not attending";
 }
 
 /** An area's operator is told of its own replicas, and of no others. */
@@ -115,12 +116,13 @@ function areaView(area, known, terse) {
 const TROUBLES = {
   STATE_SILENT: "is connected but silent",
   STATE_NO_WORKER: "has no worker, and can answer no task",
+  STATE_FILES_UNCONFIRMED: "was restored, and waits for its operator to load or confirm its files",
   STATE_AHEAD: "remembers more than the coordinator, which must be restored",
 };
 
 function troubleView({ name, state, lastHeard }) {
   const how = TROUBLES[state] ?? "is not connected";
-  const quiet = lastHeard && state !== "STATE_NO_WORKER";
+  const quiet = lastHeard && !isConnected(state);
   const since = quiet ? `, last heard ${duration(now() - Date.parse(lastHeard))} ago` : "";
   return html`<p class="refused"><b>${name}</b> ${how}${since}</p>`;
 }

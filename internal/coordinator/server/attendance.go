@@ -19,14 +19,13 @@ type contact struct {
 	at      time.Time
 	// ahead is what its last report said. An area that is ahead sends little but receipts.
 	ahead bool
-	// noWorker is what its last receipt said.
-	noWorker bool
+	// receipt is the last that it sent.
+	receipt *pb.Receipt
 }
 
 func (s *session) hear(gateway identity.Identity, report *pb.Report) {
 	receipt := report.GetReceipt()
-	noWorker := receipt.GetNoWorker() || receipt == nil && s.contacts[gateway.Area].noWorker
-	s.contacts[gateway.Area] = contact{gateway.Name, time.Now(), receipt.GetAhead(), noWorker}
+	s.contacts[gateway.Area] = contact{gateway.Name, time.Now(), receipt.GetAhead(), cmp.Or(receipt, s.contacts[gateway.Area].receipt)}
 }
 
 // attendance returns this replica's epoch if it leads, and what it can see of each area.
@@ -61,8 +60,10 @@ func (s *session) state(area string) pb.GetHealthResponse_Area_State {
 		return pb.GetHealthResponse_Area_STATE_SILENT
 	case last.ahead:
 		return pb.GetHealthResponse_Area_STATE_AHEAD
-	case last.noWorker:
+	case last.receipt.GetNoWorker():
 		return pb.GetHealthResponse_Area_STATE_NO_WORKER
+	case last.receipt.GetFilesUnconfirmed():
+		return pb.GetHealthResponse_Area_STATE_FILES_UNCONFIRMED
 	}
 	return pb.GetHealthResponse_Area_STATE_ATTENDING
 }
@@ -74,7 +75,8 @@ func (s *session) hears(area string) bool {
 
 func (s *session) attendingAreas() (areas []string) {
 	for area := range s.streams {
-		if s.state(area) == pb.GetHealthResponse_Area_STATE_ATTENDING {
+		switch s.state(area) {
+		case pb.GetHealthResponse_Area_STATE_ATTENDING, pb.GetHealthResponse_Area_STATE_FILES_UNCONFIRMED:
 			areas = append(areas, area)
 		}
 	}

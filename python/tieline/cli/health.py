@@ -30,6 +30,7 @@ _AREA_STATES = {
     _Area.STATE_ABSENT: "absent",
     _Area.STATE_AHEAD: "ahead",
     _Area.STATE_NO_WORKER: "no worker",
+    _Area.STATE_FILES_UNCONFIRMED: "files unconfirmed",
 }
 
 
@@ -131,6 +132,9 @@ def _add_coordinators_view(health: Health, seen: GetHealthResponse, access: Acce
                 health.warnings.append(f"a certificate of {area.name} expires within 30 days")
         if area.state == _Area.STATE_NO_WORKER:
             health.obstacles.append(f"{area.name} has no worker")
+        elif area.state == _Area.STATE_FILES_UNCONFIRMED:
+            if area.name not in access.areas:  # Our own gateway knows better.
+                health.obstacles.append(awaits_confirmation(area.name))
         elif area.state != _Area.STATE_ATTENDING:
             health.obstacles.append(f"{area.name} is {state} at the coordinator")
     health.warn_of_relays(seen)

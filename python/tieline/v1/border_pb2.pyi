@@ -716,12 +716,15 @@ class Receipt(_message.Message):
     ORDERS_IN_HAND_FIELD_NUMBER: _builtins.int
     AHEAD_FIELD_NUMBER: _builtins.int
     NO_WORKER_FIELD_NUMBER: _builtins.int
+    FILES_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     ahead: _builtins.bool
     """The area has seen a later epoch than the agenda's, or has a version that the ledger lacks. It
     learnt both from a coordinator, so this says nothing of its own.
     """
     no_worker: _builtins.bool
     """The area has no worker in touch, and so can answer no task. It never says how many it has."""
+    files_unconfirmed: _builtins.bool
+    """The area was restored from a backup, and its operator has yet to confirm its files."""
     @_builtins.property
     def orders_in_hand(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     def __init__(
@@ -730,10 +733,11 @@ class Receipt(_message.Message):
         orders_in_hand: _abc.Iterable[_builtins.int] | None = ...,
         ahead: _builtins.bool = ...,
         no_worker: _builtins.bool = ...,
+        files_unconfirmed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

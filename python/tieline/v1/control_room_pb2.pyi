@@ -349,6 +349,8 @@ class GetHealthResponse(_message.Message):
             """It remembers a later epoch or version than the coordinator has, and can take part in no run."""
             STATE_NO_WORKER: GetHealthResponse.Area._State.ValueType  # 5
             """Its gateway attends, but has no worker to answer a task."""
+            STATE_FILES_UNCONFIRMED: GetHealthResponse.Area._State.ValueType  # 6
+            """It was restored from a backup, and answers only what-ifs until its files are confirmed."""
 
         class State(_State, metaclass=_StateEnumTypeWrapper): ...
         STATE_UNSPECIFIED: GetHealthResponse.Area.State.ValueType  # 0
@@ -361,6 +363,8 @@ class GetHealthResponse(_message.Message):
         """It remembers a later epoch or version than the coordinator has, and can take part in no run."""
         STATE_NO_WORKER: GetHealthResponse.Area.State.ValueType  # 5
         """Its gateway attends, but has no worker to answer a task."""
+        STATE_FILES_UNCONFIRMED: GetHealthResponse.Area.State.ValueType  # 6
+        """It was restored from a backup, and answers only what-ifs until its files are confirmed."""
 
         @_typing.final
         class Gateway(_message.Message):

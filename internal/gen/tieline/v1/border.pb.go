@@ -1535,9 +1535,11 @@ type Receipt struct {
 	// learnt both from a coordinator, so this says nothing of its own.
 	Ahead bool `protobuf:"varint,2,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// The area has no worker in touch, and so can answer no task. It never says how many it has.
-	NoWorker      bool `protobuf:"varint,3,opt,name=no_worker,json=noWorker,proto3" json:"no_worker,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NoWorker bool `protobuf:"varint,3,opt,name=no_worker,json=noWorker,proto3" json:"no_worker,omitempty"`
+	// The area was restored from a backup, and its operator has yet to confirm its files.
+	FilesUnconfirmed bool `protobuf:"varint,4,opt,name=files_unconfirmed,json=filesUnconfirmed,proto3" json:"files_unconfirmed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -1587,6 +1589,13 @@ func (x *Receipt) GetAhead() bool {
 func (x *Receipt) GetNoWorker() bool {
 	if x != nil {
 		return x.NoWorker
+	}
+	return false
+}
+
+func (x *Receipt) GetFilesUnconfirmed() bool {
+	if x != nil {
+		return x.FilesUnconfirmed
 	}
 	return false
 }
@@ -2279,11 +2288,12 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x11CAUSE_UNKNOWN_TIE\x10\x04\x12\x15\n" +
 	"\x11CAUSE_WIDER_LIMIT\x10\x05\x12\x15\n" +
 	"\x11CAUSE_WHAT_IF_CAP\x10\x06\x12\x1b\n" +
-	"\x17CAUSE_FILES_UNCONFIRMED\x10\a\"b\n" +
+	"\x17CAUSE_FILES_UNCONFIRMED\x10\a\"\x8f\x01\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
-	"\tno_worker\x18\x03 \x01(\bR\bnoWorker\"B\n" +
+	"\tno_worker\x18\x03 \x01(\bR\bnoWorker\x12+\n" +
+	"\x11files_unconfirmed\x18\x04 \x01(\bR\x10filesUnconfirmed\"B\n" +
 	"\rLocateRequest\x121\n" +
 	"\x14certificate_expiring\x18\x01 \x01(\bR\x13certificateExpiring\"\\\n" +
 	"\x0eLeaderDistance\x12\x14\n" +

@@ -99,6 +99,8 @@ const (
 	GetHealthResponse_Area_STATE_AHEAD GetHealthResponse_Area_State = 4
 	// Its gateway attends, but has no worker to answer a task.
 	GetHealthResponse_Area_STATE_NO_WORKER GetHealthResponse_Area_State = 5
+	// It was restored from a backup, and answers only what-ifs until its files are confirmed.
+	GetHealthResponse_Area_STATE_FILES_UNCONFIRMED GetHealthResponse_Area_State = 6
 )
 
 // Enum value maps for GetHealthResponse_Area_State.
@@ -110,14 +112,16 @@ var (
 		3: "STATE_ABSENT",
 		4: "STATE_AHEAD",
 		5: "STATE_NO_WORKER",
+		6: "STATE_FILES_UNCONFIRMED",
 	}
 	GetHealthResponse_Area_State_value = map[string]int32{
-		"STATE_UNSPECIFIED": 0,
-		"STATE_ATTENDING":   1,
-		"STATE_SILENT":      2,
-		"STATE_ABSENT":      3,
-		"STATE_AHEAD":       4,
-		"STATE_NO_WORKER":   5,
+		"STATE_UNSPECIFIED":       0,
+		"STATE_ATTENDING":         1,
+		"STATE_SILENT":            2,
+		"STATE_ABSENT":            3,
+		"STATE_AHEAD":             4,
+		"STATE_NO_WORKER":         5,
+		"STATE_FILES_UNCONFIRMED": 6,
 	}
 )
 
@@ -1080,7 +1084,7 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12)\n" +
 	"\x06prices\x18\x04 \x03(\v2\x11.tieline.v1.PriceR\x06prices\"\x12\n" +
-	"\x10GetHealthRequest\"\x8b\b\n" +
+	"\x10GetHealthRequest\"\xa9\b\n" +
 	"\x11GetHealthResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12A\n" +
@@ -1098,7 +1102,7 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x0fSTATE_FOLLOWING\x10\x02\x12\x11\n" +
 	"\rSTATE_JOINING\x10\x03\x12\x15\n" +
 	"\x11STATE_UNREACHABLE\x10\x04\x12\x18\n" +
-	"\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\xfd\x03\n" +
+	"\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\x9b\x04\n" +
 	"\x04Area\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\x05state\x18\x02 \x01(\x0e2(.tieline.v1.GetHealthResponse.Area.StateR\x05state\x12\x18\n" +
@@ -1111,14 +1115,15 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x14certificate_expiring\x18\x14 \x01(\bR\x13certificateExpiring\x1a3\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05heard\x18\x02 \x01(\bR\x05heard\"}\n" +
+	"\x05heard\x18\x02 \x01(\bR\x05heard\"\x9a\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTATE_ATTENDING\x10\x01\x12\x10\n" +
 	"\fSTATE_SILENT\x10\x02\x12\x10\n" +
 	"\fSTATE_ABSENT\x10\x03\x12\x0f\n" +
 	"\vSTATE_AHEAD\x10\x04\x12\x13\n" +
-	"\x0fSTATE_NO_WORKER\x10\x05\"K\n" +
+	"\x0fSTATE_NO_WORKER\x10\x05\x12\x1b\n" +
+	"\x17STATE_FILES_UNCONFIRMED\x10\x06\"K\n" +
 	"\x12CreateLoginRequest\x125\n" +
 	"\blifetime\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\blifetime\"a\n" +
 	"\x13CreateLoginResponse\x12\x14\n" +
