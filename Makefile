@@ -15,7 +15,7 @@ SHELL := bash
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
-.PHONY: install demo test simulate fuzz faults faults-day faults-pool planted lint format bench bench-failover proto \
+.PHONY: install demo test simulate fuzz faults faults-day faults-pool faults-clocks planted lint format bench bench-failover proto \
 	requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
@@ -50,6 +50,12 @@ faults-day: install ## The same with a timetable, revisions, an archive, limits 
 faults-pool: install ## The same with mostly what-ifs, one worker an area, and solvers that ail
 	rm -rf build/faults-pool
 	go run ./tests/faults run build/faults-pool --pool --workers 1 --faults 200 --versions 50 $(ARGS)
+
+faults-clocks: install ## The same with one of the coordinator's clocks wrong, or jumping
+	rm -rf build/faults-clocks
+	tests/faults/skewed/build build/tielined-skewed
+	go run ./tests/faults run build/faults-clocks --daemon build/tielined-skewed --storm 1 --faults 150 --versions 50 \
+		--stories wrong-clock,slow-clock,jumping-clock,wrong-clock-and-death $(ARGS)
 
 planted: install ## Show that the fault harness catches bugs planted in the daemon
 	tests/faults/planted/catch build/planted

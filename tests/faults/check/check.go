@@ -44,6 +44,7 @@ var promises = []promise{
 	always("numbered", numbered),
 	always("one outcome", oneOutcome),
 	always("deadline", deadline),
+	always("true times", trueTimes),
 	always("no quorum, no word", noQuorumNoWord),
 	always("survives", survives),
 	always("resumes", resumes),

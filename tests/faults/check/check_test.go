@@ -113,6 +113,7 @@ func (s *story) overlap() {
 	for i := range s.Calls {
 		if call := &s.Calls[i]; call.Request.Key == "2" {
 			call.Request.FromPeriod = 1
+			call.Run.Submitted, call.Run.Deadline = at(12), at(12).Add(call.Request.Deadline)
 		}
 	}
 }
@@ -192,6 +193,12 @@ var doctorings = []doctoring{
 	{"a run is turned away far from the limits", func(s *story) {
 		s.add(record.Call{Span: span(30, 31), Op: record.Submit, Request: patient, Code: record.TurnedAway})
 	}, []string{"one outcome"}},
+	{"a wrong clock stamps a run", func(s *story) {
+		s.run(hurried, 1230, refused("deadline", 2))
+		for i := range 3 {
+			s.Calls[len(s.Calls)-1-i].Span = span(32-float64(i), 33-float64(i))
+		}
+	}, []string{"true times"}},
 	{"a hopeless run commits", func(s *story) { s.hurry(time.Millisecond) }, []string{"deadline"}},
 	{"a run commits long after its deadline", func(s *story) { s.hurry(time.Second / 2) }, []string{"deadline"}},
 	{"a run commits after an outage outlasted it", func(s *story) { s.hurry(time.Second); s.fault(span(19, 22), "n", "north") }, []string{"deadline"}},

@@ -63,6 +63,7 @@ func (s *story) slot(slot record.Slot, decision record.Decision) {
 		run.FromPeriod, run.Reached = 4, int(run.Solves)/20
 		if run.Refusal == "deadline" {
 			run.Decided = slot.End
+			s.Calls[len(s.Calls)-1].Span = record.Span{Start: slot.End, End: slot.End.Add(100 * time.Millisecond)}
 		}
 	}
 }

@@ -12,6 +12,8 @@ const (
 	hopeless = time.Millisecond
 	// decisionTime is the longest that an undisturbed coordinator may take from prepare to decide.
 	decisionTime = 2 * time.Second
+	// unnoticedSkew is the most by which a wrong clock can shorten a run's time: see docs/guarantees.md.
+	unnoticedSkew = skew + 2500*time.Millisecond
 	// aftermath is how long a fault may still be felt once its healing has begun.
 	aftermath = 15 * time.Second
 )
@@ -68,6 +70,22 @@ func deadline(h *history, complain complain) {
 		late := record.Span{Start: r.Deadline.Add(-aftermath), End: r.Decided}
 		if r.Decided.Sub(r.Deadline) > decisionTime && !h.faulty(late, h.hitsCoordinator) {
 			complain("%s committed %s after its deadline", r, r.Decided.Sub(r.Deadline))
+		}
+	}
+}
+
+// trueTimes: a run was submitted and decided when its record says, by the client's clock.
+func trueTimes(h *history, complain complain) {
+	for _, r := range h.runs {
+		if r.Submitted.IsZero() {
+			continue
+		}
+		heard := r.calls[slices.IndexFunc(r.calls, func(c record.Call) bool { return c.Run.ID != "" })].End
+		if r.Submitted.Before(r.known.Start.Add(-unnoticedSkew)) || r.Submitted.After(heard.Add(skew)) {
+			complain("%s is stamped %s, but was submitted between %s and %s", r, r.Submitted, clock(r.known.Start), clock(heard))
+		}
+		if r.Outcome != "" && (r.Decided.Before(r.Submitted.Add(-skew)) || r.Decided.After(r.known.End.Add(unnoticedSkew))) {
+			complain("%s is said to be decided at %s, but its outcome was known at %s", r, r.Decided, clock(r.known.End))
 		}
 	}
 }

@@ -57,7 +57,7 @@ func Start(o Options) (*Cluster, error) {
 	}
 	c.Network = newNetwork(c.holderOf)
 	for _, node := range c.Replicas() {
-		err = errors.Join(err, c.interpose(node, o.Configure))
+		err = errors.Join(err, c.interpose(node, o.Configure), node.SetClock(0))
 	}
 	if err = errors.Join(err, c.Revive(c.Nodes...)); err != nil {
 		c.Close()

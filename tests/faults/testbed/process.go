@@ -45,6 +45,7 @@ func (c *Cluster) launch(node *Node) error {
 	if node.IsWorker() {
 		command = exec.Command("tieline", "worker", node.Config)
 	}
+	command.Env = append(os.Environ(), skewVariable+"="+node.skewFile())
 	// Hiding the file makes the node log through a pipe, which RefuseWrites leaves open.
 	output := struct{ io.Writer }{log}
 	command.Stdout, command.Stderr = output, output
