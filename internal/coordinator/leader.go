@@ -44,6 +44,8 @@ type Term struct {
 	Decided func(*pb.Run)
 	// Missed, if set, is told of each slot that this leader records as missed.
 	Missed func()
+	// Mismatch, if set, says who must upgrade if that is why an area cannot answer. Only events call it.
+	Mismatch func(area string) error
 	// Random returns 64 random bits.
 	Random func() uint64
 

@@ -150,7 +150,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	from := int(r.Request.FromPeriod)
 	grid, err := gridAfter(r.submittedGrid, from, l.latest)
 	if err == nil {
-		err = checkKeepsWhatHasBegun(r, l.latest, l.Host.Now())
+		err = checkKeepsWhatHasBegun(r, l.latest, l.timeOfDay())
 	}
 	if errors.Is(err, errHorizonMoved) {
 		r.refuse(pb.Run_REFUSAL_HORIZON_MOVED, err.Error())
@@ -166,6 +166,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 }
 
 func (l *Leader) tick(r *run) {
+	l.refuseForMismatch(r)
 	if isWhatIf(r) {
 		l.tickWhatIf(r)
 		return

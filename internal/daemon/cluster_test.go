@@ -30,7 +30,9 @@ type cluster struct {
 	authorities *identitytest.Authorities
 	coordinator *group[api.CoordinatorServiceClient]
 	gateways    map[string]*group[api.GatewayServiceClient]
-	// stop stops a replica, by its group's area and its name.
+	// addresses has the API of one replica of each group, by area.
+	addresses map[string]string
+	// stop stops a replica or the "worker", by its group's area and its name.
 	stop map[[2]string]func()
 	// clocksAhead has a time.Duration, under the same key, for each replica whose clock is wrong.
 	clocksAhead sync.Map
@@ -56,7 +58,7 @@ func startCluster(t testing.TB, method coordinator.Method, replicas int, grid *p
 // serveCluster loads nothing. It calls `prepare` for each replica before that starts.
 func serveCluster(t testing.TB, method coordinator.Method, replicas int, areas []string, prepare func(replicatest.Member)) *cluster {
 	c := &cluster{
-		TB: t, authorities: identitytest.New(t, areas...),
+		TB: t, authorities: identitytest.New(t, areas...), addresses: map[string]string{},
 		gateways: map[string]*group[api.GatewayServiceClient]{}, stop: map[[2]string]func(){},
 	}
 	coordinators := replicatest.Coordinator(t, c.authorities, replicas)
@@ -67,7 +69,7 @@ func serveCluster(t testing.TB, method coordinator.Method, replicas int, areas [
 		c.serve(members, method, prepare)
 		c.gateways[area] = dial(c, members, identity.Operator, api.NewGatewayServiceClient)
 		workers := dial(c, members, identity.Worker, api.NewWorkerServiceClient)
-		c.background(func(ctx context.Context) { work(ctx, workers) })
+		c.stop[[2]string{area, "worker"}] = c.background(func(ctx context.Context) { work(ctx, workers) })
 	}
 	return c
 }
@@ -88,6 +90,7 @@ func (c *cluster) background(run func(context.Context)) (stop func()) {
 func (c *cluster) serve(members []replicatest.Member, method coordinator.Method, prepare func(replicatest.Member)) {
 	for _, member := range members {
 		prepare(member)
+		c.addresses[member.Area] = member.Self().API
 		key := [2]string{member.Area, member.Name}
 		clock := replica.WithClock(func() time.Time {
 			ahead, _ := c.clocksAhead.LoadOrStore(key, time.Duration(0))

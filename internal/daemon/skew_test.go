@@ -1,6 +1,7 @@
 package daemon_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -11,11 +12,13 @@ import (
 
 	"tieline/internal/coordinator"
 	"tieline/internal/daemon"
+	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/identity"
 	"tieline/internal/identity/identitytest"
 	"tieline/internal/release"
 	"tieline/internal/replica/replicatest"
+	"tieline/internal/sim/toy"
 )
 
 // tests/deploy has builds of neighbouring protocols work together.
@@ -59,4 +62,47 @@ func TestABuildTwoProtocolsAwayIsTurnedAwayAndToldWhy(t *testing.T) {
 			t.Errorf("%s tells a new caller %s", url, got)
 		}
 	}
+}
+
+func TestARunIsRefusedAndSaysWhoMustUpgrade(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, toy.Method(1), 1, toy.Grid("north", "south")), t.Context()
+	// keepCalling stands for a node of another build, which calls again whenever it is turned away.
+	keepCalling := func(role identity.Role, area, procedure string, protocol ...string) (stop func()) {
+		client := c.authorities.Credentials(identity.Identity{Area: "north", Role: role, Name: "other"}).HTTPClient(area)
+		return c.background(func(ctx context.Context) {
+			for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+				request, _ := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.addresses[area]+procedure, strings.NewReader("{}"))
+				request.Header = http.Header{release.Header: protocol, "Content-Type": {"application/json"}}
+				if response, err := client.Do(request); err == nil {
+					_ = response.Body.Close()
+				}
+			}
+		})
+	}
+	wantRefusal := func(reason string) {
+		t.Helper()
+		run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: reason, Deadline: fiveMinutes}))
+		if run.Refusal != pb.Run_REFUSAL_OTHER_PROTOCOL || run.LatestVersion != 1 || !strings.HasPrefix(run.Reason, reason) {
+			t.Errorf("want %q, got %v", reason, run)
+		}
+	}
+
+	// A stray node of an old build does no harm while the area has others.
+	keepCalling(identity.Worker, "north", api.WorkerServiceTakeJobProcedure)
+	if run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: fiveMinutes})); run.Version != 1 {
+		t.Fatalf("got %v", run)
+	}
+	c.stop[[2]string{"north", "worker"}]()
+	wantRefusal("north's workers must be upgraded")
+	if status := must(call(ctx, c.gateways["north"], atGateway.GetStatus, &pb.GetStatusRequest{}))(t); len(status.Mismatches) != 1 {
+		t.Errorf("the gateway's status is %v", status)
+	}
+
+	c.stop[[2]string{"north", "gateway-0"}]()
+	keepCalling(identity.Gateway, "", api.BorderServiceInquireProcedure, fmt.Sprint(release.Protocol()+2))
+	for !strings.Contains(must(call(ctx, c.coordinator, atCoordinator.GetStatus, &pb.GetStatusRequest{}))(t).String(), "must be upgraded") {
+		time.Sleep(50 * time.Millisecond)
+	}
+	wantRefusal("the coordinator must be upgraded")
 }

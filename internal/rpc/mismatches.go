@@ -43,12 +43,14 @@ func (m *Mismatches) note(caller identity.Identity, err error) {
 	m.latest[identity.Identity{Area: caller.Area, Role: caller.Role}] = noted{mismatch, time.Now()}
 }
 
-// Latest returns the mismatch of an area's gateway or worker that has just been turned away, if one has.
-func (m *Mismatches) Latest(area string, role identity.Role) (release.Mismatch, bool) {
+// Latest returns the release.Mismatch of an area's gateway or worker that has just been turned away, if one has.
+func (m *Mismatches) Latest(area string, role identity.Role) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	n, found := m.latest[identity.Identity{Area: area, Role: role}]
-	return n.Mismatch, found && time.Since(n.at) <= mismatchRemembered
+	if n, found := m.latest[identity.Identity{Area: area, Role: role}]; found && time.Since(n.at) <= mismatchRemembered {
+		return n.Mismatch
+	}
+	return nil
 }
 
 // mismatchError is the answer to a caller of another protocol.

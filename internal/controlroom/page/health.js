@@ -120,7 +120,8 @@ const TROUBLES = {
   STATE_AHEAD: "remembers more than the coordinator, which must be restored",
 };
 
-function troubleView({ name, state, lastHeard }) {
+function troubleView({ name, state, lastHeard, mismatch }) {
+  if (mismatch) return html`<p class="refused">${mismatch}</p>`;
   const how = TROUBLES[state] ?? "is not connected";
   const quiet = lastHeard && !isConnected(state);
   const since = quiet ? `, last heard ${duration(now() - Date.parse(lastHeard))} ago` : "";

@@ -50,6 +50,9 @@ func (s *session) describe(area *pb.GetHealthResponse_Area) {
 		area.Replica, area.LastHeard = last.replica, timestamppb.New(last.at)
 	}
 	area.State, area.RelayedBy = s.state(area.Name), s.relayOf(area.Name)
+	if err := s.mismatch(area.Name); err != nil {
+		area.Mismatch = err.Error()
+	}
 }
 
 func (s *session) state(area string) pb.GetHealthResponse_Area_State {

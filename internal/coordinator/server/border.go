@@ -48,12 +48,13 @@ type border struct {
 
 // session is one term. The loop guards the machine, the streams and the contacts.
 type session struct {
-	ctx      context.Context
-	loop     *machine.Loop
-	machine  coordinator.Machine
-	streams  map[string][]*stream
-	epoch    uint64
-	contacts map[string]contact
+	ctx        context.Context
+	loop       *machine.Loop
+	machine    coordinator.Machine
+	streams    map[string][]*stream
+	epoch      uint64
+	contacts   map[string]contact
+	turnedAway *rpc.Mismatches
 }
 
 type stream struct {
@@ -66,11 +67,14 @@ type stream struct {
 func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	ctx, resign := context.WithCancel(ctx)
 	defer resign()
-	s := &session{ctx: ctx, loop: machine.NewLoop(ctx), streams: map[string][]*stream{}, epoch: term.Epoch, contacts: map[string]contact{}}
+	s := &session{
+		ctx: ctx, loop: machine.NewLoop(ctx), epoch: term.Epoch,
+		streams: map[string][]*stream{}, contacts: map[string]contact{}, turnedAway: &b.mismatches,
+	}
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
 		Epoch: term.Epoch, Host: s.loop, Clock: b.replica.Clocks().Now, Ledger: publish.Ledger{Store: archive.Behind(term, b.node)},
 		Method: b.method, Limits: b.limits, Send: s.send, Random: rand.Uint64,
-		Log: b.log.With("epoch", term.Epoch), Decided: observe, Missed: missedSlots.Inc,
+		Log: b.log.With("epoch", term.Epoch), Decided: observe, Missed: missedSlots.Inc, Mismatch: s.mismatch,
 		TrustedAreas: b.node.Credentials.Areas, RaiseEpoch: term.RaiseEpoch, Resign: resign,
 	})
 	if err != nil {

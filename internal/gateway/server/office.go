@@ -52,7 +52,7 @@ func (o *office) lead(ctx context.Context, term *replica.Term) error {
 	loop, uplink := machine.NewLoop(ctx), o.coordinator.newUplink()
 	leader, err := gateway.NewLeader(ctx, gateway.Term{
 		Name: o.node.Area, Host: loop, Area: publish.Area{Store: archive.Behind(term, o.node), Inquire: o.coordinator.inquire},
-		Send: uplink.send, Random: rand.Uint64, Log: o.log,
+		Send: func(report *pb.Report) { uplink.send(o.explained(report)) }, Random: rand.Uint64, Log: o.log,
 	})
 	if err != nil {
 		return err

@@ -26,7 +26,9 @@ func (g *coordinatorGroup) probe(ctx context.Context, ready func() error) {
 					return nil, err // The coordinator must not take it for a working replica.
 				}
 				expiring := slices.ContainsFunc(g.credentials.Expiries(), identity.Expiry.IsNear)
-				return replica.Locate(ctx, &pb.LocateRequest{CertificateExpiring: expiring})
+				distance, err := replica.Locate(ctx, &pb.LocateRequest{CertificateExpiring: expiring})
+				g.noteMismatch(i, err)
+				return distance, err
 			})
 		})
 	}

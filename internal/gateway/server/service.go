@@ -132,5 +132,6 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	return &pb.GetStatusResponse{
 		Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, Workers: names,
 		Links: presence.Links(s.replica), FilesUnconfirmed: unconfirmed, Expiries: presence.Expiries(s.node.Credentials),
+		Mismatches: s.office.mismatchTexts(),
 	}, err
 }

@@ -35,6 +35,8 @@ type coordinatorGroup struct {
 	credentials *identity.Credentials
 	links       *probe.Links[*pb.LeaderDistance]
 	log         *slog.Logger
+	// mismatches has an error for each replica that turned the last probe away for its protocol.
+	mismatches sync.Map
 }
 
 func dialCoordinator(node *config.Node, log *slog.Logger) *coordinatorGroup {

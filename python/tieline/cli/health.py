@@ -60,6 +60,9 @@ class Health:
                     took = f"{link.round_trip_ms:.0f} ms"
                     self.warnings.append(f"{replica.node} has round trips of {took} to {end}")
 
+    def warn_of_mismatches(self, texts: Iterable[str]) -> None:
+        self.warnings += [text for text in dict.fromkeys(texts) if text not in self.obstacles]
+
     def warn_of_relays(self, seen: GetHealthResponse) -> None:
         self.warnings += [
             f"{area.name} reaches the coordinator's leader through {area.relayed_by}"
@@ -89,6 +92,7 @@ def of_local(cluster: Cluster) -> Health:
         state = seen.trouble(node) or ("leader" if seen.leads(node) else "ready")
         pid = seen.pids.get(node.name)
         health.add(node.name, node.role, node.area, state, pid=pid, address=node.api)
+    health.warn_of_mismatches(mismatch.text for mismatch in seen.mismatches())
     coordinator = seen.group(None)
     health.warn_of_links(seen.statuses.values(), coordinator=coordinator is not None)
     health.warn_of_expiries(each for status in seen.statuses.values() for each in status.expiries)
@@ -130,7 +134,9 @@ def _add_coordinators_view(health: Health, seen: GetHealthResponse, access: Acce
             health.add(area.replica or area.name, "gateway", area.name, state)
             if area.certificate_expiring:
                 health.warnings.append(f"a certificate of {area.name} expires within 30 days")
-        if area.state == _Area.STATE_NO_WORKER:
+        if area.mismatch:
+            health.obstacles.append(area.mismatch)
+        elif area.state == _Area.STATE_NO_WORKER:
             health.obstacles.append(f"{area.name} has no worker")
         elif area.state == _Area.STATE_FILES_UNCONFIRMED:
             if area.name not in access.areas:  # Our own gateway knows better.
@@ -153,6 +159,7 @@ def _add_own_area(health: Health, area: str, endpoint: Endpoint, *, coordinator:
     ready = [reply for reply in replies.values() if not isinstance(reply, str)]
     health.warn_of_links(ready, coordinator=coordinator)
     health.warn_of_expiries(each for status in ready for each in status.expiries)
+    health.warn_of_mismatches(text for status in ready for text in status.mismatches)
     group = max(ready, key=lambda status: status.epoch, default=GetStatusResponse())
     for name, reply in replies.items():
         state = reply if isinstance(reply, str) else "leader" if name == group.leader else "ready"

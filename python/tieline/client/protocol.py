@@ -9,7 +9,7 @@ PROTOCOL = 3
 HEADER = "tieline-protocol"
 
 # Every mismatch says this. A replica of protocol 1 has other words, which do not say who is behind.
-_MUST_UPGRADE = "must be upgraded"
+MUST_UPGRADE = "must be upgraded"
 _FIRST_REFUSAL = "(protocol 1): upgrade one protocol at a time"
 
 
@@ -25,10 +25,10 @@ def mismatch(error: grpc.RpcError) -> str | None:
         return None
     if _FIRST_REFUSAL in details:
         return (
-            f"this replica {_MUST_UPGRADE}: it has protocol 1, "
+            f"this replica {MUST_UPGRADE}: it has protocol 1, "
             f"which cannot work with protocol {PROTOCOL} of its caller"
         )
-    return details if _MUST_UPGRADE in details else None
+    return details if MUST_UPGRADE in details else None
 
 
 class _Details(NamedTuple):

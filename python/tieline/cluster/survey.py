@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import psutil
 
 from tieline.client import UnavailableError
+from tieline.client.protocol import MUST_UPGRADE
 from tieline.cluster import processes
 from tieline.cluster.layout import Cluster, Node
 from tieline.v1.coordinator_pb2 import GetStatusResponse
@@ -65,8 +66,22 @@ class Survey:
             if (group := self.group(area)) and group.files_unconfirmed:
                 yield Obstacle(area, awaits_confirmation(area))
 
+    def mismatches(self) -> list[Obstacle]:
+        """Who must upgrade, according to each replica that has met another protocol."""
+        found: dict[str, str | None] = {}
+        for node in self.cluster.nodes:
+            if status := self.statuses.get(node.name):
+                found |= dict.fromkeys(status.mismatches, node.area)
+            elif MUST_UPGRADE in (excuse := self.excuses.get(node.name, "")):
+                found[f"{node.name}: {excuse}"] = node.area
+        return [Obstacle(area, text) for text, area in found.items()]
+
     def obstacles(self) -> Iterator[Obstacle]:
         """All that would hold up a run."""
+        if found := list(self._absences()):
+            yield from found + self.mismatches()
+
+    def _absences(self) -> Iterator[Obstacle]:
         yield from self.leaderless()
         coordinator = self.group(None)
         for area in self.cluster.areas:

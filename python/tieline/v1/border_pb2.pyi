@@ -713,10 +713,28 @@ class Receipt(_message.Message):
 
     DESCRIPTOR: _descriptor.Descriptor
 
+    class _Upgrade:
+        ValueType = _typing.NewType("ValueType", _builtins.int)
+        V: _TypeAlias = ValueType  # noqa: Y015
+
+    class _UpgradeEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Receipt._Upgrade.ValueType], _builtins.type):
+        DESCRIPTOR: _descriptor.EnumDescriptor
+        UPGRADE_UNSPECIFIED: Receipt._Upgrade.ValueType  # 0
+        UPGRADE_WORKERS: Receipt._Upgrade.ValueType  # 1
+        UPGRADE_GATEWAY: Receipt._Upgrade.ValueType  # 2
+
+    class Upgrade(_Upgrade, metaclass=_UpgradeEnumTypeWrapper):
+        """Upgrade names the older of two builds that cannot work together."""
+
+    UPGRADE_UNSPECIFIED: Receipt.Upgrade.ValueType  # 0
+    UPGRADE_WORKERS: Receipt.Upgrade.ValueType  # 1
+    UPGRADE_GATEWAY: Receipt.Upgrade.ValueType  # 2
+
     ORDERS_IN_HAND_FIELD_NUMBER: _builtins.int
     AHEAD_FIELD_NUMBER: _builtins.int
     NO_WORKER_FIELD_NUMBER: _builtins.int
     FILES_UNCONFIRMED_FIELD_NUMBER: _builtins.int
+    UPGRADE_FIELD_NUMBER: _builtins.int
     ahead: _builtins.bool
     """The area has seen a later epoch than the agenda's, or has a version that the ledger lacks. It
     learnt both from a coordinator, so this says nothing of its own.
@@ -725,6 +743,10 @@ class Receipt(_message.Message):
     """The area has no worker in touch, and so can answer no task. It never says how many it has."""
     files_unconfirmed: _builtins.bool
     """The area was restored from a backup, and its operator has yet to confirm its files."""
+    upgrade: Global___Receipt.Upgrade.ValueType
+    """Set if the area has no worker because their protocol is not the gateway's. That is a fact about
+    the software that is installed, and says nothing of the area's model.
+    """
     @_builtins.property
     def orders_in_hand(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     def __init__(
@@ -734,10 +756,11 @@ class Receipt(_message.Message):
         ahead: _builtins.bool = ...,
         no_worker: _builtins.bool = ...,
         files_unconfirmed: _builtins.bool = ...,
+        upgrade: Global___Receipt.Upgrade.ValueType = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand", "upgrade", b"upgrade"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

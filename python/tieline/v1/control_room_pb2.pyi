@@ -396,6 +396,7 @@ class GetHealthResponse(_message.Message):
         RELAYED_BY_FIELD_NUMBER: _builtins.int
         GATEWAYS_FIELD_NUMBER: _builtins.int
         CERTIFICATE_EXPIRING_FIELD_NUMBER: _builtins.int
+        MISMATCH_FIELD_NUMBER: _builtins.int
         name: _builtins.str
         state: Global___GetHealthResponse.Area.State.ValueType
         replica: _builtins.str
@@ -404,6 +405,8 @@ class GetHealthResponse(_message.Message):
         """The follower that relays for the area, while its own link to the leader is cut or slow."""
         certificate_expiring: _builtins.bool
         """A certificate of one of its nodes, or its authority, expires within 30 days. Other areas are not shown this."""
+        mismatch: _builtins.str
+        """Who must upgrade, if that is why the area is absent or has no worker."""
         @_builtins.property
         def last_heard(self) -> _timestamp_pb2.Timestamp: ...
         @_builtins.property
@@ -420,10 +423,11 @@ class GetHealthResponse(_message.Message):
             relayed_by: _builtins.str = ...,
             gateways: _abc.Iterable[Global___GetHealthResponse.Area.Gateway] | None = ...,
             certificate_expiring: _builtins.bool = ...,
+            mismatch: _builtins.str = ...,
         ) -> None: ...
         _HasFieldArgType: _TypeAlias = _typing.Literal["last_heard", b"last_heard"]  # noqa: Y015
         def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate_expiring", b"certificate_expiring", "gateways", b"gateways", "last_heard", b"last_heard", "name", b"name", "relayed_by", b"relayed_by", "replica", b"replica", "state", b"state"]  # noqa: Y015
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate_expiring", b"certificate_expiring", "gateways", b"gateways", "last_heard", b"last_heard", "mismatch", b"mismatch", "name", b"name", "relayed_by", b"relayed_by", "replica", b"replica", "state", b"state"]  # noqa: Y015
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 

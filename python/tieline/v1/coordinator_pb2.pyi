@@ -371,6 +371,8 @@ class Run(_message.Message):
         """The coordinator, or the area at fault, was restored from a backup and awaits ConfirmFiles."""
         REFUSAL_DECLINED: Run._Refusal.ValueType  # 12
         """The operator of the area at fault has not accepted the run's ties, or has capped what-ifs."""
+        REFUSAL_OTHER_PROTOCOL: Run._Refusal.ValueType  # 15
+        """The builds of `areas_at_fault` cannot work with the others. The reason says who must upgrade."""
 
     class Refusal(_Refusal, metaclass=_RefusalEnumTypeWrapper): ...
     REFUSAL_UNSPECIFIED: Run.Refusal.ValueType  # 0
@@ -388,6 +390,8 @@ class Run(_message.Message):
     """The coordinator, or the area at fault, was restored from a backup and awaits ConfirmFiles."""
     REFUSAL_DECLINED: Run.Refusal.ValueType  # 12
     """The operator of the area at fault has not accepted the run's ties, or has capped what-ifs."""
+    REFUSAL_OTHER_PROTOCOL: Run.Refusal.ValueType  # 15
+    """The builds of `areas_at_fault` cannot work with the others. The reason says who must upgrade."""
 
     ID_FIELD_NUMBER: _builtins.int
     REQUEST_FIELD_NUMBER: _builtins.int
@@ -1260,6 +1264,7 @@ class GetStatusResponse(_message.Message):
     WORKERS_FIELD_NUMBER: _builtins.int
     LINKS_FIELD_NUMBER: _builtins.int
     EXPIRIES_FIELD_NUMBER: _builtins.int
+    MISMATCHES_FIELD_NUMBER: _builtins.int
     node: _builtins.str
     leader: _builtins.str
     """The replica that leads this group, and its epoch."""
@@ -1280,6 +1285,10 @@ class GetStatusResponse(_message.Message):
     def expiries(self) -> _containers.RepeatedCompositeFieldContainer[_trust_pb2.Expiry]:
         """This replica's own, and those of the workers connected to it."""
 
+    @_builtins.property
+    def mismatches(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """Who must upgrade, if this replica is turning gateways or workers away for their protocol, or is turned away."""
+
     def __init__(
         self,
         *,
@@ -1291,10 +1300,11 @@ class GetStatusResponse(_message.Message):
         workers: _abc.Iterable[_builtins.str] | None = ...,
         links: _abc.Iterable[Global___GetStatusResponse.Link] | None = ...,
         expiries: _abc.Iterable[_trust_pb2.Expiry] | None = ...,
+        mismatches: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["attending_areas", b"attending_areas", "epoch", b"epoch", "expiries", b"expiries", "files_unconfirmed", b"files_unconfirmed", "leader", b"leader", "links", b"links", "node", b"node", "workers", b"workers"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attending_areas", b"attending_areas", "epoch", b"epoch", "expiries", b"expiries", "files_unconfirmed", b"files_unconfirmed", "leader", b"leader", "links", b"links", "mismatches", b"mismatches", "node", b"node", "workers", b"workers"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

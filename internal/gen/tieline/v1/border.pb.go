@@ -345,6 +345,56 @@ func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11, 0}
 }
 
+// Upgrade names the older of two builds that cannot work together.
+type Receipt_Upgrade int32
+
+const (
+	Receipt_UPGRADE_UNSPECIFIED Receipt_Upgrade = 0
+	Receipt_UPGRADE_WORKERS     Receipt_Upgrade = 1
+	Receipt_UPGRADE_GATEWAY     Receipt_Upgrade = 2
+)
+
+// Enum value maps for Receipt_Upgrade.
+var (
+	Receipt_Upgrade_name = map[int32]string{
+		0: "UPGRADE_UNSPECIFIED",
+		1: "UPGRADE_WORKERS",
+		2: "UPGRADE_GATEWAY",
+	}
+	Receipt_Upgrade_value = map[string]int32{
+		"UPGRADE_UNSPECIFIED": 0,
+		"UPGRADE_WORKERS":     1,
+		"UPGRADE_GATEWAY":     2,
+	}
+)
+
+func (x Receipt_Upgrade) Enum() *Receipt_Upgrade {
+	p := new(Receipt_Upgrade)
+	*p = x
+	return p
+}
+
+func (x Receipt_Upgrade) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Receipt_Upgrade) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_v1_border_proto_enumTypes[5].Descriptor()
+}
+
+func (Receipt_Upgrade) Type() protoreflect.EnumType {
+	return &file_tieline_v1_border_proto_enumTypes[5]
+}
+
+func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Receipt_Upgrade.Descriptor instead.
+func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12, 0}
+}
+
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
 type Tie struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1538,8 +1588,11 @@ type Receipt struct {
 	NoWorker bool `protobuf:"varint,3,opt,name=no_worker,json=noWorker,proto3" json:"no_worker,omitempty"`
 	// The area was restored from a backup, and its operator has yet to confirm its files.
 	FilesUnconfirmed bool `protobuf:"varint,4,opt,name=files_unconfirmed,json=filesUnconfirmed,proto3" json:"files_unconfirmed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if the area has no worker because their protocol is not the gateway's. That is a fact about
+	// the software that is installed, and says nothing of the area's model.
+	Upgrade       Receipt_Upgrade `protobuf:"varint,10,opt,name=upgrade,proto3,enum=tieline.v1.Receipt_Upgrade" json:"upgrade,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -1598,6 +1651,13 @@ func (x *Receipt) GetFilesUnconfirmed() bool {
 		return x.FilesUnconfirmed
 	}
 	return false
+}
+
+func (x *Receipt) GetUpgrade() Receipt_Upgrade {
+	if x != nil {
+		return x.Upgrade
+	}
+	return Receipt_UPGRADE_UNSPECIFIED
 }
 
 type LocateRequest struct {
@@ -2288,12 +2348,18 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x11CAUSE_UNKNOWN_TIE\x10\x04\x12\x15\n" +
 	"\x11CAUSE_WIDER_LIMIT\x10\x05\x12\x15\n" +
 	"\x11CAUSE_WHAT_IF_CAP\x10\x06\x12\x1b\n" +
-	"\x17CAUSE_FILES_UNCONFIRMED\x10\a\"\x8f\x01\n" +
+	"\x17CAUSE_FILES_UNCONFIRMED\x10\a\"\x94\x02\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
 	"\tno_worker\x18\x03 \x01(\bR\bnoWorker\x12+\n" +
-	"\x11files_unconfirmed\x18\x04 \x01(\bR\x10filesUnconfirmed\"B\n" +
+	"\x11files_unconfirmed\x18\x04 \x01(\bR\x10filesUnconfirmed\x125\n" +
+	"\aupgrade\x18\n" +
+	" \x01(\x0e2\x1b.tieline.v1.Receipt.UpgradeR\aupgrade\"L\n" +
+	"\aUpgrade\x12\x17\n" +
+	"\x13UPGRADE_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fUPGRADE_WORKERS\x10\x01\x12\x13\n" +
+	"\x0fUPGRADE_GATEWAY\x10\x02\"B\n" +
 	"\rLocateRequest\x121\n" +
 	"\x14certificate_expiring\x18\x01 \x01(\bR\x13certificateExpiring\"\\\n" +
 	"\x0eLeaderDistance\x12\x14\n" +
@@ -2356,7 +2422,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_border_proto_rawDescData
 }
 
-var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
@@ -2364,71 +2430,73 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(Task_Kind)(0),           // 2: tieline.v1.Task.Kind
 	(Answer_Status)(0),       // 3: tieline.v1.Answer.Status
 	(Decline_Cause)(0),       // 4: tieline.v1.Decline.Cause
-	(*Tie)(nil),              // 5: tieline.v1.Tie
-	(*Flow)(nil),             // 6: tieline.v1.Flow
-	(*Brief)(nil),            // 7: tieline.v1.Brief
-	(*Task)(nil),             // 8: tieline.v1.Task
-	(*Answer)(nil),           // 9: tieline.v1.Answer
-	(*PlanKey)(nil),          // 10: tieline.v1.PlanKey
-	(*Instruction)(nil),      // 11: tieline.v1.Instruction
-	(*Agenda)(nil),           // 12: tieline.v1.Agenda
-	(*Order)(nil),            // 13: tieline.v1.Order
-	(*Prepare)(nil),          // 14: tieline.v1.Prepare
-	(*Report)(nil),           // 15: tieline.v1.Report
-	(*Decline)(nil),          // 16: tieline.v1.Decline
-	(*Receipt)(nil),          // 17: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 18: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 19: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 20: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 21: tieline.v1.Decisions
-	(*Version)(nil),          // 22: tieline.v1.Version
-	(*Recall)(nil),           // 23: tieline.v1.Recall
-	(*Recollection)(nil),     // 24: tieline.v1.Recollection
-	(*Holding)(nil),          // 25: tieline.v1.Holding
-	(*Decisions_Ending)(nil), // 26: tieline.v1.Decisions.Ending
+	(Receipt_Upgrade)(0),     // 5: tieline.v1.Receipt.Upgrade
+	(*Tie)(nil),              // 6: tieline.v1.Tie
+	(*Flow)(nil),             // 7: tieline.v1.Flow
+	(*Brief)(nil),            // 8: tieline.v1.Brief
+	(*Task)(nil),             // 9: tieline.v1.Task
+	(*Answer)(nil),           // 10: tieline.v1.Answer
+	(*PlanKey)(nil),          // 11: tieline.v1.PlanKey
+	(*Instruction)(nil),      // 12: tieline.v1.Instruction
+	(*Agenda)(nil),           // 13: tieline.v1.Agenda
+	(*Order)(nil),            // 14: tieline.v1.Order
+	(*Prepare)(nil),          // 15: tieline.v1.Prepare
+	(*Report)(nil),           // 16: tieline.v1.Report
+	(*Decline)(nil),          // 17: tieline.v1.Decline
+	(*Receipt)(nil),          // 18: tieline.v1.Receipt
+	(*LocateRequest)(nil),    // 19: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 20: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 21: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 22: tieline.v1.Decisions
+	(*Version)(nil),          // 23: tieline.v1.Version
+	(*Recall)(nil),           // 24: tieline.v1.Recall
+	(*Recollection)(nil),     // 25: tieline.v1.Recollection
+	(*Holding)(nil),          // 26: tieline.v1.Holding
+	(*Decisions_Ending)(nil), // 27: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
-	5,  // 1: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
+	6,  // 1: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
 	2,  // 2: tieline.v1.Task.kind:type_name -> tieline.v1.Task.Kind
 	3,  // 3: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	12, // 4: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	13, // 5: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	21, // 6: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	23, // 7: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	7,  // 8: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	8,  // 9: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	14, // 10: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	10, // 11: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	6,  // 12: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	17, // 13: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	9,  // 14: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	13, // 4: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	14, // 5: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	22, // 6: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	24, // 7: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	8,  // 8: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	9,  // 9: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	15, // 10: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	11, // 11: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	7,  // 12: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	18, // 13: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	10, // 14: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
 	0,  // 15: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	24, // 16: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	16, // 17: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	25, // 16: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	17, // 17: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
 	4,  // 18: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	22, // 19: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	26, // 20: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	10, // 21: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	6,  // 22: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	25, // 23: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	25, // 24: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	22, // 25: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	5,  // 26: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	10, // 27: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	15, // 28: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	15, // 29: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	18, // 30: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	20, // 31: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	11, // 32: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	11, // 33: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	19, // 34: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	21, // 35: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	32, // [32:36] is the sub-list for method output_type
-	28, // [28:32] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	5,  // 19: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	23, // 20: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	27, // 21: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	11, // 22: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	7,  // 23: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	26, // 24: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	26, // 25: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	23, // 26: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	6,  // 27: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	11, // 28: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	16, // 29: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	16, // 30: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	19, // 31: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	21, // 32: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	12, // 33: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	12, // 34: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	20, // 35: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	22, // 36: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	33, // [33:37] is the sub-list for method output_type
+	29, // [29:33] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -2459,7 +2527,7 @@ func file_tieline_v1_border_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -913,8 +913,10 @@ type GetHealthResponse_Area struct {
 	Gateways []*GetHealthResponse_Area_Gateway `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// A certificate of one of its nodes, or its authority, expires within 30 days. Other areas are not shown this.
 	CertificateExpiring bool `protobuf:"varint,20,opt,name=certificate_expiring,json=certificateExpiring,proto3" json:"certificate_expiring,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Who must upgrade, if that is why the area is absent or has no worker.
+	Mismatch      string `protobuf:"bytes,10,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetHealthResponse_Area) Reset() {
@@ -994,6 +996,13 @@ func (x *GetHealthResponse_Area) GetCertificateExpiring() bool {
 		return x.CertificateExpiring
 	}
 	return false
+}
+
+func (x *GetHealthResponse_Area) GetMismatch() string {
+	if x != nil {
+		return x.Mismatch
+	}
+	return ""
 }
 
 // Gateway is one of the area's replicas.
@@ -1084,7 +1093,7 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12)\n" +
 	"\x06prices\x18\x04 \x03(\v2\x11.tieline.v1.PriceR\x06prices\"\x12\n" +
-	"\x10GetHealthRequest\"\xa9\b\n" +
+	"\x10GetHealthRequest\"\xc5\b\n" +
 	"\x11GetHealthResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12A\n" +
@@ -1102,7 +1111,7 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x0fSTATE_FOLLOWING\x10\x02\x12\x11\n" +
 	"\rSTATE_JOINING\x10\x03\x12\x15\n" +
 	"\x11STATE_UNREACHABLE\x10\x04\x12\x18\n" +
-	"\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\x9b\x04\n" +
+	"\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\xb7\x04\n" +
 	"\x04Area\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\x05state\x18\x02 \x01(\x0e2(.tieline.v1.GetHealthResponse.Area.StateR\x05state\x12\x18\n" +
@@ -1112,7 +1121,9 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\n" +
 	"relayed_by\x18\x05 \x01(\tR\trelayedBy\x12F\n" +
 	"\bgateways\x18\x06 \x03(\v2*.tieline.v1.GetHealthResponse.Area.GatewayR\bgateways\x121\n" +
-	"\x14certificate_expiring\x18\x14 \x01(\bR\x13certificateExpiring\x1a3\n" +
+	"\x14certificate_expiring\x18\x14 \x01(\bR\x13certificateExpiring\x12\x1a\n" +
+	"\bmismatch\x18\n" +
+	" \x01(\tR\bmismatch\x1a3\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\"\x9a\x01\n" +

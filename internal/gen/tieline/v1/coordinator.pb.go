@@ -157,6 +157,8 @@ const (
 	Run_REFUSAL_FILES_UNCONFIRMED Run_Refusal = 8
 	// The operator of the area at fault has not accepted the run's ties, or has capped what-ifs.
 	Run_REFUSAL_DECLINED Run_Refusal = 12
+	// The builds of `areas_at_fault` cannot work with the others. The reason says who must upgrade.
+	Run_REFUSAL_OTHER_PROTOCOL Run_Refusal = 15
 )
 
 // Enum value maps for Run_Refusal.
@@ -172,6 +174,7 @@ var (
 		7:  "REFUSAL_HORIZON_MOVED",
 		8:  "REFUSAL_FILES_UNCONFIRMED",
 		12: "REFUSAL_DECLINED",
+		15: "REFUSAL_OTHER_PROTOCOL",
 	}
 	Run_Refusal_value = map[string]int32{
 		"REFUSAL_UNSPECIFIED":        0,
@@ -184,6 +187,7 @@ var (
 		"REFUSAL_HORIZON_MOVED":      7,
 		"REFUSAL_FILES_UNCONFIRMED":  8,
 		"REFUSAL_DECLINED":           12,
+		"REFUSAL_OTHER_PROTOCOL":     15,
 	}
 )
 
@@ -2515,7 +2519,9 @@ type GetStatusResponse struct {
 	Workers []string                  `protobuf:"bytes,5,rep,name=workers,proto3" json:"workers,omitempty"`
 	Links   []*GetStatusResponse_Link `protobuf:"bytes,10,rep,name=links,proto3" json:"links,omitempty"`
 	// This replica's own, and those of the workers connected to it.
-	Expiries      []*Expiry `protobuf:"bytes,20,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	Expiries []*Expiry `protobuf:"bytes,20,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	// Who must upgrade, if this replica is turning gateways or workers away for their protocol, or is turned away.
+	Mismatches    []string `protobuf:"bytes,25,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2602,6 +2608,13 @@ func (x *GetStatusResponse) GetLinks() []*GetStatusResponse_Link {
 func (x *GetStatusResponse) GetExpiries() []*Expiry {
 	if x != nil {
 		return x.Expiries
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetMismatches() []string {
+	if x != nil {
+		return x.Mismatches
 	}
 	return nil
 }
@@ -2798,7 +2811,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\fSTAGE_COMMIT\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
-	"\rSTAGE_PUBLISH\x10\x06\"\x8d\t\n" +
+	"\rSTAGE_PUBLISH\x10\x06\"\xa9\t\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.tieline.v1.SubmitRunRequestR\arequest\x128\n" +
@@ -2824,7 +2837,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x15\n" +
 	"\x11OUTCOME_EVALUATED\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_REFUSED\x10\x03\"\x89\x02\n" +
+	"\x0fOUTCOME_REFUSED\x10\x03\"\xa5\x02\n" +
 	"\aRefusal\x12\x17\n" +
 	"\x13REFUSAL_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REFUSAL_DEADLINE\x10\x01\x12\x18\n" +
@@ -2835,7 +2848,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x1aREFUSAL_COORDINATOR_FAILED\x10\x06\x12\x19\n" +
 	"\x15REFUSAL_HORIZON_MOVED\x10\a\x12\x1d\n" +
 	"\x19REFUSAL_FILES_UNCONFIRMED\x10\b\x12\x14\n" +
-	"\x10REFUSAL_DECLINED\x10\f\"\x82\x02\n" +
+	"\x10REFUSAL_DECLINED\x10\f\x12\x1a\n" +
+	"\x16REFUSAL_OTHER_PROTOCOL\x10\x0f\"\x82\x02\n" +
 	"\tTimetable\x12C\n" +
 	"\x10day_ahead_closes\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x0edayAheadCloses\x12A\n" +
 	"\x0fday_ahead_takes\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rdayAheadTakes\x12@\n" +
@@ -2925,7 +2939,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x12$\n" +
 	"\x04next\x18\x02 \x01(\v2\x10.tieline.v1.SlotR\x04next\x12&\n" +
 	"\x05slots\x18\x03 \x03(\v2\x10.tieline.v1.SlotR\x05slots\"\x12\n" +
-	"\x10GetStatusRequest\"\xfd\x02\n" +
+	"\x10GetStatusRequest\"\x9d\x03\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -2935,7 +2949,10 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\aworkers\x18\x05 \x03(\tR\aworkers\x128\n" +
 	"\x05links\x18\n" +
 	" \x03(\v2\".tieline.v1.GetStatusResponse.LinkR\x05links\x12.\n" +
-	"\bexpiries\x18\x14 \x03(\v2\x12.tieline.v1.ExpiryR\bexpiries\x1aL\n" +
+	"\bexpiries\x18\x14 \x03(\v2\x12.tieline.v1.ExpiryR\bexpiries\x12\x1e\n" +
+	"\n" +
+	"mismatches\x18\x19 \x03(\tR\n" +
+	"mismatches\x1aL\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\bR\x03cut\x12\"\n" +

@@ -1,0 +1,24 @@
+package coordinator
+
+import (
+	"strings"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// refuseForMismatch refuses a run at once if an area that it waits for cannot work with this build.
+// Waiting for the deadline would hide the reason, and an upgrade takes longer than a run.
+func (l *Leader) refuseForMismatch(r *run) {
+	if l.Mismatch == nil || r.refusal != nil || r.sealed || r.unsettled() {
+		return
+	}
+	var areas, reasons []string
+	for _, area := range r.grid.GetAreas() {
+		if err := l.Mismatch(area); err != nil && r.orders[area] != nil {
+			areas, reasons = append(areas, area), append(reasons, err.Error())
+		}
+	}
+	if len(areas) > 0 {
+		r.refuse(pb.Run_REFUSAL_OTHER_PROTOCOL, strings.Join(reasons, "; "), areas...)
+	}
+}
