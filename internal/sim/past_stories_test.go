@@ -92,3 +92,29 @@ func TestARunThatDropsAScenarioSaysSo(t *testing.T) {
 	s.wantWarning(s.wantCommitted(s.submit(intraday(time.Minute)), 5), `drops scenario "storm"`)
 	s.wantWarning(s.wantCommitted(s.submit(intraday(time.Minute)), 6), "")
 }
+
+func TestAnOvertakenRunDoesNotPutATrippedTieBackInService(t *testing.T) {
+	s := newStory(t, 3)
+	s.do(func() { _ = s.desk(&process{}).LoadScenario(ctx, "slow", &pb.GridPatch{}) })
+	s.hire(s.north, 10*ms)
+	for _, worker := range s.workers {
+		worker.scenarioTimes = map[string]time.Duration{"slow": 2 * time.Second}
+	}
+	request := dayAhead(time.Minute)
+	request.Scenario = "slow"
+	slow := s.submit(request)
+	s.until(ordersRound(1), carryOn)
+	s.do(func() {
+		trip := &pb.ChangeTieOutagesRequest{Add: []*pb.TieOutage{{Tie: "north-south", FromPeriod: 1}}}
+		if err := s.desk(&process{}).ChangeTieOutages(ctx, trip); err != nil {
+			t.Error(err)
+		}
+	})
+	s.wantCommitted(s.submit(dayAhead(30*time.Second)), 1)
+	s.wantCommitted(slow, 2)
+	s.do(func() {
+		if latest, err := s.ledger().LatestBase(ctx); err != nil || !slices.Equal(latest.Basis.Grid.Ties[0].LimitMw, []float64{2000, 0, 0}) {
+			t.Errorf("version 2 rests on %v, %v", latest.Basis, err)
+		}
+	})
+}

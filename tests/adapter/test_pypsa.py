@@ -16,7 +16,7 @@ from tieline.area.own.model import OwnModel
 from tieline.area.plan import Plan
 from tieline.area.validator import validate
 from tieline.solvers.relaxation import prices_only
-from tieline.study import InputError, load_study
+from tieline.study import InputError, load_study, parse_area
 
 from tests.adapter.example import EXAMPLE, example_study, patch_file
 from tests.cluster.rig import write_json
@@ -126,6 +126,17 @@ def test_the_rules_catch_a_plan_that_was_tampered_with(
     values = plan.series[series] + change * (np.arange(6) == period)
     verdict = validate(inputs_of(folder), replace(plan, series={**plan.series, series: values}))
     assert any(words in str(violation) for violation in verdict.violations)
+
+
+def test_a_closed_tie_needs_no_bus(folder: Path) -> None:
+    """That is how an intraday run has a tie that was removed."""
+    loaded = load_study(folder, only=["here"])
+    brief = loaded.brief("here")
+    gone = brief.ties.add(name="gone", limit_mw=[0] * 6, reverse_limit_mw=[0] * 6)
+    parse_area("here", brief, loaded.area_json["here"])
+    gone.limit_mw[5] = 1
+    with pytest.raises(InputError, match=r"tie_bus\.gone"):
+        parse_area("here", brief, loaded.area_json["here"])
 
 
 def test_what_cannot_be_checked_is_refused(tmp_path: Path) -> None:

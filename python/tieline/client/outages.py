@@ -6,14 +6,14 @@ from typing import Self
 
 from tieline.client import revising, unit_outages
 from tieline.client.coordinator import Coordinator
-from tieline.client.errors import BadRequestError
+from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.client.results import start_of
 from tieline.client.unit_outages import RECORDED, STATED, Document, Outage
 from tieline.known_fields import suggestion
 from tieline.study.documents import Source
 from tieline.study.times import read_time, time_text
-from tieline.v1.coordinator_pb2 import TieOutage
+from tieline.v1.coordinator_pb2 import Schedule, TieOutage
 
 Moment = int | datetime
 
@@ -116,7 +116,7 @@ class UnitOutages:
 
 def change_unit(gateway: Gateway, unit: str, change: Change) -> None:
     """It is stored only if nobody else revises the file meanwhile."""
-    latest = gateway.schedule()
+    latest = _latest(gateway, change)
     periods = Periods(start_of(latest), latest.period_minutes)
 
     def edit(file: Document) -> None:
@@ -125,24 +125,39 @@ def change_unit(gateway: Gateway, unit: str, change: Change) -> None:
         units = file["thermal_generators"]
         if unit not in units and not change.over:
             raise BadRequestError(f"{unit}: is not a thermal unit{suggestion(unit, units)}")
-        stated, recorded = (unit_outages.listed(file, key) for key in (STATED, RECORDED))
-        for table in (stated, recorded):
-            table[unit] = [_by_time(o, file, periods) for o in table.get(unit, [])]
-        after = change.applied(
-            unit, (stated[unit] if change.over else []) + recorded[unit], periods
-        )
-        if change.over:
-            stated[unit] = [outage for outage in stated[unit] if outage in after]
-            after = [outage for outage in after if outage not in stated[unit]]
-        recorded[unit] = after
-        # What was over before the horizon began is of no more use.
-        by = min(periods.start, datetime.now(UTC)) if periods.start else None
-        for own in recorded.values():
-            own[:] = [outage for outage in own if not (by and unit_outages.is_over(outage, by))]
-        unit_outages.store(file, STATED, stated)
-        unit_outages.store(file, RECORDED, recorded)
+        has_time = isinstance(change.since, datetime) or isinstance(change.until, datetime)
+        if has_time and latest.version and not (periods.start or file.get("start")):
+            raise BadRequestError("--from, --until: must be periods, since the study has no times")
+        _change_in_file(file, unit, change, periods)
 
     revising.change_file(gateway, "the outage", edit)
+
+
+def _change_in_file(file: Document, unit: str, change: Change, periods: Periods) -> None:
+    """A new outage is recorded apart from the file's own, but `over` ends those of either kind."""
+    stated, recorded = (unit_outages.listed(file, key) for key in (STATED, RECORDED))
+    outages = [_by_time(outage, file, periods) for outage in recorded.get(unit, [])]
+    own = [_by_time(outage, file, periods) for outage in stated.get(unit, []) if change.over]
+    after = change.applied(unit, own + outages, periods)
+    if change.over:
+        stated[unit] = [outage for outage in own if outage in after]
+    recorded[unit] = [outage for outage in after if outage not in own]
+    if periods.start:  # What was over before the horizon began is of no more use.
+        by = min(periods.start, datetime.now(UTC))
+        for name, each in recorded.items():
+            recorded[name] = [outage for outage in each if not unit_outages.is_over(outage, by)]
+    unit_outages.store(file, STATED, stated)
+    unit_outages.store(file, RECORDED, recorded)
+
+
+def _latest(gateway: Gateway, change: Change) -> Schedule:
+    """A gateway that is cut off may not know the latest version. An outage by time needs none."""
+    try:
+        return gateway.schedule()
+    except UnavailableError:
+        if change.over or not isinstance(change.since, datetime) or isinstance(change.until, int):
+            raise
+        return Schedule()
 
 
 def _by_time(outage: Outage, file: Document, latest: Periods) -> Outage:

@@ -14,7 +14,6 @@ from tieline.client.gateway import Gateway
 from tieline.study.area_file import parse_area_sources
 from tieline.study.documents import Source, merge_patch
 from tieline.v1.border_pb2 import Brief, Tie
-from tieline.v1.coordinator_pb2 import Schedule
 
 
 def replace_file(gateway: Gateway, file: Source) -> int:
@@ -71,7 +70,7 @@ def _check(gateway: Gateway, file: Source, patch: Source | None, earlier: bytes)
     """The grid is not at hand, but a file without `start` has as many periods as the last such."""
     new: dict[str, Any] = file.decode()
     if "solver" in new:
-        _check_own(gateway.schedule(), file, patch)
+        _check_own(gateway, file, patch)
         return
     old = json.loads(earlier)
     periods = (new if old.get("start") else old).get("time_periods")
@@ -79,15 +78,20 @@ def _check(gateway: Gateway, file: Source, patch: Source | None, earlier: bytes)
     parse_area_sources(brief, file, patch)
 
 
-def _check_own(latest: Schedule, file: Source, patch: Source | None) -> None:
+def _check_own(gateway: Gateway, file: Source, patch: Source | None) -> None:
     """An own solver must be told its ties and periods, which the latest version shows."""
+    latest = gateway.schedule()
     if not latest.flows:
         if "outages" in merge_patch(file.decode(), patch.decode() if patch else {}):
             raise BadRequestError(f"{file.name}: outages: is for pglib-uc files")
         return
+    # The version may still have the past flows of a tie that the grid has lost since.
+    grids = [limits for limits in gateway.acceptance().files if not limits.scenario]
+    ties = [flow.tie for flow in latest.flows]
+    ties = [tie for tie in ties if all(any(t.name == tie for t in grid.ties) for grid in grids)]
     brief = Brief(
         periods=len(latest.flows[0].mw),
         period_ms=round(latest.period_minutes * 60_000),
-        ties=[Tie(name=flow.tie) for flow in latest.flows],
+        ties=[Tie(name=tie) for tie in ties],
     )
     parse_area_sources(brief, file, patch)
