@@ -10,19 +10,24 @@ import json
 import math
 import subprocess
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple, Self
 
 from tieline.area.responder import Responder
+from tieline.area.search_settings import SearchSettings
 from tieline.area.solver_choice import load_solver
 from tieline.study import Result, Study
 from tieline.v1.border_pb2 import Task
 from tieline.v1.coordinator_pb2 import Progress
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
+
+from bench.ablations import settings_without
 
 TICK_S = 0.25
 OUT_OF_PROCESSOR_TIME = "the rehearsal reached its limit of processor time"
@@ -84,26 +89,38 @@ def build_negotiator(folder: Path) -> Path:
 
 
 def rehearse(study: Study, setting: Setting) -> Rehearsal:
-    solvers = study.own_solvers
-    command = [
-        str(setting.negotiator),
-        *(w for name in setting.without for w in ("-without", name)),
-    ]
+    solvers, (method, search) = study.own_solvers, settings_without(setting.without)
     with ExitStack() as stack:
         negotiator = stack.enter_context(
-            subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+            subprocess.Popen(
+                [setting.negotiator], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+            )
         )
         workers = {
             area: stack.enter_context(
                 ProcessPoolExecutor(
                     1,
                     initializer=_start,
-                    initargs=(_inputs(study, area, setting), solvers.get(area, setting.solver)),
+                    initargs=(
+                        _inputs(study, area, setting),
+                        solvers.get(area, setting.solver),
+                        search,
+                    ),
                 )
             )
             for area in study.areas
         }
-        return _Stage(negotiator, workers, setting).play(study)
+        return _Stage(negotiator, workers, setting).play(study, method)
+
+
+class _CallName(NamedTuple):
+    area: str
+    branch: int
+    round: int
+
+    @classmethod
+    def of(cls, call: dict[str, Any]) -> Self:
+        return cls(call["Area"], call["Branch"], call["Round"])
 
 
 class _Stage:
@@ -117,17 +134,17 @@ class _Stage:
     ) -> None:
         self._negotiator, self._workers, self._setting = negotiator, workers, setting
         self._states = [FinishJobRequest()]
-        self._arrivals: list[tuple[float, str, int, int]] = []
+        self._arrivals: list[tuple[float, _CallName, int]] = []
         self._now_s = self._processor_s = 0.0
 
-    def play(self, study: Study) -> Rehearsal:
-        standing = self._tell(self._opening(study))
+    def play(self, study: Study, method: dict[str, Any]) -> Rehearsal:
+        standing = self._tell(self._opening(study) | {"Settings": method})
         history = []
         while not (standing["Agreement"] or standing["Failure"] or self._left_s() <= 0):
             if self._processor_s > self._setting.processor_limit_s:
                 standing["Failure"] = {"Reason": OUT_OF_PROCESSOR_TIME}
                 break
-            self._solve(standing["Opened"] or [])
+            self._solve(standing["Calls"] or [])
             event, before = self._next_event(), standing["Progress"]
             standing = self._tell(event | {"SecondsLeft": self._left_s()})
             if event:
@@ -164,16 +181,16 @@ class _Stage:
         print(json.dumps(message), file=self._negotiator.stdin, flush=True)
         return json.loads(self._negotiator.stdout.readline())
 
-    def _solve(self, requests: list[dict[str, Any]]) -> None:
-        # A run that starts over withdraws the tasks that were open.
-        asked = {request["Area"] for request in requests}
-        self._arrivals = sorted(arrival for arrival in self._arrivals if arrival[1] not in asked)
-        futures = []
-        for request in requests:
-            task = Task.FromString(base64.b64decode(request["Task"]))
-            job = Job(task=task, state=self._states[task.from_state].state)
-            futures.append(self._workers[request["Area"]].submit(_answer, job.SerializeToString()))
-        for request, future in zip(requests, futures, strict=True):
+    def _solve(self, calls: list[dict[str, Any]]) -> None:
+        """Answer the calls that are new, and forget those that have been withdrawn."""
+        wanted = set(map(_CallName.of, calls))
+        self._arrivals = sorted(arrival for arrival in self._arrivals if arrival[1] in wanted)
+        futures = {}
+        for call in (call for call in calls if call["Task"]):
+            name, task = _CallName.of(call), Task.FromString(base64.b64decode(call["Task"]))
+            job = Job(task=task, state=self._states[task.from_state].state).SerializeToString()
+            futures[name] = self._workers[name.area].submit(_answer, name.branch, job)
+        for name, future in futures.items():
             data, seconds = future.result()
             reply = FinishJobRequest.FromString(data)
             reply.answer.state = len(self._states)
@@ -181,17 +198,16 @@ class _Stage:
             if reply.answer.status == reply.answer.STATUS_SOLVER_FAILED:
                 print(reply.failure)
             self._processor_s += seconds
-            due_s = self._now_s + max(seconds, self._setting.floor(request["Area"], self._now_s))
-            arrival = due_s, request["Area"], request["Round"], reply.answer.state
-            heapq.heappush(self._arrivals, arrival)
+            due_s = self._now_s + max(seconds, self._setting.floor(name.area, self._now_s))
+            heapq.heappush(self._arrivals, (due_s, name, reply.answer.state))
 
     def _next_event(self) -> dict[str, Any]:
         if not self._arrivals or self._arrivals[0][0] > self._now_s + TICK_S:
             self._now_s += TICK_S
             return {}
-        self._now_s, area, number, state = heapq.heappop(self._arrivals)
+        self._now_s, name, state = heapq.heappop(self._arrivals)
         answer = _encode(self._states[state].answer.SerializeToString())
-        return {"Area": area, "Round": number, "Answer": answer}
+        return {"Area": name.area, "Branch": name.branch, "Round": name.round, "Answer": answer}
 
     def _result(self, study: Study, agreement: dict[str, Any]) -> Result:
         flows_mw = {flow["tie"]: flow["mw"] for flow in agreement["Flows"] or []}
@@ -214,16 +230,19 @@ def _inputs(study: Study, area: str, setting: Setting) -> bytes:
     ).SerializeToString()
 
 
-_responder: Responder  # in each worker process
+# In each area's process. A branch has a solver of its own, as it would on a spare worker.
+_responders: defaultdict[int, Responder]
 
 
-def _start(inputs: bytes, solver: str) -> None:
-    global _responder
+def _start(inputs: bytes, solver: str, search: SearchSettings) -> None:
+    global _responders
     load_solver(solver)  # as a worker does before it is ready
-    _responder = Responder(GetInputsResponse.FromString(inputs), solver)
+    _responders = defaultdict(
+        partial(Responder, GetInputsResponse.FromString(inputs), solver, search)
+    )
 
 
-def _answer(job: bytes) -> tuple[bytes, float]:
+def _answer(branch: int, job: bytes) -> tuple[bytes, float]:
     started = time.process_time()
-    reply = _responder.answer(Job.FromString(job))
+    reply = _responders[branch].answer(Job.FromString(job))
     return reply.SerializeToString(), time.process_time() - started

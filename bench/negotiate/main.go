@@ -13,8 +13,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"tieline/internal/admm"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
 )
 
 // Protobuf messages travel in their binary form.
@@ -23,55 +23,57 @@ type start struct {
 	FromPeriod int
 	Base       []*pb.Flow
 	WarmStart  []byte
+	// Settings has the defaults, except where the line gives others.
+	Settings *method.Settings
 }
 
 // An event is an answer, or without an area a tick of the clock.
 type event struct {
-	Area        string
-	Round       uint32
+	method.CallName
 	Answer      []byte
 	SecondsLeft float64
 }
 
-type request struct {
-	Area  string
-	Round uint32
-	Task  []byte
+type call struct {
+	method.CallName
+	Task []byte // only the first time that the call is listed
 }
 
 type standing struct {
-	Opened    []request
+	Calls     []call
 	Progress  *pb.Progress
-	Agreement *admm.Agreement
-	Failure   *admm.Failure
+	Agreement *method.Agreement
+	Failure   *method.Failure
 }
 
 func main() {
-	if err := negotiate(json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)); !errors.Is(err, io.EOF) {
+	in := json.NewDecoder(os.Stdin)
+	in.DisallowUnknownFields()
+	if err := negotiate(in, json.NewEncoder(os.Stdout)); !errors.Is(err, io.EOF) {
 		log.Fatal(err)
 	}
 }
 
 func negotiate(in *json.Decoder, out *json.Encoder) error {
-	var first start
-	grid := &pb.Grid{}
+	first, grid := start{Settings: method.DefaultSettings()}, &pb.Grid{}
 	if err := errors.Join(in.Decode(&first), proto.Unmarshal(first.Grid, grid)); err != nil {
 		return err
 	}
-	run := admm.New(admm.Problem{Grid: grid, FromPeriod: first.FromPeriod, Base: first.Base, WarmStart: first.WarmStart})
-	reported := map[string]uint32{}
+	run := method.New(method.Problem{Grid: grid, FromPeriod: first.FromPeriod, Base: first.Base, WarmStart: first.WarmStart, Settings: first.Settings})
+	listed := map[method.CallName]bool{}
 	for {
 		now := standing{Progress: run.Progress()}
+		now.Progress.History = run.TakeTrace()
 		now.Agreement, now.Failure = run.Outcome()
-		for _, open := range run.Requests() {
-			if reported[open.Area] != open.Round {
-				reported[open.Area] = open.Round
-				task, err := proto.Marshal(open.Task)
-				if err != nil {
+		for _, open := range run.Calls() {
+			c := call{CallName: open.CallName}
+			if !listed[c.CallName] {
+				var err error
+				if c.Task, err = proto.Marshal(open.Task); err != nil {
 					return err
 				}
-				now.Opened = append(now.Opened, request{open.Area, open.Round, task})
 			}
+			listed[c.CallName], now.Calls = true, append(now.Calls, c)
 		}
 		var next event
 		if err := errors.Join(out.Encode(now), in.Decode(&next)); err != nil {
@@ -83,7 +85,7 @@ func negotiate(in *json.Decoder, out *json.Encoder) error {
 	}
 }
 
-func apply(run *admm.Run, next event) error {
+func apply(run *method.Run, next event) error {
 	left := time.Duration(next.SecondsLeft * float64(time.Second))
 	if next.Area == "" {
 		run.Tick(left)
@@ -93,5 +95,5 @@ func apply(run *admm.Run, next event) error {
 	if err := proto.Unmarshal(next.Answer, answer); err != nil {
 		return err
 	}
-	return run.Receive(next.Area, next.Round, answer, left)
+	return run.Receive(next.CallName, answer, left)
 }

@@ -181,7 +181,7 @@ func TestTheListDropsItsOldestEntryAndCountsShortages(t *testing.T) {
 	intraday.FromPeriod = 1
 	entry := n.want(answers, intraday)
 	for range 2 {
-		entry = WithAnswer(entry, &pb.Answer{Short: []bool{true}})
+		entry = WithAnswer(entry, &pb.Answer{Shortfall: []bool{true}})
 	}
 	_, _ = n.store.Write(t.Context(), store.Change{Put: []store.Entry{Entry(entry)}})
 

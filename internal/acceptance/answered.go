@@ -35,7 +35,7 @@ func WithAnswer(before *pb.AnsweredRun, answer *pb.Answer) *pb.AnsweredRun {
 	run := proto.CloneOf(before)
 	run.Calls++
 	run.NoSchedule = run.NoSchedule || answer.GetStatus() == pb.Answer_STATUS_INFEASIBLE
-	for column, short := range answer.GetShort() {
+	for column, short := range answer.GetShortfall() {
 		if period := run.FromPeriod + uint32(column); short && period < run.Limits.GetPeriods() {
 			run.ShortPeriods = append(run.ShortPeriods, period)
 		}

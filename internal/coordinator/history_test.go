@@ -9,18 +9,14 @@ import (
 
 func TestALongHistoryIsThinnedEvenlyAndKeepsItsEnds(t *testing.T) {
 	const rounds = 2000
-	was := &pb.Progress{}
-	for round := range uint32(rounds + 1) {
-		for range 2 { // The second answer of a round adds nothing.
-			now, before := &pb.Progress{Round: round + 1, MismatchMw: float64(round)}, slices.Clone(was.History)
-			now.History = history(was, now, 0)
-			if !slices.Equal(was.History, before) {
-				t.Fatalf("round %d changed a list that an errand may be reading", round)
-			}
-			was = now
+	var samples []*pb.Progress_Sample
+	for round := uint32(1); round <= rounds; round++ {
+		was, before := samples, slices.Clone(samples)
+		samples = extend(was, &pb.Progress_Sample{Round: round, MismatchMw: float32(round)})
+		if !slices.Equal(was, before) {
+			t.Fatalf("round %d changed a list that a write may be reading", round)
 		}
 	}
-	samples := was.History
 	if first, last := samples[0], samples[len(samples)-1]; len(samples) != mostSamples || first.Round != 1 || last.Round != rounds {
 		t.Fatalf("%d samples, from %v to %v", len(samples), first, last)
 	}

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"tieline/internal/admm"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
 	"tieline/internal/publish"
 )
 
@@ -83,5 +83,5 @@ func (r *run) followsOn() bool { return r.Request.FromPeriod > 0 || r.Start != n
 func (l *Leader) inherited(r *run) []byte {
 	h := r.horizon()
 	shift, _ := l.latest.Shift(h)
-	return admm.Roll(l.latest.Basis.GetWarmStart(), shift)
+	return method.Roll(l.latest.Basis.GetWarmStart(), shift)
 }

@@ -3,29 +3,30 @@ package coordinator
 import (
 	"time"
 
-	"tieline/internal/admm"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
 )
 
-// Negotiation brings the areas of one run to agreement. admm.Run documents the methods.
+// Negotiation brings the areas of one run to agreement. method.Run documents the methods.
 type Negotiation interface {
-	Requests() []admm.Request
-	Receive(area string, round uint32, answer *pb.Answer, left time.Duration) error
+	Calls() []method.Call
+	Receive(name method.CallName, answer *pb.Answer, left time.Duration) error
 	Tick(left time.Duration)
-	Outcome() (*admm.Agreement, *admm.Failure)
+	Outcome() (*method.Agreement, *method.Failure)
 	Reopen()
 	Progress() *pb.Progress
+	TakeTrace() []*pb.Progress_Sample
 	Checkpoint() []byte
 }
 
 // Method makes negotiations.
 type Method struct {
-	New     func(admm.Problem) Negotiation
+	New     func(method.Problem) Negotiation
 	Restore func(checkpoint []byte) (Negotiation, error)
 }
 
 // ADMM is the method used in production.
 var ADMM = Method{
-	New:     func(problem admm.Problem) Negotiation { return admm.New(problem) },
-	Restore: func(checkpoint []byte) (Negotiation, error) { return admm.Restore(checkpoint) },
+	New:     func(problem method.Problem) Negotiation { return method.New(problem) },
+	Restore: func(checkpoint []byte) (Negotiation, error) { return method.Restore(checkpoint) },
 }

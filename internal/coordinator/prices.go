@@ -4,13 +4,13 @@ import (
 	"math"
 	"slices"
 
-	"tieline/internal/admm"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
 )
 
 // borderPrices gives an agreement's prices for a MWh, over the whole horizon. The periods before
 // them keep the prices that the base version had, like its flows.
-func borderPrices(grid *pb.Grid, agreed map[string]admm.TiePrices, base []*pb.Price) (prices []*pb.Price) {
+func borderPrices(grid *pb.Grid, agreed map[string]method.TiePrices, base []*pb.Price) (prices []*pb.Price) {
 	join := func(past, perPeriod []float64) []float64 {
 		perMWh := slices.Repeat([]float64{math.NaN()}, int(grid.Periods)-len(perPeriod))
 		copy(perMWh, past)

@@ -7,9 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"tieline/internal/admm"
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
 	"tieline/internal/publish"
 )
 
@@ -19,7 +19,7 @@ func (r *run) withdraw() {
 }
 
 // propose asks each area that has not yet done so to prepare its plan for the agreement.
-func (l *Leader) propose(r *run, agreement *admm.Agreement) {
+func (l *Leader) propose(r *run, agreement *method.Agreement) {
 	r.progress.Stage, r.progress.WaitingFor = pb.Progress_STAGE_PUBLISH, nil
 	if r.proposal == nil {
 		key := &pb.PlanKey{
@@ -29,7 +29,7 @@ func (l *Leader) propose(r *run, agreement *admm.Agreement) {
 		r.proposal = &records.Proposal{
 			Key: key, Flows: agreement.Flows, GapBound: agreement.GapBound, Progress: proto.CloneOf(r.progress),
 			Basis: &records.Basis{
-				Scenario: r.Request.Scenario, Grid: r.grid, WarmStart: admm.Backfill(agreement.WarmStart, l.inherited(r)),
+				Scenario: r.Request.Scenario, Grid: r.grid, WarmStart: method.Backfill(agreement.WarmStart, l.inherited(r)),
 				Prices: borderPrices(r.grid, agreement.Prices, l.latest.PricesIn(r.horizon())),
 			},
 		}

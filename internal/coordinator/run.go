@@ -11,10 +11,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"tieline/internal/admm"
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/machine"
+	"tieline/internal/method"
 	"tieline/internal/publish"
 )
 
@@ -162,7 +162,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	r.earlier = &pb.Progress{Round: max(r.progress.GetRound(), r.nextRound), Solves: r.progress.GetSolves()}
 	r.grid, r.base, r.unsaved = grid, l.latest.Version.Number, true
 	clear(r.orders)
-	r.negotiation = l.Method.New(admm.Problem{Grid: grid, FromPeriod: from, Base: l.latest.FlowsIn(r.horizon()), WarmStart: warmStart})
+	r.negotiation = l.Method.New(method.Problem{Grid: grid, FromPeriod: from, Base: l.latest.FlowsIn(r.horizon()), WarmStart: warmStart})
 }
 
 func (l *Leader) tick(r *run) {
@@ -211,11 +211,11 @@ func (l *Leader) receive(r *run, area string, report *pb.Report) {
 // answer hands an answer to the negotiation. One that is rejected counts as a failure of the area's
 // solver: waiting for a better one would be in vain, since a gateway answers an order only one way.
 func (l *Leader) answer(r *run, a arrival) {
-	own := a.round - r.earlier.GetRound()
-	if err := r.negotiation.Receive(a.area, own, a.answer, a.left); err != nil {
+	name := method.CallName{Area: a.area, Round: a.round - r.earlier.GetRound()}
+	if err := r.negotiation.Receive(name, a.answer, a.left); err != nil {
 		l.Log.Warn("rejected an answer", "run", r.Id, "area", a.area, "round", a.round, "error", err)
 		// This fails only if the negotiation no longer asks the question.
-		_ = r.negotiation.Receive(a.area, own, &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}, a.left)
+		_ = r.negotiation.Receive(name, &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}, a.left)
 	}
 }
 
@@ -247,7 +247,12 @@ func (l *Leader) advance(r *run) {
 func (l *Leader) askAreas(r *run) {
 	agreement, failure := r.negotiation.Outcome()
 	progress := r.total(r.negotiation.Progress())
-	progress.History = history(r.progress, progress, l.timeOfDay().Sub(r.Submitted.AsTime()))
+	progress.History = r.progress.GetHistory()
+	for _, sample := range r.negotiation.TakeTrace() {
+		sample.Round += r.earlier.GetRound()
+		sample.ElapsedS = float32(l.timeOfDay().Sub(r.Submitted.AsTime()).Seconds())
+		progress.History = extend(progress.History, sample)
+	}
 	r.progress = progress
 	switch {
 	case failure != nil:
@@ -263,7 +268,7 @@ func (l *Leader) askAreas(r *run) {
 func (l *Leader) orderTasks(r *run) {
 	before := r.orders
 	r.orders = make(map[string]*pb.Instruction, len(before))
-	for _, request := range r.negotiation.Requests() {
+	for _, request := range r.negotiation.Calls() {
 		round := r.earlier.GetRound() + request.Round
 		if open := before[request.Area]; open != nil && open.GetOrder().Round == round {
 			r.orders[request.Area] = open

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"tieline/internal/admm"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
 	"tieline/internal/publish"
 	"tieline/internal/sim/toy"
 )
@@ -28,7 +28,7 @@ const (
 	overwrite
 )
 
-// FuzzAnswers has the first area play tricks on package admm while the others are honest. A script
+// FuzzAnswers has the first area play tricks on package method while the others are honest. A script
 // has three bytes for each round, and is repeated: a trick, a number, and a shape for lists.
 func FuzzAnswers(f *testing.F) {
 	for trick := range overwrite + answerFields().Len() {
@@ -43,7 +43,7 @@ func FuzzAnswers(f *testing.F) {
 		}
 		n := newNegotiation(t, toy.Grid([]string{"rogue", "a", "b", "c"}[:2+areas%3]...))
 		numbers, moves := append(slices.Clone(extremes), number), 0
-		n.play(func(request admm.Request) {
+		n.play(func(request method.Call) {
 			move := script[3*(moves%(len(script)/3)):]
 			moves++
 			n.trick(request, int(move[0]), numbers[int(move[1])%len(numbers)], int(move[2]))
@@ -59,25 +59,25 @@ func TestObligingAreasReachAgreement(t *testing.T) {
 	}
 }
 
-// negotiation checks all that an admm.Run gives out.
+// negotiation checks all that an method.Run gives out.
 type negotiation struct {
 	t    *testing.T
 	grid *pb.Grid
-	run  *admm.Run
+	run  *method.Run
 	left time.Duration
 }
 
 func newNegotiation(t *testing.T, grid *pb.Grid) *negotiation {
-	return &negotiation{t: t, grid: grid, run: admm.New(admm.Problem{Grid: grid}), left: time.Hour}
+	return &negotiation{t: t, grid: grid, run: method.New(method.Problem{Grid: grid}), left: time.Hour}
 }
 
 // play leaves the first area's requests to a function, and returns the agreement if there is one.
-func (n *negotiation) play(first func(admm.Request)) *admm.Agreement {
+func (n *negotiation) play(first func(method.Call)) *method.Agreement {
 	for range mostRounds {
 		if agreement, failure := n.run.Outcome(); agreement != nil || failure != nil {
 			break
 		}
-		for _, request := range n.run.Requests() {
+		for _, request := range n.run.Calls() {
 			if wantFinite(n.t, request.Task); request.Area == n.grid.Areas[0] {
 				first(request)
 			} else {
@@ -87,8 +87,9 @@ func (n *negotiation) play(first func(admm.Request)) *admm.Agreement {
 		n.left -= 10 * time.Millisecond
 		n.run.Tick(n.left)
 		wantFinite(n.t, n.run.Progress())
+		wantFinite(n.t, &pb.Progress{History: n.run.TakeTrace()})
 	}
-	_, err := admm.Restore(n.run.Checkpoint())
+	_, err := method.Restore(n.run.Checkpoint())
 	must(n.t, err)
 	agreement, _ := n.run.Outcome()
 	if agreement != nil {
@@ -97,7 +98,7 @@ func (n *negotiation) play(first func(admm.Request)) *admm.Agreement {
 	return agreement
 }
 
-func (n *negotiation) wantPublishable(agreement *admm.Agreement) {
+func (n *negotiation) wantPublishable(agreement *method.Agreement) {
 	const slackMW = 0.005
 	wantFinite(n.t, &pb.Run{Flows: agreement.Flows, GapBound: agreement.GapBound})
 	for _, tie := range n.grid.Ties {
@@ -112,21 +113,22 @@ func (n *negotiation) wantPublishable(agreement *admm.Agreement) {
 // obliging is the answer of an area that meets any target, at the price that it is offered.
 func obliging(task *pb.Task) *pb.Answer {
 	answer := &pb.Answer{Status: pb.Answer_STATUS_SOLVED, State: 1}
-	if task.Kind == pb.Task_KIND_BOUND || task.Kind == pb.Task_KIND_REACH {
+	if task.GetBound() != nil || task.GetCertify() != nil {
 		return answer
 	}
-	answer.Whole, answer.ExportsMw = true, slices.Clone(task.TargetsMw)
-	answer.Multipliers = slices.Repeat([]float64{-30}, len(task.TargetsMw))
-	copy(answer.Multipliers, task.Multipliers)
+	targetsMW, multipliers := toy.Terms(task)
+	answer.Integral, answer.ExportsMw = true, targetsMW
+	answer.Multipliers = slices.Repeat([]float64{-30}, len(targetsMW))
+	copy(answer.Multipliers, multipliers)
 	return answer
 }
 
 // answerHonestly may be too late: a trick can have withdrawn the request.
-func (n *negotiation) answerHonestly(request admm.Request) {
-	_ = n.run.Receive(request.Area, request.Round, obliging(request.Task), n.left)
+func (n *negotiation) answerHonestly(request method.Call) {
+	_ = n.run.Receive(request.CallName, obliging(request.Task), n.left)
 }
 
-func (n *negotiation) trick(request admm.Request, trick int, number float64, shape int) {
+func (n *negotiation) trick(request method.Call, trick int, number float64, shape int) {
 	answer := obliging(request.Task)
 	switch trick %= overwrite + answerFields().Len(); trick {
 	case beHonest:
@@ -135,22 +137,24 @@ func (n *negotiation) trick(request admm.Request, trick int, number float64, sha
 		n.left -= 2 * time.Second
 	case replay:
 		n.answerHonestly(request)
-		if n.send(request.Area, request.Round-uint32(shape), answer) == nil || n.send("nobody", request.Round, answer) == nil {
+		earlier, stranger := request.CallName, request.CallName
+		earlier.Round, stranger.Area = request.Round-uint32(shape), "nobody"
+		if n.send(earlier, answer) == nil || n.send(stranger, answer) == nil {
 			n.t.Fatal("an answer was taken out of turn")
 		}
 	default:
 		set(answer.ProtoReflect(), answerFields().Get(trick-overwrite), number, shape, int(n.grid.Periods))
-		if n.send(request.Area, request.Round, answer) == nil && answer.Status == pb.Answer_STATUS_SOLVED {
+		if n.send(request.CallName, answer) == nil && answer.Status == pb.Answer_STATUS_SOLVED {
 			wantFinite(n.t, answer)
 		}
 	}
 }
 
 // send checks that a rejected answer changes nothing.
-func (n *negotiation) send(area string, round uint32, answer *pb.Answer) error {
-	requests, progress := n.run.Requests(), n.run.Progress()
-	err := n.run.Receive(area, round, answer, n.left)
-	if err != nil && !(slices.Equal(requests, n.run.Requests()) && proto.Equal(progress, n.run.Progress())) {
+func (n *negotiation) send(name method.CallName, answer *pb.Answer) error {
+	requests, progress := n.run.Calls(), n.run.Progress()
+	err := n.run.Receive(name, answer, n.left)
+	if err != nil && !(slices.Equal(requests, n.run.Calls()) && proto.Equal(progress, n.run.Progress())) {
 		n.t.Fatalf("an answer was rejected (%v), and yet changed the run", err)
 	}
 	return err

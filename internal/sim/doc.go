@@ -1,7 +1,7 @@
 // Package sim is a deterministic simulator of the whole service. It has tests and nothing else.
 //
 // It runs the production packages coordinator, gateway and publish on one thread and a virtual
-// clock, with package admm in one schedule of five and a toy negotiation in the rest. What it
+// clock, with package method in one schedule of five and a toy negotiation in the rest. What it
 // replaces is the solvers, the network, and each group's etcd, which becomes a linearizable map:
 // packages replica and rejoin have their own tests of that. A leader can be killed or paused at any
 // read, write, message or glance at the clock. One seed always gives the same schedule.

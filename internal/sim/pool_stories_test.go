@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"tieline/internal/admm"
 	"tieline/internal/coordinator"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
 	"tieline/internal/publish"
 	"tieline/internal/sim/toy"
 )
@@ -129,7 +129,7 @@ func TestWhatIfsShareAWorkersTimeNotItsCalls(t *testing.T) {
 func TestWhatIfsThatNeverConvergeGiveUpTheirSeats(t *testing.T) {
 	s := newPools(t, 0, 1, 10*ms)
 	rounds := 1_000_000
-	s.method.New = func(problem admm.Problem) coordinator.Negotiation { return toy.Method(rounds).New(problem) }
+	s.method.New = func(problem method.Problem) coordinator.Negotiation { return toy.Method(rounds).New(problem) }
 	s.limit(coordinator.Limits{})
 	for range seats {
 		s.submit(whatIf(30 * time.Second))
@@ -143,7 +143,7 @@ func TestWhatIfsThatNeverConvergeGiveUpTheirSeats(t *testing.T) {
 func TestAPublishingRunThatNeverConvergesDoesNotStarveTheNext(t *testing.T) {
 	s := newPools(t, 0, 1, 10*ms)
 	rounds := 1_000_000
-	s.method.New = func(problem admm.Problem) coordinator.Negotiation { return toy.Method(rounds).New(problem) }
+	s.method.New = func(problem method.Problem) coordinator.Negotiation { return toy.Method(rounds).New(problem) }
 	s.limit(coordinator.Limits{})
 	s.submit(dayAhead(time.Minute))
 	s.runFor(time.Second)

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"tieline/internal/admm"
 	"tieline/internal/coordinator"
 	"tieline/internal/gateway"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
 	"tieline/internal/store"
 )
 
@@ -228,12 +228,12 @@ func TestReportsThatAreOutOfTurnChangeNothing(t *testing.T) {
 // buggy panics at its first answer.
 type buggy struct{ coordinator.Negotiation }
 
-func (buggy) Receive(string, uint32, *pb.Answer, time.Duration) error { panic("a bug") }
+func (buggy) Receive(method.CallName, *pb.Answer, time.Duration) error { panic("a bug") }
 
 func TestAPanicRefusesOneRunAndNoOther(t *testing.T) {
 	s := newStory(t, 20)
 	sound := s.method.New
-	s.method.New = func(problem admm.Problem) coordinator.Negotiation {
+	s.method.New = func(problem method.Problem) coordinator.Negotiation {
 		if problem.FromPeriod > 0 {
 			return buggy{sound(problem)}
 		}

@@ -11,10 +11,10 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"tieline/internal/admm"
 	"tieline/internal/coordinator"
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
 	"tieline/internal/publish"
 	"tieline/internal/sim/toy"
 	"tieline/internal/store"
@@ -300,7 +300,7 @@ func TestARunThatNeverConvergesDoesNotMakeASlotMiss(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newPools(t, 0, 1, period/20)
 			rounds := 1_000_000
-			s.method.New = func(problem admm.Problem) coordinator.Negotiation { return toy.Method(rounds).New(problem) }
+			s.method.New = func(problem method.Problem) coordinator.Negotiation { return toy.Method(rounds).New(problem) }
 			s.elect(s.coordinator, 0)
 			s.startTimetable()
 			s.submit(dayAhead(period + due - s.now))

@@ -11,7 +11,7 @@ from tieline.generate import Fleet, Networks, Settings
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.relaxation import FREE
 from tieline.study import load_study
-from tieline.v1.border_pb2 import Task
+from tieline.v1.border_pb2 import QuoteTask, Task
 
 from tests.catalogue import FEASIBLE
 
@@ -21,13 +21,15 @@ def test_a_large_fleet_is_rounded_in_few_solves_and_at_little_cost(tmp_path: Pat
     FEASIBLE["plain"](settings).write(tmp_path / "study")
     study = load_study(tmp_path / "study")
     problem = build_problem(AreaInputs.from_study(study, next(iter(study.areas))))
-    opening = Task(targets_mw=np.zeros(len(problem.ties) * problem.periods).tolist())
-    diver = Diver(ColumnRelaxation(problem), problem, TermsReader.of(problem).read(opening), seed=0)
+    opening = Task(quote=QuoteTask(targets_mw=[0] * (len(problem.ties) * problem.periods)))
+    diver = Diver(
+        ColumnRelaxation(problem), problem, TermsReader.of(problem).of_quote(opening), seed=0
+    )
 
     root = diver.solve(np.full((len(problem.units), problem.periods), FREE, np.int8))
     node = diver.advance(root, share=1)
 
-    assert not root.whole
-    assert node.whole
+    assert not root.integral
+    assert node.integral
     assert diver.solves <= 15
     assert node.objective - root.objective <= root.share(1e-3)

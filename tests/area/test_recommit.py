@@ -6,14 +6,14 @@ import numpy as np
 import pytest
 from tieline.area import recommit
 from tieline.area.dive import Diver
+from tieline.area.search_settings import SearchSettings
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.relaxation import FREE
 
 from tests.solvers.columns.cases import random_area, random_terms
 
 
-def test_a_search_among_a_few_units_gains_and_never_loses(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(recommit, "EXACT_UNITS", 3)
+def test_a_search_among_a_few_units_gains_and_never_loses() -> None:
     gains = []
     for seed in range(20):
         rng = np.random.default_rng(seed)
@@ -25,7 +25,8 @@ def test_a_search_among_a_few_units_gains_and_never_loses(monkeypatch: pytest.Mo
         before = solver.solve(terms, stale.astype(np.int8))
         if problem.lines and before.shortfall_mw.any():
             continue  # the two models price that differently
-        on = recommit.recommit_exactly(problem, terms, before, np.ones(problem.periods, bool), seed)
+        diver = Diver(solver, problem, terms, 0, settings=SearchSettings(exact_units=3))
+        on = recommit.recommit_exactly(diver, before, np.ones(problem.periods, bool), seed)
         assert (on != stale).any(axis=1).sum() <= 3
         after = solver.solve(terms, on.astype(np.int8))
         gains.append((before.objective - after.objective) / (1 + abs(before.objective)))
@@ -43,12 +44,12 @@ def test_an_area_that_is_out_of_time_still_commits_but_does_not_polish() -> None
         )
         free = np.full((len(problem.units), problem.periods), FREE, np.int8)
         node, before = diver.advance(diver.solve(free), share=1), diver.solves
-        assert recommit.polish(diver, node, turn=0).whole
+        assert recommit.polish(diver, node, turn=0).integral
         solves[search_s] = max(solves[search_s], diver.solves - before)
     assert solves[0] <= 1 < solves[np.inf]
 
 
-@pytest.mark.parametrize("turn", range(len(recommit.SCOPES)))
+@pytest.mark.parametrize("turn", range(len(SearchSettings().polish_scopes)))
 def test_every_turn_at_polishing_gains_and_never_loses(turn: int) -> None:
     gains = []
     for seed in range(20):
@@ -60,7 +61,7 @@ def test_every_turn_at_polishing_gains_and_never_loses(turn: int) -> None:
         stale = other.advance(other.solve(free), share=1).solution.on > 0.5
         before = diver.solve(stale.astype(np.int8))
         after = recommit.polish(diver, before, turn)
-        assert after.whole
+        assert after.integral
         gains.append((before.objective - after.objective) / (1 + abs(before.objective)))
     assert min(gains) >= 0
     assert max(gains) > 1e-3

@@ -5,9 +5,22 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from tieline.area.replies import round_up
 from tieline.area.responder import Responder
-from tieline.v1.border_pb2 import Answer, Brief, Task, Tie
+from tieline.area.tasks import round_up
+from tieline.v1.border_pb2 import (
+    Answer,
+    BoundTask,
+    Brief,
+    CertifyTask,
+    ConfirmTask,
+    FixTask,
+    PriceTask,
+    QuoteTask,
+    SettleTask,
+    Task,
+    Terms,
+    Tie,
+)
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
 
 from tests.catalogue.handmade import unit_document
@@ -29,68 +42,71 @@ def responder(solver: str = "default", demand_mw: Any = 0) -> Responder:
     return Responder(GetInputsResponse(area="a", brief=brief, area_json=area_json), solver)
 
 
-def ask(
-    kind: Task.Kind.ValueType,
-    export_mw: float,
-    price: float = 10,
-    after: FinishJobRequest | None = None,
-    **fields: Any,
-) -> FinishJobRequest:
-    """Each call goes to a new Responder, as it would to another worker after a crash."""
-    task = Task(
-        kind=kind,
-        typical_price=10,
+def terms(export_mw: float) -> Terms:
+    return Terms(
         targets_mw=[export_mw] * PERIODS,
-        multipliers=[-price] * PERIODS,
+        multipliers=[-10] * PERIODS,
         tie_weights=[1] * PERIODS,
         net_weights=[0] * PERIODS,
-        **fields,
     )
+
+
+def ask(after: FinishJobRequest | None = None, **kind: Any) -> FinishJobRequest:
+    """Each call goes to a new Responder, as it would to another worker after a crash."""
+    task = Task(typical_price=10, **kind)
     return responder().answer(Job(task=task, state=after.state if after else b""))
 
 
+def fix(export_mw: float, after: FinishJobRequest | None = None) -> FinishJobRequest:
+    return ask(after, fix=FixTask(terms=terms(export_mw), share=1))
+
+
+def confirming(export_mw: float, price: float, premiums: list[float]) -> ConfirmTask:
+    targets_mw, multipliers = [export_mw] * PERIODS, [-price] * PERIODS
+    return ConfirmTask(
+        targets_mw=targets_mw, multipliers=multipliers, premiums=premiums, margin_periods=2
+    )
+
+
 def test_the_relaxation_may_run_below_the_minimum_but_a_commitment_may_not() -> None:
-    relaxed = ask(Task.KIND_PRICE, 15).answer
+    relaxed = ask(price=PriceTask(terms=terms(15))).answer
     assert list(relaxed.exports_mw) == pytest.approx([15, 15])
-    assert not relaxed.whole
-    committed = ask(Task.KIND_COMMIT, 15, commit_share=1).answer
-    assert list(committed.exports_mw) == pytest.approx([20, 20])
-    assert committed.whole
+    assert not relaxed.integral
+    fixed = fix(15).answer
+    assert list(fixed.exports_mw) == pytest.approx([20, 20])
+    assert fixed.integral
 
 
 def test_settling_keeps_the_commitment() -> None:
-    off = ask(Task.KIND_COMMIT, 5, commit_share=1)
-    assert list(ask(Task.KIND_SETTLE, 50, after=off).answer.exports_mw) == pytest.approx([0, 0])
+    settled = ask(fix(5), settle=SettleTask(terms=terms(50))).answer
+    assert list(settled.exports_mw) == pytest.approx([0, 0])
 
 
 def test_confirming_starts_a_unit_only_where_the_premium_pays_for_it() -> None:
-    off = ask(Task.KIND_COMMIT, 5, commit_share=1)
-    reply = ask(Task.KIND_CONFIRM, 50, price=6, after=off, premiums=[3, 5])
+    reply = ask(fix(5), confirm=confirming(50, price=6, premiums=[3, 5]))
     assert list(reply.answer.exports_mw) == pytest.approx([0, 50])
     assert json.loads(reply.plan_json)["thermal"]["g"]["on"] == [0, 1]
 
 
 def test_the_residual_is_the_distance_from_the_best_answer_to_the_prices() -> None:
-    bounded = ask(Task.KIND_BOUND, 0, price=12, after=ask(Task.KIND_PRICE, 50))
-    committed = ask(Task.KIND_COMMIT, 50, after=bounded, commit_share=1)
-    confirmed = ask(Task.KIND_CONFIRM, 47, after=committed, premiums=[10, 10])
+    bounded = ask(ask(price=PriceTask(terms=terms(50))), bound=BoundTask(multipliers=[-12, -12]))
+    confirmed = ask(fix(50, bounded), confirm=confirming(47, price=10, premiums=[10, 10]))
     # At 12 it would fill the tie and earn 2 on each MW: 33 MW more, twice, is 132.
     assert confirmed.answer.residual == 140
     assert json.loads(confirmed.plan_json)["flows"] == {"ab": [47, 47]}
 
 
-def test_reach_is_how_far_the_area_falls_short_of_a_target() -> None:
-    task = Task(kind=Task.KIND_REACH, targets_mw=[70, 0], multipliers=[-1, 0])
+def test_a_certificate_says_how_far_the_area_falls_short_of_a_target() -> None:
+    task = Task(certify=CertifyTask(targets_mw=[70, 0], direction=[-1, 0]))
     answer = responder(demand_mw=40).answer(Job(task=task)).answer
     assert answer.excess_mw == pytest.approx(10, abs=1e-3)
 
 
 def test_a_plan_that_leaves_the_area_short_is_not_confirmed() -> None:
-    terms: dict[str, Any] = {"multipliers": [0, 0], "premiums": [10, 10]}
-    task = Task(kind=Task.KIND_CONFIRM, typical_price=10, targets_mw=[-80, -80], **terms)
+    task = Task(typical_price=10, confirm=confirming(-80, price=0, premiums=[10, 10]))
     reply = responder(demand_mw=[80, 190]).answer(Job(task=task))
     assert reply.answer.status == Answer.STATUS_NOT_CONFIRMED
-    assert (list(reply.answer.short), reply.plan_json) == ([False, True], b"")
+    assert (list(reply.answer.shortfall), reply.plan_json) == ([False, True], b"")
 
 
 def broken_solver(_problem: object) -> None:
@@ -98,7 +114,7 @@ def broken_solver(_problem: object) -> None:
 
 
 def test_the_text_of_an_error_stays_out_of_the_answer() -> None:
-    job = Job(task=Task(kind=Task.KIND_PRICE, targets_mw=[0, 0]))
+    job = Job(task=Task(quote=QuoteTask(targets_mw=[0, 0])))
     reply = responder("tests.area.test_responder:broken_solver").answer(job)
     assert reply.answer == Answer(status=Answer.STATUS_SOLVER_FAILED)
     assert "a private name" in reply.failure
@@ -119,7 +135,7 @@ def test_no_loaded_file_makes_a_worker_import_a_module(
     monkeypatch.syspath_prepend(tmp_path)
     inputs = GetInputsResponse(area="a", brief=Brief(periods=PERIODS), area_json=b"{}")
     setattr(inputs, part, json.dumps({"solver": f"planted_{part}:Solver"}).encode())
-    reply = Responder(inputs).answer(Job(task=Task(kind=Task.KIND_PRICE)))
+    reply = Responder(inputs).answer(Job(task=Task(quote=QuoteTask())))
     assert not (tmp_path / "ran").exists()
     assert reply.answer.status == Answer.STATUS_BAD_INPUT
     assert "node.json" in reply.failure

@@ -120,8 +120,8 @@ class _Script:
         runs["declined"] = self._run(what_if=True)
         for scenario in ("bad-patch", "stuck-unit", "short-area", "raising-solver"):
             runs[scenario] = self._run(scenario=scenario)
-        runs["lumpy-unit"] = self._run_until("lumpy-unit", border.Task.KIND_CONFIRM)
-        runs["lying-solver"] = self._run_until("lying-solver", border.Task.KIND_CONFIRM)
+        runs["lumpy-unit"] = self._run_until("lumpy-unit", "confirm")
+        runs["lying-solver"] = self._run_until("lying-solver", "confirm")
         # Only now, since the runs above can start warm from a day-ahead version alone.
         runs["intraday"] = self._run(from_period=1)
         runs["killed-worker"] = self._run_past_a_death()
@@ -133,7 +133,7 @@ class _Script:
     def _run(self, **request: Any) -> Run:
         return self.coordinator.follow(self.coordinator.submit(DEADLINE, **request))
 
-    def _run_until(self, scenario: str, kind: border.Task.Kind.ValueType) -> Run:
+    def _run_until(self, scenario: str, kind: str) -> Run:
         """Cancels the run once the north has answered such a task."""
         run = self.coordinator.submit(DEADLINE, scenario=scenario)
         eventually(lambda: self._answered(run, kind))
@@ -147,13 +147,13 @@ class _Script:
         nodes.up(cluster)
         return self.coordinator.follow(run)
 
-    def _answered(self, run: Run, kind: border.Task.Kind.ValueType) -> bool:
+    def _answered(self, run: Run, kind: str) -> bool:
         messages = [message for area, message in self.recording.messages() if area == "north"]
         orders = (m for m in messages if isinstance(m, border.Instruction))
         asked = {
             (m.epoch, m.sequence)
             for m in orders
-            if (m.order.brief.run, m.order.task.kind) == (run.id, kind)
+            if (m.order.brief.run, m.order.task.WhichOneof("kind")) == (run.id, kind)
         }
         return any(
             isinstance(m, border.Report) and (m.epoch, m.sequence) in asked for m in messages

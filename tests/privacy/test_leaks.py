@@ -83,8 +83,8 @@ def test_the_recording_covers_every_kind_of_message(recording: Recording) -> Non
     for kind in (Report, Instruction):
         seen = {message.WhichOneof("body") for message in messages if isinstance(message, kind)}
         assert seen == {field.name for field in kind.DESCRIPTOR.oneofs_by_name["body"].fields}
-    tasks = {message.order.task.kind for message in messages if isinstance(message, Instruction)}
-    assert tasks == set(Task.Kind.values())
+    tasks = {m.order.task.WhichOneof("kind") for m in messages if isinstance(m, Instruction)}
+    assert tasks - {None} == {f.name for f in Task.DESCRIPTOR.oneofs_by_name["kind"].fields}
     statuses = {message.answer.status for message in messages if isinstance(message, Report)}
     assert statuses >= set(Answer.Status.values()) - {Answer.STATUS_STATE_LOST}
 
@@ -120,7 +120,10 @@ def test_an_area_is_sent_terms_for_its_own_ties_only(recording: Recording) -> No
         if isinstance(message, Instruction) and message.order.HasField("task"):
             task, brief = message.order.task, message.order.brief
             size = sum(area in ends for ends in TIES.values()) * (PERIODS - brief.from_period)
-            assert {len(task.targets_mw), len(task.multipliers), len(task.tie_weights)} <= {0, size}
+            kind = getattr(task, task.WhichOneof("kind") or "")
+            fields = getattr(kind, "terms", kind).ListFields()
+            tables = [values for f, values in fields if f.is_repeated and f.name != "net_weights"]
+            assert {len(values) for values in tables} <= {size}
 
 
 def test_an_area_sends_only_the_protocols_own_headers(recording: Recording) -> None:
@@ -149,7 +152,7 @@ def test_the_search_can_read_the_coordinators_store(recording: Recording) -> Non
     stored = files_of(recording.cluster.replicas(None))
     orders = [m.order for _, m in recording.messages() if isinstance(m, Instruction)]
     tasks = [order.task for order in orders if order.brief.run == recording.runs["day-ahead"].id]
-    bound = [task for task in tasks if task.kind == Task.KIND_BOUND][-1]
+    bound = [task.bound for task in tasks if task.HasField("bound")][-1]
     # The limit is in the grid's record. The price is in the first version's warm start, a gob.
     numbers = {"limit": TIE_LIMIT_MW, "price": abs(bound.multipliers[0])}
     assert search(stored, numbers) == {"limit", "price"}

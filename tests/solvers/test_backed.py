@@ -5,9 +5,9 @@ from typing import NoReturn
 import pytest
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.program import SolverError
-from tieline.v1.border_pb2 import Answer, Task
+from tieline.v1.border_pb2 import Answer, BoundTask, PriceTask
 
-from tests.area.test_responder import ask
+from tests.area.test_responder import ask, terms
 
 
 def test_a_run_goes_on_when_the_column_solver_fails(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -16,6 +16,7 @@ def test_a_run_goes_on_when_the_column_solver_fails(monkeypatch: pytest.MonkeyPa
 
     monkeypatch.setattr(ColumnRelaxation, "solve", fail)
     monkeypatch.setattr(ColumnRelaxation, "bound", fail)
-    priced = ask(Task.KIND_PRICE, 15)
+    priced = ask(price=PriceTask(terms=terms(15)))
     assert list(priced.answer.exports_mw) == pytest.approx([15, 15])
-    assert ask(Task.KIND_BOUND, 0, after=priced).answer.status == Answer.STATUS_SOLVED
+    bounded = ask(priced, bound=BoundTask(multipliers=[-10, -10]))
+    assert bounded.answer.status == Answer.STATUS_SOLVED

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"tieline/internal/admm"
 	"tieline/internal/coordinator"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
 	"tieline/internal/publish"
 )
 
@@ -18,7 +18,7 @@ import (
 // every answer, so they differ from run to run.
 func Method(rounds int) coordinator.Method {
 	return coordinator.Method{
-		New: func(problem admm.Problem) coordinator.Negotiation {
+		New: func(problem method.Problem) coordinator.Negotiation {
 			n := &negotiation{Grid: problem.Grid, From: problem.FromPeriod, Past: problem.Base, RoundsLeft: rounds}
 			for _, name := range problem.Grid.Areas {
 				n.Areas = append(n.Areas, &area{Name: name})
@@ -42,7 +42,7 @@ type negotiation struct {
 	Round      uint32
 	RoundsLeft int
 	LevelMW    float64
-	Failure    *admm.Failure
+	Failure    *method.Failure
 }
 
 type area struct {
@@ -75,24 +75,25 @@ func (n *negotiation) flows(ties []*pb.Tie) (flows []*pb.Flow) {
 	return flows
 }
 
-func (n *negotiation) Requests() (requests []admm.Request) {
+func (n *negotiation) Calls() (calls []method.Call) {
 	for _, a := range n.Areas {
 		if a.Asked == 0 {
 			continue
 		}
-		task := &pb.Task{Kind: pb.Task_KIND_PRICE, FromState: a.State}
-		if n.RoundsLeft == 0 {
-			task.Kind = pb.Task_KIND_CONFIRM
-		}
+		var targetsMW []float64
 		ties := publish.TiesOf(a.Name, n.Grid)
 		for i, flow := range n.flows(ties) {
 			for _, mw := range flow.Mw[n.From:] {
-				task.TargetsMw = append(task.TargetsMw, sign(a.Name, ties[i])*mw)
+				targetsMW = append(targetsMW, sign(a.Name, ties[i])*mw)
 			}
 		}
-		requests = append(requests, admm.Request{Area: a.Name, Round: a.Asked, Task: task})
+		task := &pb.Task{FromState: a.State, Kind: &pb.Task_Price{Price: &pb.PriceTask{Terms: &pb.Terms{TargetsMw: targetsMW}}}}
+		if n.RoundsLeft == 0 {
+			task.Kind = &pb.Task_Confirm{Confirm: &pb.ConfirmTask{TargetsMw: targetsMW}}
+		}
+		calls = append(calls, method.Call{CallName: method.CallName{Area: a.Name, Round: a.Asked}, Task: task})
 	}
-	return requests
+	return calls
 }
 
 func sign(area string, tie *pb.Tie) float64 {
@@ -102,8 +103,8 @@ func sign(area string, tie *pb.Tie) float64 {
 	return 1
 }
 
-func (n *negotiation) Receive(name string, round uint32, answer *pb.Answer, _ time.Duration) error {
-	i := slices.IndexFunc(n.Areas, func(a *area) bool { return a.Name == name && a.Asked == round })
+func (n *negotiation) Receive(call method.CallName, answer *pb.Answer, _ time.Duration) error {
+	i := slices.IndexFunc(n.Areas, func(a *area) bool { return a.Name == call.Area && a.Asked == call.Round })
 	if i < 0 || math.IsNaN(answer.ExcessMw) || math.IsInf(answer.ExcessMw, 0) {
 		return errors.New("out of turn, or not finite")
 	}
@@ -113,7 +114,7 @@ func (n *negotiation) Receive(name string, round uint32, answer *pb.Answer, _ ti
 	case pb.Answer_STATUS_SOLVED:
 		a.Asked, a.State, a.ExcessMW = 0, answer.State, answer.ExcessMw
 	case pb.Answer_STATUS_BAD_INPUT:
-		n.Failure = &admm.Failure{Refusal: pb.Run_REFUSAL_BAD_INPUT, Reason: "bad input", Areas: []string{name}}
+		n.Failure = &method.Failure{Refusal: pb.Run_REFUSAL_BAD_INPUT, Reason: "bad input", Areas: []string{a.Name}}
 	default:
 		n.Round++
 		a.Asked, a.State = n.Round, 0
@@ -137,11 +138,11 @@ func (n *negotiation) waiting() (names []string) {
 	return names
 }
 
-func (n *negotiation) Outcome() (*admm.Agreement, *admm.Failure) {
+func (n *negotiation) Outcome() (*method.Agreement, *method.Failure) {
 	if n.Failure != nil || len(n.waiting()) > 0 {
 		return nil, n.Failure
 	}
-	agreement := &admm.Agreement{Flows: n.flows(n.Grid.Ties), States: map[string]uint64{}}
+	agreement := &method.Agreement{Flows: n.flows(n.Grid.Ties), States: map[string]uint64{}}
 	for _, a := range n.Areas {
 		agreement.States[a.Name] = a.State
 	}
@@ -155,6 +156,8 @@ func (n *negotiation) Progress() *pb.Progress {
 	}
 	return progress
 }
+
+func (n *negotiation) TakeTrace() []*pb.Progress_Sample { return nil }
 
 func (n *negotiation) Tick(time.Duration) {}
 

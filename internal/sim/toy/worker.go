@@ -1,6 +1,7 @@
 package toy
 
 import (
+	"cmp"
 	"encoding/json"
 	"hash/crc32"
 	"slices"
@@ -33,6 +34,14 @@ func Grid(areas ...string) *pb.Grid {
 	return grid
 }
 
+// Terms returns the targets and multipliers of any task whose answer has exports.
+func Terms(task *pb.Task) (targetsMW, multipliers []float64) {
+	terms := cmp.Or(task.GetPrice().GetTerms(), task.GetFix().GetTerms(), task.GetSettle().GetTerms())
+	confirm, keep := task.GetConfirm(), task.GetKeep()
+	return slices.Concat(terms.GetTargetsMw(), confirm.GetTargetsMw(), keep.GetTargetsMw(), task.GetQuote().GetTargetsMw()),
+		slices.Concat(terms.GetMultipliers(), confirm.GetMultipliers(), keep.GetMultipliers())
+}
+
 // Solve meets any target, and can stand in for an area in a real negotiation too. Like a real
 // worker, it takes the past from the area's own base plan.
 func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
@@ -42,16 +51,17 @@ func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
 		failure := "unusable files: " + string(inputs.AreaJson)
 		return &pb.FinishJobRequest{Job: job.Id, Answer: &pb.Answer{Status: pb.Answer_STATUS_BAD_INPUT}, Failure: failure}
 	}
-	result := &pb.FinishJobRequest{Job: job.Id, State: inputs.AreaJson, Answer: &pb.Answer{Status: pb.Answer_STATUS_SOLVED, Whole: true}}
-	if task.Kind != pb.Task_KIND_BOUND && task.Kind != pb.Task_KIND_REACH {
-		result.Answer.ExportsMw, result.Answer.Multipliers = task.TargetsMw, slices.Repeat([]float64{price}, len(task.TargetsMw))
+	result := &pb.FinishJobRequest{Job: job.Id, State: inputs.AreaJson, Answer: &pb.Answer{Status: pb.Answer_STATUS_SOLVED, Integral: true}}
+	targetsMW, _ := Terms(task)
+	if task.GetBound() == nil && task.GetCertify() == nil {
+		result.Answer.ExportsMw, result.Answer.Multipliers = targetsMW, slices.Repeat([]float64{price}, len(targetsMW))
 		result.Answer.ExcessMw = float64(crc32.ChecksumIEEE([]byte(job.Run)) % 997) // Only the toy negotiation reads it.
 	}
 	data := string(inputs.AreaJson) + string(inputs.PatchJson)
 	switch {
-	case task.Kind == pb.Task_KIND_KEEP && (json.Unmarshal(inputs.BasePlanJson, &base) != nil || base.Data != data):
+	case task.GetKeep() != nil && (json.Unmarshal(inputs.BasePlanJson, &base) != nil || base.Data != data):
 		result.Answer.Status = pb.Answer_STATUS_NOT_CONFIRMED
-	case task.Kind == pb.Task_KIND_KEEP, task.Kind == pb.Task_KIND_CONFIRM:
+	case task.GetKeep() != nil, task.GetConfirm() != nil:
 		plan := Plan{Run: job.Run, StartUnixMS: brief.StartUnixMs, Data: data, FlowsMW: map[string][]float64{}}
 		width := int(brief.Periods - brief.FromPeriod)
 		for row, tie := range brief.Ties {
@@ -59,7 +69,7 @@ func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
 			if past := base.FlowsMW[tie.Name]; len(mw) > 0 && past != nil {
 				copy(mw, past[(brief.StartUnixMs-base.StartUnixMS)/brief.PeriodMs:])
 			}
-			for _, export := range task.TargetsMw[row*width:][:width] {
+			for _, export := range targetsMW[row*width:][:width] {
 				mw = append(mw, sign(inputs.Area, tie)*export)
 			}
 			plan.FlowsMW[tie.Name] = mw

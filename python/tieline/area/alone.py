@@ -11,10 +11,11 @@ import numpy as np
 
 from tieline.area.assemble import assemble_plan
 from tieline.area.build import build_problem
-from tieline.area.dive import SHORT_MW, Diver
+from tieline.area.dive import Diver
+from tieline.area.engine import NOISE_MW
 from tieline.area.inputs import AreaInputs
 from tieline.area.own.model import NoSolutionError, OwnModel
-from tieline.area.recommit import polish_at_once, recommit_exactly
+from tieline.area.recommit import polish, recommit_exactly
 from tieline.area.validator import validate
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.money import typical_price
@@ -72,7 +73,7 @@ def _search(inputs: AreaInputs) -> Alone:
     no_prices = np.zeros((0, problem.periods))
     shortfall_price = _SHORTFALL_IN_TYPICAL_PRICES * (typical_price(problem.units) or 1)
     solver = ColumnRelaxation(problem)
-    diver = Diver(solver, problem, terms := prices_only(no_prices, shortfall_price), seed=0)
+    diver = Diver(solver, problem, prices_only(no_prices, shortfall_price), seed=0)
     root = diver.solve(np.full((len(problem.units), problem.periods), FREE, np.int8))
     if short := _short_periods(inputs, root.solution):
         least_mw = _least_shortfall_mw(problem)
@@ -80,10 +81,10 @@ def _search(inputs: AreaInputs) -> Alone:
             return Alone(Finding.IMPOSSIBLE, least_shortfall_mw=least_mw, short_periods=short)
     least_cost = solver.bound(no_prices, shortfall_price)
 
-    best = polish_at_once(diver, diver.advance(root, share=1)).solution
+    best = polish(diver, polish(diver, diver.advance(root, share=1), turn=0), turn=1).solution
     if _short_periods(inputs, best):
-        on = recommit_exactly(problem, terms, best, np.ones(problem.periods, bool), seed=0)
-        best = solver.solve(terms, on.astype(np.int8))
+        on = recommit_exactly(diver, best, np.ones(problem.periods, bool), seed=0)
+        best = diver.solve(on.astype(np.int8)).solution
     verdict = validate(inputs, assemble_plan(inputs, problem, best))
     if not verdict.valid or verdict.cost is None:
         return Alone(Finding.UNKNOWN, None, least_cost, short_periods=_short_periods(inputs, best))
@@ -96,5 +97,5 @@ def _least_shortfall_mw(problem: AreaProblem) -> float:
 
 
 def _short_periods(inputs: AreaInputs, solution: Solution) -> tuple[int, ...]:
-    short = np.flatnonzero(solution.shortfall_mw > SHORT_MW) + inputs.brief.from_period
+    short = np.flatnonzero(solution.shortfall_mw > NOISE_MW) + inputs.brief.from_period
     return tuple(short.tolist())

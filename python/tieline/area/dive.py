@@ -1,4 +1,4 @@
-"""From fractional commitments to whole ones, by fixing a few and solving again."""
+"""From a fractional unit commitment to an integral one, by fixing a few and solving again."""
 
 import heapq
 import time
@@ -7,6 +7,8 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
+from tieline.area.engine import NOISE_MW
+from tieline.area.search_settings import DEFAULT_SETTINGS, SearchSettings
 from tieline.area.stretch import Stretch, fractional, stretches
 from tieline.arrays import Bools
 from tieline.solvers.problem import AreaProblem
@@ -20,15 +22,6 @@ from tieline.solvers.relaxation import (
     Terms,
 )
 
-# As shares of the area's cost: a rounding that is not worth trying the other way, the most that
-# rounding a whole size class may cost, and the least gain for which a search goes on.
-NEGLIGIBLE_SHARE, CLASS_SHARE, SEARCH_GAP = 1e-5, 3e-4, 2e-4
-# In a fleet of so many units, searching gains little and takes long. Where no rounding is cheap,
-# it takes the guide's for up to this share.
-LARGE_FLEET, GUIDED_SHARE = 200, 3e-3
-LEAST_ROUNDED_UP = 0.02  # where rounding to the nearest leaves too little capacity
-SHORT_MW = 1e-4  # less than this is a solver's noise
-
 
 @dataclass(frozen=True, order=True)
 class Node:
@@ -39,16 +32,12 @@ class Node:
     solution: Solution = field(compare=False)
 
     @property
-    def whole(self) -> bool:
+    def integral(self) -> bool:
         return not fractional(self.solution.on).any()
 
     @property
     def short(self) -> bool:
-        return bool(self.solution.shortfall_mw.max() > SHORT_MW)
-
-    @property
-    def negligible(self) -> float:
-        return self.share(NEGLIGIBLE_SHARE)
+        return bool(self.solution.shortfall_mw.max() > NOISE_MW)
 
     def share(self, of_cost: float) -> float:
         return of_cost * abs(self.solution.cost)
@@ -69,14 +58,16 @@ class Diver:
         seed: int,
         guide: Bools | None = None,
         search_s: float = np.inf,
+        settings: SearchSettings = DEFAULT_SETTINGS,
     ) -> None:
-        self._solver, self._terms, self._guide = solver, terms, guide
+        self.problem, self.terms, self.settings = problem, terms, settings
+        self._solver, self._guide = solver, guide
         self.sizes_mw = np.array([unit.maximum_mw for unit in problem.units])
         self._random, self._spread = np.random.default_rng(seed), 0.5 * bool(seed)
         self._priorities = self.sizes_mw * self._random.lognormal(
             0, self._spread, len(problem.units)
         )
-        self.large = len(problem.units) >= LARGE_FLEET
+        self.large = len(problem.units) >= settings.large_fleet_units
         self.solves = 0
         self._until_s = time.monotonic() + search_s
 
@@ -85,9 +76,13 @@ class Diver:
         """Once this is 0 no search begins. A dive goes on, since half of one is worth nothing."""
         return max(self._until_s - time.monotonic(), 0)
 
+    def negligible(self, node: Node) -> float:
+        """A change in the objective that is not worth a solve."""
+        return node.share(self.settings.negligible_share)
+
     def solve(self, fixings: Fixings) -> Node:
         self.solves += 1
-        solution = self._solver.solve(self._terms, fixings)
+        solution = self._solver.solve(self.terms, fixings)
         return Node(solution.objective, fixings, solution)
 
     def fix(self, fixings: Fixings, choices: Iterable[tuple[Stretch, int]]) -> Node | None:
@@ -102,8 +97,8 @@ class Diver:
 
     def misses(self, node: Node) -> Bools:
         """The periods in which the area is short, or off its targets."""
-        off_mw = np.abs(node.solution.exports_mw - self._terms.targets_mw).sum(axis=0)
-        return np.asarray(off_mw + node.solution.shortfall_mw > SHORT_MW)
+        off_mw = np.abs(node.solution.exports_mw - self.terms.targets_mw).sum(axis=0)
+        return np.asarray(off_mw + node.solution.shortfall_mw > NOISE_MW)
 
     def advance(self, node: Node, share: float) -> Node:
         """Decide the given share of what is fractional."""
@@ -114,7 +109,7 @@ class Diver:
         return node
 
     def search(self, root: Node, cutoff: float, solves: int) -> Node | None:
-        """Find a whole commitment below `cutoff`, by branch and bound.
+        """Find an integral commitment below `cutoff`, by branch and bound.
 
         It dives from the most promising open node again and again, and starts no new dive once it
         has used `solves`, or its time.
@@ -128,20 +123,20 @@ class Diver:
                 if node.objective >= cutoff:
                     break
             else:
-                best, cutoff = node, node.objective - node.share(SEARCH_GAP)
+                best, cutoff = node, node.objective - node.share(self.settings.search_gap_share)
             if self.solves >= limit or not self.left_s:
                 break
         return best
 
     def _descend(self, node: Node) -> Iterator[tuple[Node, Node | None]]:
-        """Step towards a whole commitment. Yield each step, with the branch not taken if any.
+        """Step towards an integral commitment. Yield each step, with the branch not taken if any.
 
         Large units come first, so that smaller ones can make up the difference. A whole size class
         is rounded at once if that is cheap, as it mostly is in a large area. Each time that it is
         not, more single steps come before the next try.
         """
         batch, refusals, wait = 1, 0, 0
-        while not node.whole:
+        while not node.integral:
             sibling = None
             if wait == 0 and (rounded := self._round_class(node)):
                 node, refusals = rounded, 0
@@ -154,28 +149,28 @@ class Diver:
     def _round_class(self, node: Node) -> Node | None:
         """Fix the largest fractional unit and all of at least half its size, in every period.
 
-        The whole ones must be fixed too, or they would take over the fractions: in a fleet of
+        The integral ones must be fixed too, or they would take over the fractions: in a fleet of
         hundreds of small units that went on for over a thousand solves.
         """
         on = node.solution.on
         units = self.sizes_mw >= self.sizes_mw[fractional(on).any(axis=1)].max() / 2
-        nearest, upward = on > 0.5, on > LEAST_ROUNDED_UP
+        nearest, upward = on > 0.5, on > self.settings.least_rounded_up
 
         def fix(states: Bools) -> Node | None:
             return self.fix(np.where(units[:, None], states, node.fixings).astype(np.int8), [])
 
-        if node.is_near(rounded := fix(nearest), CLASS_SHARE):
+        if node.is_near(rounded := fix(nearest), self.settings.class_share):
             return rounded
-        may_lack = not rounded or rounded.short or self._terms.pin_prices.any()
+        may_lack = not rounded or rounded.short or self.terms.pin_prices.any()
         if (
             may_lack
             and (nearest != upward)[units].any()
-            and node.is_near(rounded := fix(upward), CLASS_SHARE)
+            and node.is_near(rounded := fix(upward), self.settings.class_share)
         ):
             return rounded
         if self._guide is not None and self.large:
             rounded = fix(np.where(fractional(on), self._guide, nearest))
-            return rounded if node.is_near(rounded, GUIDED_SHARE) else None
+            return rounded if node.is_near(rounded, self.settings.guided_share) else None
         return None
 
     def _step(self, node: Node, batch: int) -> tuple[Node, Node | None, int]:
@@ -183,7 +178,7 @@ class Diver:
         free. Return the branch not taken too, and how many to try next."""
         chosen = self._most_pressing(node)[:batch]
         rounded = self.fix(node.fixings, [(stretch, _nearest(stretch)) for stretch in chosen])
-        if rounded and rounded.objective - node.objective <= len(chosen) * node.negligible:
+        if rounded and rounded.objective - node.objective <= len(chosen) * self.negligible(node):
             return rounded, None, batch + 1
         if len(chosen) > 1:
             return self._step(node, 1)

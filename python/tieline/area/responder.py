@@ -3,9 +3,11 @@
 import traceback
 from functools import cached_property
 
+from tieline.area.builtin_engine import BuiltinEngine
+from tieline.area.engine import Engine
 from tieline.area.inputs import AreaInputs
-from tieline.area.own.tasks import OwnTasks
-from tieline.area.pglib_tasks import PglibTasks
+from tieline.area.own.engine import OwnEngine
+from tieline.area.search_settings import DEFAULT_SETTINGS, SearchSettings
 from tieline.area.tasks import Tasks
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.study import InputError
@@ -16,9 +18,13 @@ from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
 class Responder:
     """Answers the jobs of one run. The first reads the files, so their faults are answers too."""
 
-    def __init__(self, inputs: GetInputsResponse, solver: str = "default") -> None:
-        self._message = inputs
-        self._solver_name = solver
+    def __init__(
+        self,
+        inputs: GetInputsResponse,
+        solver: str = "default",
+        settings: SearchSettings = DEFAULT_SETTINGS,
+    ) -> None:
+        self._message, self._solver_name, self._settings = inputs, solver, settings
 
     def answer(self, job: Job) -> FinishJobRequest:
         """Do the job. An error becomes a bare status; its text goes only to the gateway."""
@@ -40,9 +46,13 @@ class Responder:
 
     @cached_property
     def _tasks(self) -> Tasks:
-        if self._inputs.own:
-            return OwnTasks(self._inputs)
-        return PglibTasks(self._inputs, self._solver_name, self._message.base_plan_json)
+        inputs = self._inputs
+        engine: Engine = (
+            OwnEngine(inputs)
+            if inputs.own
+            else BuiltinEngine(inputs, self._solver_name, self._settings)
+        )
+        return Tasks(inputs, engine, self._message.base_plan_json)
 
 
 def _failure(status: Answer.Status.ValueType, text: str) -> FinishJobRequest:

@@ -5,13 +5,12 @@ The gateway stores it, so that any worker can take the next call. It never leave
 
 import io
 import zlib
-from dataclasses import dataclass, fields, replace
+from dataclasses import dataclass, fields
 from typing import Self
 
 import numpy as np
 
 from tieline.area.paperwork import paperwork
-from tieline.area.stretch import fractional
 from tieline.arrays import Bools, Floats
 from tieline.solvers.relaxation import FREE, Fixings
 
@@ -21,12 +20,12 @@ class State:
     """All of it can be recomputed."""
 
     fixings: Fixings  # the decisions taken so far; the other units follow the prices
-    on: Bools  # the latest whole commitment
+    on: Bools  # the latest integral unit commitment
     cost: float  # of the latest answer, shortfall included
     exports_mw: Floats  # of the latest answer
     bound: float  # proven, on cost + sum(bound_multipliers * exports)
     bound_multipliers: Floats
-    polishes: int = 0  # the turns that it has had
+    polish_turns: int = 0  # so far
 
     @classmethod
     def blank(cls, units: int, ties: int, periods: int) -> Self:
@@ -53,11 +52,6 @@ class State:
         for field in fields(self):
             np.save(buffer, getattr(self, field.name))
         return zlib.compress(buffer.getvalue(), level=1)
-
-    def after(self, cost: float, exports_mw: Floats, on: Floats) -> Self:
-        """Remember an answer, and its commitment too if that is whole."""
-        whole_on = self.on if fractional(on).any() else on > 0.5
-        return replace(self, cost=cost, exports_mw=exports_mw, on=whole_on)
 
     def value(self) -> float:
         """The latest answer's cost, less what its exports earn at the bound's multipliers."""

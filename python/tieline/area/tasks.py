@@ -1,56 +1,153 @@
-"""What the coordinator can ask of an area, whichever solver it has. border.proto defines each."""
+"""The answer to each of the coordinator's tasks, for any engine. border.proto defines the tasks."""
 
-from abc import ABC, abstractmethod
+from collections.abc import Callable
+from dataclasses import replace
+from decimal import ROUND_CEILING, Context
 
+import numpy as np
+
+from tieline.area.engine import Engine, Optimum
+from tieline.area.inputs import AreaInputs
+from tieline.area.standing import standing_plan
 from tieline.area.state import State
-from tieline.v1.border_pb2 import Task
+from tieline.area.validator import validate
+from tieline.arrays import Floats
+from tieline.solvers.relaxation import FREE, Fixings
+from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
 
-class Tasks(ABC):
-    """One run's tasks. It keeps only warm starts: the State travels with each job."""
+class Tasks:
+    """Answers the tasks of one run."""
+
+    def __init__(self, inputs: AreaInputs, engine: Engine, base_plan_json: bytes) -> None:
+        self._inputs, self._engine, self._base_plan_json = inputs, engine, base_plan_json
+        self._terms = engine.terms
 
     def do(self, job: Job) -> FinishJobRequest:
-        state = State.from_bytes(job.state) if job.state else self._blank_state()
-        calls = {
-            Task.KIND_PRICE: self._price,
-            Task.KIND_BOUND: self._bound,
-            Task.KIND_REACH: self._reach,
-            Task.KIND_COMMIT: self._commit,
-            Task.KIND_SETTLE: self._settle,
-            Task.KIND_CONFIRM: self._confirm,
-            Task.KIND_KEEP: self._keep,
-        }
-        return calls[job.task.kind](job.task, state)
+        if job.state:
+            state = State.from_bytes(job.state)
+        else:
+            state = State.blank(self._engine.decisions, *self._terms.shape)
+        answer: Callable[[Task, State], FinishJobRequest] = {
+            "quote": self._quote,
+            "price": self._price,
+            "bound": self._bound,
+            "certify": self._certify,
+            "fix": self._fix,
+            "settle": self._settle,
+            "confirm": self._confirm,
+            "keep": self._keep,
+        }[job.task.WhichOneof("kind") or ""]
+        return answer(job.task, state)
 
-    @abstractmethod
-    def _blank_state(self) -> State:
-        """The state before the run's first task."""
+    def _quote(self, task: Task, state: State) -> FinishJobRequest:
+        state = replace(state, fixings=_nothing_fixed(state))
+        optimum = self._engine.solve(self._terms.of_quote(task), state.fixings)
+        if not self._terms.has_own_price:  # Its multipliers would be in no particular currency.
+            optimum = replace(optimum, multipliers=np.zeros_like(optimum.multipliers))
+        return _solved(_after(state, optimum), _offer(optimum))
 
-    @abstractmethod
     def _price(self, task: Task, state: State) -> FinishJobRequest:
-        """Solve the relaxation, with nothing fixed."""
+        state = replace(state, fixings=_nothing_fixed(state))
+        optimum = self._engine.solve(self._terms.quadratic(task, task.price.terms), state.fixings)
+        return _solved(_after(state, optimum), _offer(optimum))
 
-    @abstractmethod
     def _bound(self, task: Task, state: State) -> FinishJobRequest:
-        """Prove a lower bound at the multipliers."""
+        """The stopping test compares a relaxed answer with the relaxation's own bound. Plans are
+        later compared with the higher one that integrality may give."""
+        multipliers = self._terms.table(task.bound.multipliers)
+        bounds = self._engine.bounds(multipliers, self._terms.shortfall_price(task))
+        state = replace(state, bound=bounds.integral, bound_multipliers=multipliers)
+        return _solved(state, Answer(residual=round_up(state.value() - bounds.relaxed)))
 
-    @abstractmethod
-    def _reach(self, task: Task, state: State) -> FinishJobRequest:
-        """Say how far the area is forced beyond its targets."""
+    def _certify(self, task: Task, state: State) -> FinishJobRequest:
+        direction = self._terms.table(task.certify.direction)
+        least = self._engine.least_exports(direction, self._terms.shortfall_price(task))
+        targets_mw = self._terms.table(task.certify.targets_mw)
+        return _solved(state, Answer(excess_mw=least - float(np.vdot(direction, targets_mw))))
 
-    @abstractmethod
-    def _commit(self, task: Task, state: State) -> FinishJobRequest:
-        """Fix more decisions, and solve."""
+    def _fix(self, task: Task, state: State) -> FinishJobRequest:
+        fixings, optimum = self._engine.fix(
+            self._terms.quadratic(task, task.fix.terms),
+            _nothing_fixed(state) if task.fix.release else state.fixings,
+            task.fix,
+            state.polish_turns,
+            task.search_seconds or np.inf,
+        )
+        turns = state.polish_turns + task.fix.polish_turns
+        state = _after(replace(state, fixings=fixings, polish_turns=turns), optimum)
+        answer = _offer(optimum)
+        if optimum.integral:
+            answer.residual = round_up(state.residual())
+        return _solved(state, answer)
 
-    @abstractmethod
     def _settle(self, task: Task, state: State) -> FinishJobRequest:
-        """Solve under the latest whole commitment."""
+        terms = self._terms.quadratic(task, task.settle.terms)
+        optimum = self._engine.solve(terms, state.on.astype(np.int8))
+        return _solved(_after(state, optimum), _offer(optimum))
 
-    @abstractmethod
     def _confirm(self, task: Task, state: State) -> FinishJobRequest:
-        """Meet the targets with a plan that the validator accepts."""
+        terms, search_s = self._terms.exact(task), task.search_seconds or np.inf
+        optimum = self._engine.nearest_plan(terms, state.on, task.confirm, search_s)
+        state, plan = _after(state, optimum), optimum.plan()
+        reply, verdict = _solved(state, _offer(optimum)), validate(self._inputs, plan)
+        if verdict.violations or verdict.cost is None:
+            reply.answer.status = self._engine.status_if_rejected
+            reply.failure = "\n".join(map(str, verdict.violations))
+        else:
+            # The validator's cost, not the solver's: the bound must hold for the plan as published.
+            reply.answer.residual = round_up(replace(state, cost=verdict.cost).residual())
+            reply.plan_json = plan.to_json()
+        return reply
 
-    @abstractmethod
     def _keep(self, task: Task, state: State) -> FinishJobRequest:
-        """Confirm the base version's plan, if it still stands."""
+        if state.bound == -np.inf:
+            multipliers = self._terms.table(task.keep.multipliers)
+            bounds = self._engine.bounds(multipliers, self._terms.shortfall_price(task))
+            state = replace(state, bound=bounds.integral, bound_multipliers=multipliers)
+        answer = Answer(exports_mw=task.keep.targets_mw, multipliers=task.keep.multipliers)
+        reply = _solved(state, answer)
+        if standing := standing_plan(self._inputs, self._terms.table(task.keep.targets_mw)):
+            cost, exports_mw = standing
+            reply.answer.exports_mw[:] = _flat(exports_mw)
+            kept = replace(state, cost=cost, exports_mw=exports_mw)
+            reply.answer.residual = round_up(kept.residual())
+            reply.plan_json = self._base_plan_json
+        else:
+            reply.answer.status = Answer.STATUS_NOT_CONFIRMED
+        return reply
+
+
+def round_up(residual: float) -> float:
+    """Round up to two digits, which keeps the gap bound valid and hides the exact costs."""
+    return float(Context(2, ROUND_CEILING).create_decimal(max(residual, 0.0)))
+
+
+def _nothing_fixed(state: State) -> Fixings:
+    return np.full_like(state.fixings, FREE)
+
+
+def _after(state: State, optimum: Optimum) -> State:
+    """Remember an optimum, and its unit commitment too if that is integral."""
+    on = optimum.on > 0.5 if optimum.integral else state.on
+    return replace(state, cost=optimum.cost, exports_mw=optimum.exports_mw, on=on)
+
+
+def _offer(optimum: Optimum) -> Answer:
+    """All of an optimum that may leave the area."""
+    return Answer(
+        exports_mw=_flat(optimum.exports_mw),
+        multipliers=_flat(optimum.multipliers),
+        integral=optimum.integral,
+        shortfall=optimum.shortfall.tolist() if optimum.shortfall.any() else [],
+    )
+
+
+def _solved(state: State, answer: Answer) -> FinishJobRequest:
+    answer.status = Answer.STATUS_SOLVED
+    return FinishJobRequest(answer=answer, state=state.to_bytes())
+
+
+def _flat(table: Floats) -> list[float]:
+    return table.ravel().tolist()

@@ -5,83 +5,82 @@ from typing import Self
 
 import numpy as np
 
+from tieline.area.search_settings import DEFAULT_SETTINGS, SearchSettings
 from tieline.arrays import Floats
 from tieline.solvers.money import typical_price
 from tieline.solvers.problem import AreaProblem, TieEnd, Unit
-from tieline.solvers.relaxation import Solution, Terms
+from tieline.solvers.relaxation import Terms
+from tieline.v1 import border_pb2
 from tieline.v1.border_pb2 import Task
 
-# An area pays almost anything before it goes short, and misses any target first.
-SHORTFALL_IN_TYPICAL_PRICES = 3000
-SHORTFALL_IN_DEAREST_PRICES = 100
-SHORTFALL_IN_PREMIUMS = 10
+_QUOTED_TIE_WEIGHT = 0.3  # of the weight on net export, as in the coordinator's opening penalty
 
 
 class TermsReader:
     """Reads the tasks of one area."""
 
     def __init__(
-        self, ties: Sequence[TieEnd], periods: int, own_price: float | None, dearest_price: float
+        self,
+        ties: Sequence[TieEnd],
+        periods: int,
+        own_price: float | None,
+        dearest_price: float,
+        settings: SearchSettings = DEFAULT_SETTINGS,
     ) -> None:
-        self._shape = len(ties), periods
-        self._own_price, self._dearest_price = own_price, dearest_price
+        self.shape, self.has_own_price = (len(ties), periods), own_price is not None
+        self._own_price, self._dearest_price, self._settings = own_price, dearest_price, settings
         self._capacity_mw = sum(max(tie.maximum_mw.max(), -tie.minimum_mw.min()) for tie in ties)
 
     @classmethod
-    def of(cls, problem: AreaProblem) -> Self:
+    def of(cls, problem: AreaProblem, settings: SearchSettings = DEFAULT_SETTINGS) -> Self:
         dearest_price = max(map(_dearest_price, problem.units), default=0.0)
-        return cls(problem.ties, problem.periods, typical_price(problem.units), dearest_price)
+        own_price = typical_price(problem.units)
+        return cls(problem.ties, problem.periods, own_price, dearest_price, settings)
 
     def table(self, values: Sequence[float]) -> Floats:
-        return np.array(values, dtype=float).reshape(self._shape)
+        return np.array(values, dtype=float).reshape(self.shape)
 
     def shortfall_price(self, task: Task) -> float:
-        """A fleet's last MW can cost ten thousand times its typical one. While it dives, an area
-        leaves a shortfall for later rather than pay that."""
-        usual = SHORTFALL_IN_TYPICAL_PRICES * self._price(task)
-        highest = max(usual, SHORTFALL_IN_DEAREST_PRICES * self._dearest_price)
-        if task.kind == Task.KIND_COMMIT:
-            return min(usual * 4.0 ** min(task.variation, 20), highest)
-        return max(highest, SHORTFALL_IN_PREMIUMS * max(task.premiums, default=0))
+        """A fleet's last MW can cost ten thousand times its typical one. While it fixes its units,
+        an area leaves a shortfall for later rather than pay that."""
+        settings = self._settings
+        usual = settings.shortfall_in_typical_prices * self._price(task)
+        highest = max(usual, settings.shortfall_in_dearest_prices * self._dearest_price)
+        if task.HasField("fix"):
+            return min(usual * max(task.fix.shortfall_factor, 1), highest)
+        return max(highest, settings.shortfall_in_premiums * max(task.confirm.premiums, default=0))
 
-    def read(self, task: Task) -> Terms:
-        if not task.typical_price:
-            return self._opening(task)
+    def quadratic(self, task: Task, terms: border_pb2.Terms) -> Terms:
+        """Terms under which the area weighs its own cost against its distance from the targets."""
         return Terms(
-            targets_mw=self.table(task.targets_mw),
-            multipliers=self.table(task.multipliers),
-            tie_weights=self.table(task.tie_weights),
-            net_weights=np.array(task.net_weights),
+            targets_mw=self.table(terms.targets_mw),
+            multipliers=self.table(terms.multipliers),
+            tie_weights=self.table(terms.tie_weights),
+            net_weights=np.array(terms.net_weights),
             pin_price=0,
             shortfall_price=self.shortfall_price(task),
         )
 
-    def pinned(self, task: Task) -> Terms:
+    def exact(self, task: Task) -> Terms:
         """Terms under which the area meets its targets exactly, if the premium pays for it."""
         return Terms(
-            targets_mw=self.table(task.targets_mw),
-            multipliers=self.table(task.multipliers),
-            tie_weights=np.zeros(self._shape),
-            net_weights=np.zeros(self._shape[1]),
-            pin_price=self.table(task.premiums),
+            targets_mw=self.table(task.confirm.targets_mw),
+            multipliers=self.table(task.confirm.multipliers),
+            tie_weights=np.zeros(self.shape),
+            net_weights=np.zeros(self.shape[1]),
+            pin_price=self.table(task.confirm.premiums),
             shortfall_price=self.shortfall_price(task),
         )
 
-    def multipliers_for(self, task: Task, solution: Solution) -> Floats:
-        """The multipliers at which the solution's exports are the area's best answer."""
-        if not task.typical_price and self._own_price is None:
-            return np.zeros(self._shape)  # it would be a figure in no particular currency
-        return -solution.marginal_cost
-
-    def _opening(self, task: Task) -> Terms:
+    def of_quote(self, task: Task) -> Terms:
         """Nobody knows a price yet, so the area trades with a neighbour much like itself."""
         price = self._price(task)
         weight = price / max(self._capacity_mw, 1)
         return Terms(
-            targets_mw=self.table(task.targets_mw),
-            multipliers=np.full(self._shape, -price),
-            tie_weights=np.full(self._shape, 0.3 * weight),
-            net_weights=np.full(self._shape[1], weight),
+            targets_mw=self.table(task.quote.targets_mw),
+            multipliers=np.full(self.shape, -price),
+            tie_weights=np.full(self.shape, _QUOTED_TIE_WEIGHT * weight),
+            net_weights=np.full(self.shape[1], weight),
             pin_price=0,
             shortfall_price=self.shortfall_price(task),
         )

@@ -209,85 +209,79 @@ class Task(_message.Message):
 
     DESCRIPTOR: _descriptor.Descriptor
 
-    class _Kind:
-        ValueType = _typing.NewType("ValueType", _builtins.int)
-        V: _TypeAlias = ValueType  # noqa: Y015
-
-    class _KindEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Task._Kind.ValueType], _builtins.type):
-        DESCRIPTOR: _descriptor.EnumDescriptor
-        KIND_UNSPECIFIED: Task._Kind.ValueType  # 0
-        KIND_PRICE: Task._Kind.ValueType  # 1
-        """Solve the convex relaxation against the targets, multipliers and penalty."""
-        KIND_BOUND: Task._Kind.ValueType  # 2
-        """Prove a lower bound at the multipliers, and report the optimality residual."""
-        KIND_REACH: Task._Kind.ValueType  # 3
-        """Report how far the area is forced beyond its targets in the direction of the multipliers."""
-        KIND_COMMIT: Task._Kind.ValueType  # 4
-        """Fix more commitment decisions, and solve as for KIND_PRICE. A whole answer has a residual."""
-        KIND_SETTLE: Task._Kind.ValueType  # 5
-        """Keep every commitment decision, and solve as for KIND_PRICE."""
-        KIND_CONFIRM: Task._Kind.ValueType  # 6
-        """Meet the targets, unless that costs more than the premiums over the multipliers even with
-        other commitments, and have the validator check the plan.
-        """
-        KIND_KEEP: Task._Kind.ValueType  # 8
-        """Have the validator check the base version's plan, whose flows are the targets, and report its
-        optimality residual. Unless the state has a bound, prove one as for KIND_BOUND.
-        """
-
-    class Kind(_Kind, metaclass=_KindEnumTypeWrapper): ...
-    KIND_UNSPECIFIED: Task.Kind.ValueType  # 0
-    KIND_PRICE: Task.Kind.ValueType  # 1
-    """Solve the convex relaxation against the targets, multipliers and penalty."""
-    KIND_BOUND: Task.Kind.ValueType  # 2
-    """Prove a lower bound at the multipliers, and report the optimality residual."""
-    KIND_REACH: Task.Kind.ValueType  # 3
-    """Report how far the area is forced beyond its targets in the direction of the multipliers."""
-    KIND_COMMIT: Task.Kind.ValueType  # 4
-    """Fix more commitment decisions, and solve as for KIND_PRICE. A whole answer has a residual."""
-    KIND_SETTLE: Task.Kind.ValueType  # 5
-    """Keep every commitment decision, and solve as for KIND_PRICE."""
-    KIND_CONFIRM: Task.Kind.ValueType  # 6
-    """Meet the targets, unless that costs more than the premiums over the multipliers even with
-    other commitments, and have the validator check the plan.
-    """
-    KIND_KEEP: Task.Kind.ValueType  # 8
-    """Have the validator check the base version's plan, whose flows are the targets, and report its
-    optimality residual. Unless the state has a bound, prove one as for KIND_BOUND.
-    """
-
-    KIND_FIELD_NUMBER: _builtins.int
     FROM_STATE_FIELD_NUMBER: _builtins.int
+    TYPICAL_PRICE_FIELD_NUMBER: _builtins.int
+    SEARCH_SECONDS_FIELD_NUMBER: _builtins.int
+    QUOTE_FIELD_NUMBER: _builtins.int
+    PRICE_FIELD_NUMBER: _builtins.int
+    BOUND_FIELD_NUMBER: _builtins.int
+    CERTIFY_FIELD_NUMBER: _builtins.int
+    FIX_FIELD_NUMBER: _builtins.int
+    SETTLE_FIELD_NUMBER: _builtins.int
+    CONFIRM_FIELD_NUMBER: _builtins.int
+    KEEP_FIELD_NUMBER: _builtins.int
+    from_state: _builtins.int
+    """The `state` of the earlier Answer to continue from, or 0 to start with nothing."""
+    typical_price: _builtins.float
+    """The size of a typical multiplier, from which the area sets its price for a shortfall."""
+    search_seconds: _builtins.float
+    """Near the deadline: how long the area may search for something better than the first unit
+    commitment that serves. With 0 it chooses for itself.
+    """
+    @_builtins.property
+    def quote(self) -> Global___QuoteTask: ...
+    @_builtins.property
+    def price(self) -> Global___PriceTask: ...
+    @_builtins.property
+    def bound(self) -> Global___BoundTask: ...
+    @_builtins.property
+    def certify(self) -> Global___CertifyTask: ...
+    @_builtins.property
+    def fix(self) -> Global___FixTask: ...
+    @_builtins.property
+    def settle(self) -> Global___SettleTask: ...
+    @_builtins.property
+    def confirm(self) -> Global___ConfirmTask: ...
+    @_builtins.property
+    def keep(self) -> Global___KeepTask: ...
+    def __init__(
+        self,
+        *,
+        from_state: _builtins.int = ...,
+        typical_price: _builtins.float = ...,
+        search_seconds: _builtins.float = ...,
+        quote: Global___QuoteTask | None = ...,
+        price: Global___PriceTask | None = ...,
+        bound: Global___BoundTask | None = ...,
+        certify: Global___CertifyTask | None = ...,
+        fix: Global___FixTask | None = ...,
+        settle: Global___SettleTask | None = ...,
+        confirm: Global___ConfirmTask | None = ...,
+        keep: Global___KeepTask | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "confirm", b"confirm", "fix", b"fix", "keep", b"keep", "kind", b"kind", "price", b"price", "quote", b"quote", "settle", b"settle"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "confirm", b"confirm", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "price", b"price", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "typical_price", b"typical_price"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep"]  # noqa: Y015
+    _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType_kind) -> _WhichOneofReturnType_kind | None: ...
+
+Global___Task: _TypeAlias = Task  # noqa: Y015
+
+@_typing.final
+class Terms(_message.Message):
+    """Terms are what the coordinator adds to an area's cost. With exports x and d = x - targets_mw:
+
+      sum(multipliers * x) + sum(tie_weights * d^2) / 2 + sum(net_weights * (d summed over ties)^2) / 2
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
     TARGETS_MW_FIELD_NUMBER: _builtins.int
     MULTIPLIERS_FIELD_NUMBER: _builtins.int
     TIE_WEIGHTS_FIELD_NUMBER: _builtins.int
     NET_WEIGHTS_FIELD_NUMBER: _builtins.int
-    TYPICAL_PRICE_FIELD_NUMBER: _builtins.int
-    COMMIT_SHARE_FIELD_NUMBER: _builtins.int
-    AFRESH_FIELD_NUMBER: _builtins.int
-    VARIATION_FIELD_NUMBER: _builtins.int
-    POLISH_FIELD_NUMBER: _builtins.int
-    PREMIUMS_FIELD_NUMBER: _builtins.int
-    SEARCH_SECONDS_FIELD_NUMBER: _builtins.int
-    kind: Global___Task.Kind.ValueType
-    from_state: _builtins.int
-    """The `state` of the earlier Answer to continue from, or 0 to start afresh."""
-    typical_price: _builtins.float
-    """A typical multiplier's size. It is 0 in a run's first round, which has targets alone: the area
-    then chooses its own multipliers and penalty, so that no money scale need be configured.
-    """
-    commit_share: _builtins.float
-    """For KIND_COMMIT: the share of what is still fractional to fix in this call, from 0 to 1."""
-    afresh: _builtins.bool
-    """For KIND_COMMIT: release every decision first."""
-    variation: _builtins.int
-    """How many tries came before this one. With each, the area chooses its commitments differently."""
-    polish: _builtins.bool
-    """Spend more effort: reconsider earlier decisions, or for KIND_CONFIRM search exactly."""
-    search_seconds: _builtins.float
-    """Near the deadline: how long the area may search for something better than the first commitment
-    that serves. With 0 it chooses for itself.
-    """
     @_builtins.property
     def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables."""
@@ -298,36 +292,271 @@ class Task(_message.Message):
     def tie_weights(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
     @_builtins.property
     def net_weights(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """The penalty's weight on net export, one a period."""
-
-    @_builtins.property
-    def premiums(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """For KIND_CONFIRM: the price of a MW off target. A table."""
+        """One a period."""
 
     def __init__(
         self,
         *,
-        kind: Global___Task.Kind.ValueType = ...,
-        from_state: _builtins.int = ...,
         targets_mw: _abc.Iterable[_builtins.float] | None = ...,
         multipliers: _abc.Iterable[_builtins.float] | None = ...,
         tie_weights: _abc.Iterable[_builtins.float] | None = ...,
         net_weights: _abc.Iterable[_builtins.float] | None = ...,
-        typical_price: _builtins.float = ...,
-        commit_share: _builtins.float = ...,
-        afresh: _builtins.bool = ...,
-        variation: _builtins.int = ...,
-        polish: _builtins.bool = ...,
-        premiums: _abc.Iterable[_builtins.float] | None = ...,
-        search_seconds: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["afresh", b"afresh", "commit_share", b"commit_share", "from_state", b"from_state", "kind", b"kind", "multipliers", b"multipliers", "net_weights", b"net_weights", "polish", b"polish", "premiums", b"premiums", "search_seconds", b"search_seconds", "targets_mw", b"targets_mw", "tie_weights", b"tie_weights", "typical_price", b"typical_price", "variation", b"variation"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["multipliers", b"multipliers", "net_weights", b"net_weights", "targets_mw", b"targets_mw", "tie_weights", b"tie_weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
-Global___Task: _TypeAlias = Task  # noqa: Y015
+Global___Terms: _TypeAlias = Terms  # noqa: Y015
+
+@_typing.final
+class QuoteTask(_message.Message):
+    """QuoteTask opens a run that knows no prices. The area solves its convex relaxation with multipliers
+    and a penalty of its own choosing, so that no money scale has to be configured.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TARGETS_MW_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    def __init__(
+        self,
+        *,
+        targets_mw: _abc.Iterable[_builtins.float] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["targets_mw", b"targets_mw"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___QuoteTask: _TypeAlias = QuoteTask  # noqa: Y015
+
+@_typing.final
+class PriceTask(_message.Message):
+    """PriceTask has the area solve its convex relaxation, with no unit fixed on or off."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TERMS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def terms(self) -> Global___Terms: ...
+    def __init__(
+        self,
+        *,
+        terms: Global___Terms | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___PriceTask: _TypeAlias = PriceTask  # noqa: Y015
+
+@_typing.final
+class BoundTask(_message.Message):
+    """BoundTask has the area prove a lower bound on its cost + sum(multipliers * exports), and report the
+    optimality residual of its latest answer. Later residuals are measured against this bound.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    MULTIPLIERS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def multipliers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    def __init__(
+        self,
+        *,
+        multipliers: _abc.Iterable[_builtins.float] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["multipliers", b"multipliers"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___BoundTask: _TypeAlias = BoundTask  # noqa: Y015
+
+@_typing.final
+class CertifyTask(_message.Message):
+    """CertifyTask asks for the area's share of an infeasibility certificate: see Answer.excess_mw."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    DIRECTION_FIELD_NUMBER: _builtins.int
+    TARGETS_MW_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def direction(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """Tables."""
+
+    @_builtins.property
+    def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    def __init__(
+        self,
+        *,
+        direction: _abc.Iterable[_builtins.float] | None = ...,
+        targets_mw: _abc.Iterable[_builtins.float] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["direction", b"direction", "targets_mw", b"targets_mw"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___CertifyTask: _TypeAlias = CertifyTask  # noqa: Y015
+
+@_typing.final
+class FixTask(_message.Message):
+    """FixTask has the area fix more of its units on or off, and solve its relaxation under those fixings.
+    An integral answer has a residual.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TERMS_FIELD_NUMBER: _builtins.int
+    RELEASE_FIELD_NUMBER: _builtins.int
+    SHARE_FIELD_NUMBER: _builtins.int
+    SEED_FIELD_NUMBER: _builtins.int
+    FOLLOW_BASE_FIELD_NUMBER: _builtins.int
+    SHORTFALL_FACTOR_FIELD_NUMBER: _builtins.int
+    POLISH_TURNS_FIELD_NUMBER: _builtins.int
+    release: _builtins.bool
+    """Release every earlier fixing first."""
+    share: _builtins.float
+    """The share of what is still fractional to fix in this call, from 0 to 1."""
+    seed: _builtins.int
+    """With 0 the area makes its usual choices. Any other seed varies them at random."""
+    follow_base: _builtins.bool
+    """Where no rounding is cheap, the area may fix its units as the base version has them."""
+    shortfall_factor: _builtins.float
+    """Multiplies the price at which the area leaves a shortfall for later rounds to cover."""
+    polish_turns: _builtins.int
+    """How many rounds of local search the area may spend on reconsidering its fixings."""
+    @_builtins.property
+    def terms(self) -> Global___Terms: ...
+    def __init__(
+        self,
+        *,
+        terms: Global___Terms | None = ...,
+        release: _builtins.bool = ...,
+        share: _builtins.float = ...,
+        seed: _builtins.int = ...,
+        follow_base: _builtins.bool = ...,
+        shortfall_factor: _builtins.float = ...,
+        polish_turns: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["follow_base", b"follow_base", "polish_turns", b"polish_turns", "release", b"release", "seed", b"seed", "share", b"share", "shortfall_factor", b"shortfall_factor", "terms", b"terms"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___FixTask: _TypeAlias = FixTask  # noqa: Y015
+
+@_typing.final
+class SettleTask(_message.Message):
+    """SettleTask has the area solve again with its latest integral unit commitment fixed."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TERMS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def terms(self) -> Global___Terms: ...
+    def __init__(
+        self,
+        *,
+        terms: Global___Terms | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___SettleTask: _TypeAlias = SettleTask  # noqa: Y015
+
+@_typing.final
+class ConfirmTask(_message.Message):
+    """ConfirmTask has the area meet its targets, unless that costs more than the premiums even with
+    another unit commitment, and have its validator check the plan.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TARGETS_MW_FIELD_NUMBER: _builtins.int
+    MULTIPLIERS_FIELD_NUMBER: _builtins.int
+    PREMIUMS_FIELD_NUMBER: _builtins.int
+    MARGIN_PERIODS_FIELD_NUMBER: _builtins.int
+    SEED_FIELD_NUMBER: _builtins.int
+    THOROUGH_FIELD_NUMBER: _builtins.int
+    EXACT_FIELD_NUMBER: _builtins.int
+    margin_periods: _builtins.int
+    """The area may change its unit commitment within so many periods of a target that it would miss."""
+    seed: _builtins.int
+    """As in FixTask."""
+    thorough: _builtins.bool
+    """Even a large area is to search by branch and bound, where it would otherwise round only once."""
+    exact: _builtins.bool
+    """After a thorough search, the area is to try a mixed-integer solver as well."""
+    @_builtins.property
+    def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """Tables. A premium is the price of a MW off target, in either direction."""
+
+    @_builtins.property
+    def multipliers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    @_builtins.property
+    def premiums(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    def __init__(
+        self,
+        *,
+        targets_mw: _abc.Iterable[_builtins.float] | None = ...,
+        multipliers: _abc.Iterable[_builtins.float] | None = ...,
+        premiums: _abc.Iterable[_builtins.float] | None = ...,
+        margin_periods: _builtins.int = ...,
+        seed: _builtins.int = ...,
+        thorough: _builtins.bool = ...,
+        exact: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["exact", b"exact", "margin_periods", b"margin_periods", "multipliers", b"multipliers", "premiums", b"premiums", "seed", b"seed", "targets_mw", b"targets_mw", "thorough", b"thorough"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ConfirmTask: _TypeAlias = ConfirmTask  # noqa: Y015
+
+@_typing.final
+class KeepTask(_message.Message):
+    """KeepTask has the area's validator check its plan of the base version against today's files. The
+    answer has that plan's residual. Unless the state has a bound, the area proves one as for a BoundTask.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TARGETS_MW_FIELD_NUMBER: _builtins.int
+    MULTIPLIERS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """Tables: the base version's flows, and the multipliers for the bound."""
+
+    @_builtins.property
+    def multipliers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    def __init__(
+        self,
+        *,
+        targets_mw: _abc.Iterable[_builtins.float] | None = ...,
+        multipliers: _abc.Iterable[_builtins.float] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["multipliers", b"multipliers", "targets_mw", b"targets_mw"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___KeepTask: _TypeAlias = KeepTask  # noqa: Y015
 
 @_typing.final
 class Answer(_message.Message):
@@ -374,17 +603,17 @@ class Answer(_message.Message):
     MULTIPLIERS_FIELD_NUMBER: _builtins.int
     RESIDUAL_FIELD_NUMBER: _builtins.int
     EXCESS_MW_FIELD_NUMBER: _builtins.int
-    WHOLE_FIELD_NUMBER: _builtins.int
-    SHORT_FIELD_NUMBER: _builtins.int
+    INTEGRAL_FIELD_NUMBER: _builtins.int
+    SHORTFALL_FIELD_NUMBER: _builtins.int
     status: Global___Answer.Status.ValueType
     state: _builtins.int
     """The gateway's random name for the private state that this call left behind."""
     residual: _builtins.float
     """The optimality residual, rounded up to two digits."""
     excess_mw: _builtins.float
-    """For KIND_REACH: a lower bound on the sum of multipliers * (exports - targets)."""
-    whole: _builtins.bool
-    """Whether every commitment decision behind these exports is whole."""
+    """For a CertifyTask: a lower bound on the sum of direction * (exports - targets), whatever the cost."""
+    integral: _builtins.bool
+    """Whether every unit is either on or off, and none fractional, behind these exports."""
     @_builtins.property
     def exports_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables: the area's exports, and the multipliers at which they are its best answer."""
@@ -392,8 +621,8 @@ class Answer(_message.Message):
     @_builtins.property
     def multipliers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
     @_builtins.property
-    def short(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bool]:
-        """The periods in which these exports leave the area short. One a period, or none."""
+    def shortfall(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bool]:
+        """The periods in which these exports leave the area with a shortfall. One a period, or none."""
 
     def __init__(
         self,
@@ -404,12 +633,12 @@ class Answer(_message.Message):
         multipliers: _abc.Iterable[_builtins.float] | None = ...,
         residual: _builtins.float = ...,
         excess_mw: _builtins.float = ...,
-        whole: _builtins.bool = ...,
-        short: _abc.Iterable[_builtins.bool] | None = ...,
+        integral: _builtins.bool = ...,
+        shortfall: _abc.Iterable[_builtins.bool] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "residual", b"residual", "short", b"short", "state", b"state", "status", b"status", "whole", b"whole"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "integral", b"integral", "multipliers", b"multipliers", "residual", b"residual", "shortfall", b"shortfall", "state", b"state", "status", b"status"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -262,11 +262,36 @@ class Progress(_message.Message):
         STAGE_FIELD_NUMBER: _builtins.int
         MISMATCH_MW_FIELD_NUMBER: _builtins.int
         ELAPSED_S_FIELD_NUMBER: _builtins.int
+        PRIMAL_RESIDUAL_FIELD_NUMBER: _builtins.int
+        DUAL_RESIDUAL_FIELD_NUMBER: _builtins.int
+        GAP_BOUND_FIELD_NUMBER: _builtins.int
+        NET_WEIGHT_FIELD_NUMBER: _builtins.int
+        TIE_WEIGHT_FIELD_NUMBER: _builtins.int
+        WAITED_FOR_FIELD_NUMBER: _builtins.int
+        TASK_FIELD_NUMBER: _builtins.int
+        BRANCH_FIELD_NUMBER: _builtins.int
         round: _builtins.int
         stage: Global___Progress.Stage.ValueType
         mismatch_mw: _builtins.float
         elapsed_s: _builtins.float
         """Since the run was submitted."""
+        primal_residual: _builtins.float
+        """The primal residual in money: each area's distance from its targets, valued at its prices."""
+        dual_residual: _builtins.float
+        """The dual residual, as a price for one period: the root mean square difference between the
+        multipliers that the areas were sent and those that they answered with.
+        """
+        gap_bound: _builtins.float
+        """The gap that this round proved, or else that of the run's best agreement, if it has one."""
+        net_weight: _builtins.float
+        """The medians of the penalty's weights on net export and on each tie, over all areas and periods."""
+        tie_weight: _builtins.float
+        waited_for: _builtins.str
+        """The area whose answer came last."""
+        task: _builtins.str
+        """What the areas were asked for: the name of one of Task's kinds."""
+        branch: _builtins.int
+        """A run can try several things side by side. Its main line is branch 0."""
         def __init__(
             self,
             *,
@@ -274,12 +299,22 @@ class Progress(_message.Message):
             stage: Global___Progress.Stage.ValueType = ...,
             mismatch_mw: _builtins.float = ...,
             elapsed_s: _builtins.float = ...,
+            primal_residual: _builtins.float = ...,
+            dual_residual: _builtins.float = ...,
+            gap_bound: _builtins.float | None = ...,
+            net_weight: _builtins.float = ...,
+            tie_weight: _builtins.float = ...,
+            waited_for: _builtins.str = ...,
+            task: _builtins.str = ...,
+            branch: _builtins.int = ...,
         ) -> None: ...
-        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        _HasFieldArgType: _TypeAlias = _typing.Literal["_gap_bound", b"_gap_bound", "gap_bound", b"gap_bound"]  # noqa: Y015
         def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["elapsed_s", b"elapsed_s", "mismatch_mw", b"mismatch_mw", "round", b"round", "stage", b"stage"]  # noqa: Y015
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["_gap_bound", b"_gap_bound", "branch", b"branch", "dual_residual", b"dual_residual", "elapsed_s", b"elapsed_s", "gap_bound", b"gap_bound", "mismatch_mw", b"mismatch_mw", "net_weight", b"net_weight", "primal_residual", b"primal_residual", "round", b"round", "stage", b"stage", "task", b"task", "tie_weight", b"tie_weight", "waited_for", b"waited_for"]  # noqa: Y015
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-        def WhichOneof(self, oneof_group: _Never) -> None: ...
+        _WhichOneofReturnType__gap_bound: _TypeAlias = _typing.Literal["gap_bound"]  # noqa: Y015
+        _WhichOneofArgType__gap_bound: _TypeAlias = _typing.Literal["_gap_bound", b"_gap_bound"]  # noqa: Y015
+        def WhichOneof(self, oneof_group: _WhichOneofArgType__gap_bound) -> _WhichOneofReturnType__gap_bound | None: ...
 
     STAGE_FIELD_NUMBER: _builtins.int
     ROUND_FIELD_NUMBER: _builtins.int

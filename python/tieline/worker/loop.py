@@ -8,7 +8,6 @@ from typing import Any, NoReturn
 
 from tieline.client import BadRequestError, MismatchError, UnavailableError
 from tieline.v1 import worker_pb2 as pb
-from tieline.v1.border_pb2 import Task
 from tieline.worker import monitor, probes, renewal
 from tieline.worker.beacons import WATCH_S, Beacons
 from tieline.worker.config import WorkerConfig
@@ -135,7 +134,7 @@ class Worker:
 
 
 def _report(job: pb.Job, fate: str, took_s: float, solving_s: float) -> None:
-    kind = Task.Kind.Name(job.task.kind).removeprefix("KIND_").lower()
+    kind = job.task.WhichOneof("kind") or "unknown"
     monitor.JOB_SECONDS.labels(kind, fate).observe(took_s)
     times = {"took_s": round(took_s, 4), "solving_s": round(solving_s, 4)}
     log.info("job", extra={"run": job.run, "kind": kind, "fate": fate, **times})

@@ -136,79 +136,6 @@ func (Tie_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{0, 0}
 }
 
-type Task_Kind int32
-
-const (
-	Task_KIND_UNSPECIFIED Task_Kind = 0
-	// Solve the convex relaxation against the targets, multipliers and penalty.
-	Task_KIND_PRICE Task_Kind = 1
-	// Prove a lower bound at the multipliers, and report the optimality residual.
-	Task_KIND_BOUND Task_Kind = 2
-	// Report how far the area is forced beyond its targets in the direction of the multipliers.
-	Task_KIND_REACH Task_Kind = 3
-	// Fix more commitment decisions, and solve as for KIND_PRICE. A whole answer has a residual.
-	Task_KIND_COMMIT Task_Kind = 4
-	// Keep every commitment decision, and solve as for KIND_PRICE.
-	Task_KIND_SETTLE Task_Kind = 5
-	// Meet the targets, unless that costs more than the premiums over the multipliers even with
-	// other commitments, and have the validator check the plan.
-	Task_KIND_CONFIRM Task_Kind = 6
-	// Have the validator check the base version's plan, whose flows are the targets, and report its
-	// optimality residual. Unless the state has a bound, prove one as for KIND_BOUND.
-	Task_KIND_KEEP Task_Kind = 8
-)
-
-// Enum value maps for Task_Kind.
-var (
-	Task_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "KIND_PRICE",
-		2: "KIND_BOUND",
-		3: "KIND_REACH",
-		4: "KIND_COMMIT",
-		5: "KIND_SETTLE",
-		6: "KIND_CONFIRM",
-		8: "KIND_KEEP",
-	}
-	Task_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED": 0,
-		"KIND_PRICE":       1,
-		"KIND_BOUND":       2,
-		"KIND_REACH":       3,
-		"KIND_COMMIT":      4,
-		"KIND_SETTLE":      5,
-		"KIND_CONFIRM":     6,
-		"KIND_KEEP":        8,
-	}
-)
-
-func (x Task_Kind) Enum() *Task_Kind {
-	p := new(Task_Kind)
-	*p = x
-	return p
-}
-
-func (x Task_Kind) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Task_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[2].Descriptor()
-}
-
-func (Task_Kind) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[2]
-}
-
-func (x Task_Kind) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Task_Kind.Descriptor instead.
-func (Task_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{3, 0}
-}
-
 type Answer_Status int32
 
 const (
@@ -259,11 +186,11 @@ func (x Answer_Status) String() string {
 }
 
 func (Answer_Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[3].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[2].Descriptor()
 }
 
 func (Answer_Status) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[3]
+	return &file_tieline_v1_border_proto_enumTypes[2]
 }
 
 func (x Answer_Status) Number() protoreflect.EnumNumber {
@@ -272,7 +199,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{4, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Decline_Cause int32
@@ -329,11 +256,11 @@ func (x Decline_Cause) String() string {
 }
 
 func (Decline_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[4].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[3].Descriptor()
 }
 
 func (Decline_Cause) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[4]
+	return &file_tieline_v1_border_proto_enumTypes[3]
 }
 
 func (x Decline_Cause) Number() protoreflect.EnumNumber {
@@ -342,7 +269,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -379,11 +306,11 @@ func (x Receipt_Upgrade) String() string {
 }
 
 func (Receipt_Upgrade) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[5].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[4].Descriptor()
 }
 
 func (Receipt_Upgrade) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[5]
+	return &file_tieline_v1_border_proto_enumTypes[4]
 }
 
 func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
@@ -392,7 +319,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -670,31 +597,24 @@ func (x *Brief) GetPeriodMs() int64 {
 // each period from `from_period` on. It is flattened row by row, and signed as the area's exports.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  Task_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=tieline.v1.Task_Kind" json:"kind,omitempty"`
-	// The `state` of the earlier Answer to continue from, or 0 to start afresh.
+	// The `state` of the earlier Answer to continue from, or 0 to start with nothing.
 	FromState uint64 `protobuf:"fixed64,2,opt,name=from_state,json=fromState,proto3" json:"from_state,omitempty"`
-	// Tables.
-	TargetsMw   []float64 `protobuf:"fixed64,3,rep,packed,name=targets_mw,json=targetsMw,proto3" json:"targets_mw,omitempty"`
-	Multipliers []float64 `protobuf:"fixed64,4,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
-	TieWeights  []float64 `protobuf:"fixed64,5,rep,packed,name=tie_weights,json=tieWeights,proto3" json:"tie_weights,omitempty"`
-	// The penalty's weight on net export, one a period.
-	NetWeights []float64 `protobuf:"fixed64,6,rep,packed,name=net_weights,json=netWeights,proto3" json:"net_weights,omitempty"`
-	// A typical multiplier's size. It is 0 in a run's first round, which has targets alone: the area
-	// then chooses its own multipliers and penalty, so that no money scale need be configured.
+	// The size of a typical multiplier, from which the area sets its price for a shortfall.
 	TypicalPrice float64 `protobuf:"fixed64,7,opt,name=typical_price,json=typicalPrice,proto3" json:"typical_price,omitempty"`
-	// For KIND_COMMIT: the share of what is still fractional to fix in this call, from 0 to 1.
-	CommitShare float64 `protobuf:"fixed64,8,opt,name=commit_share,json=commitShare,proto3" json:"commit_share,omitempty"`
-	// For KIND_COMMIT: release every decision first.
-	Afresh bool `protobuf:"varint,14,opt,name=afresh,proto3" json:"afresh,omitempty"`
-	// How many tries came before this one. With each, the area chooses its commitments differently.
-	Variation uint32 `protobuf:"varint,10,opt,name=variation,proto3" json:"variation,omitempty"`
-	// Spend more effort: reconsider earlier decisions, or for KIND_CONFIRM search exactly.
-	Polish bool `protobuf:"varint,11,opt,name=polish,proto3" json:"polish,omitempty"`
-	// For KIND_CONFIRM: the price of a MW off target. A table.
-	Premiums []float64 `protobuf:"fixed64,13,rep,packed,name=premiums,proto3" json:"premiums,omitempty"`
-	// Near the deadline: how long the area may search for something better than the first commitment
-	// that serves. With 0 it chooses for itself.
+	// Near the deadline: how long the area may search for something better than the first unit
+	// commitment that serves. With 0 it chooses for itself.
 	SearchSeconds float64 `protobuf:"fixed64,15,opt,name=search_seconds,json=searchSeconds,proto3" json:"search_seconds,omitempty"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Task_Quote
+	//	*Task_Price
+	//	*Task_Bound
+	//	*Task_Certify
+	//	*Task_Fix
+	//	*Task_Settle
+	//	*Task_Confirm
+	//	*Task_Keep
+	Kind          isTask_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,46 +649,11 @@ func (*Task) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Task) GetKind() Task_Kind {
-	if x != nil {
-		return x.Kind
-	}
-	return Task_KIND_UNSPECIFIED
-}
-
 func (x *Task) GetFromState() uint64 {
 	if x != nil {
 		return x.FromState
 	}
 	return 0
-}
-
-func (x *Task) GetTargetsMw() []float64 {
-	if x != nil {
-		return x.TargetsMw
-	}
-	return nil
-}
-
-func (x *Task) GetMultipliers() []float64 {
-	if x != nil {
-		return x.Multipliers
-	}
-	return nil
-}
-
-func (x *Task) GetTieWeights() []float64 {
-	if x != nil {
-		return x.TieWeights
-	}
-	return nil
-}
-
-func (x *Task) GetNetWeights() []float64 {
-	if x != nil {
-		return x.NetWeights
-	}
-	return nil
 }
 
 func (x *Task) GetTypicalPrice() float64 {
@@ -778,46 +663,705 @@ func (x *Task) GetTypicalPrice() float64 {
 	return 0
 }
 
-func (x *Task) GetCommitShare() float64 {
+func (x *Task) GetSearchSeconds() float64 {
 	if x != nil {
-		return x.CommitShare
+		return x.SearchSeconds
 	}
 	return 0
 }
 
-func (x *Task) GetAfresh() bool {
+func (x *Task) GetKind() isTask_Kind {
 	if x != nil {
-		return x.Afresh
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Task) GetQuote() *QuoteTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Quote); ok {
+			return x.Quote
+		}
+	}
+	return nil
+}
+
+func (x *Task) GetPrice() *PriceTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Price); ok {
+			return x.Price
+		}
+	}
+	return nil
+}
+
+func (x *Task) GetBound() *BoundTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Bound); ok {
+			return x.Bound
+		}
+	}
+	return nil
+}
+
+func (x *Task) GetCertify() *CertifyTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Certify); ok {
+			return x.Certify
+		}
+	}
+	return nil
+}
+
+func (x *Task) GetFix() *FixTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Fix); ok {
+			return x.Fix
+		}
+	}
+	return nil
+}
+
+func (x *Task) GetSettle() *SettleTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Settle); ok {
+			return x.Settle
+		}
+	}
+	return nil
+}
+
+func (x *Task) GetConfirm() *ConfirmTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Confirm); ok {
+			return x.Confirm
+		}
+	}
+	return nil
+}
+
+func (x *Task) GetKeep() *KeepTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Keep); ok {
+			return x.Keep
+		}
+	}
+	return nil
+}
+
+type isTask_Kind interface {
+	isTask_Kind()
+}
+
+type Task_Quote struct {
+	Quote *QuoteTask `protobuf:"bytes,16,opt,name=quote,proto3,oneof"`
+}
+
+type Task_Price struct {
+	Price *PriceTask `protobuf:"bytes,17,opt,name=price,proto3,oneof"`
+}
+
+type Task_Bound struct {
+	Bound *BoundTask `protobuf:"bytes,18,opt,name=bound,proto3,oneof"`
+}
+
+type Task_Certify struct {
+	Certify *CertifyTask `protobuf:"bytes,19,opt,name=certify,proto3,oneof"`
+}
+
+type Task_Fix struct {
+	Fix *FixTask `protobuf:"bytes,20,opt,name=fix,proto3,oneof"`
+}
+
+type Task_Settle struct {
+	Settle *SettleTask `protobuf:"bytes,21,opt,name=settle,proto3,oneof"`
+}
+
+type Task_Confirm struct {
+	Confirm *ConfirmTask `protobuf:"bytes,22,opt,name=confirm,proto3,oneof"`
+}
+
+type Task_Keep struct {
+	Keep *KeepTask `protobuf:"bytes,23,opt,name=keep,proto3,oneof"`
+}
+
+func (*Task_Quote) isTask_Kind() {}
+
+func (*Task_Price) isTask_Kind() {}
+
+func (*Task_Bound) isTask_Kind() {}
+
+func (*Task_Certify) isTask_Kind() {}
+
+func (*Task_Fix) isTask_Kind() {}
+
+func (*Task_Settle) isTask_Kind() {}
+
+func (*Task_Confirm) isTask_Kind() {}
+
+func (*Task_Keep) isTask_Kind() {}
+
+// Terms are what the coordinator adds to an area's cost. With exports x and d = x - targets_mw:
+//
+//	sum(multipliers * x) + sum(tie_weights * d^2) / 2 + sum(net_weights * (d summed over ties)^2) / 2
+type Terms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Tables.
+	TargetsMw   []float64 `protobuf:"fixed64,1,rep,packed,name=targets_mw,json=targetsMw,proto3" json:"targets_mw,omitempty"`
+	Multipliers []float64 `protobuf:"fixed64,2,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
+	TieWeights  []float64 `protobuf:"fixed64,3,rep,packed,name=tie_weights,json=tieWeights,proto3" json:"tie_weights,omitempty"`
+	// One a period.
+	NetWeights    []float64 `protobuf:"fixed64,4,rep,packed,name=net_weights,json=netWeights,proto3" json:"net_weights,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Terms) Reset() {
+	*x = Terms{}
+	mi := &file_tieline_v1_border_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Terms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Terms) ProtoMessage() {}
+
+func (x *Terms) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Terms.ProtoReflect.Descriptor instead.
+func (*Terms) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Terms) GetTargetsMw() []float64 {
+	if x != nil {
+		return x.TargetsMw
+	}
+	return nil
+}
+
+func (x *Terms) GetMultipliers() []float64 {
+	if x != nil {
+		return x.Multipliers
+	}
+	return nil
+}
+
+func (x *Terms) GetTieWeights() []float64 {
+	if x != nil {
+		return x.TieWeights
+	}
+	return nil
+}
+
+func (x *Terms) GetNetWeights() []float64 {
+	if x != nil {
+		return x.NetWeights
+	}
+	return nil
+}
+
+// QuoteTask opens a run that knows no prices. The area solves its convex relaxation with multipliers
+// and a penalty of its own choosing, so that no money scale has to be configured.
+type QuoteTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TargetsMw     []float64              `protobuf:"fixed64,1,rep,packed,name=targets_mw,json=targetsMw,proto3" json:"targets_mw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuoteTask) Reset() {
+	*x = QuoteTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuoteTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuoteTask) ProtoMessage() {}
+
+func (x *QuoteTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuoteTask.ProtoReflect.Descriptor instead.
+func (*QuoteTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *QuoteTask) GetTargetsMw() []float64 {
+	if x != nil {
+		return x.TargetsMw
+	}
+	return nil
+}
+
+// PriceTask has the area solve its convex relaxation, with no unit fixed on or off.
+type PriceTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Terms         *Terms                 `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PriceTask) Reset() {
+	*x = PriceTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PriceTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PriceTask) ProtoMessage() {}
+
+func (x *PriceTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PriceTask.ProtoReflect.Descriptor instead.
+func (*PriceTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PriceTask) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+// BoundTask has the area prove a lower bound on its cost + sum(multipliers * exports), and report the
+// optimality residual of its latest answer. Later residuals are measured against this bound.
+type BoundTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Multipliers   []float64              `protobuf:"fixed64,1,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BoundTask) Reset() {
+	*x = BoundTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BoundTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BoundTask) ProtoMessage() {}
+
+func (x *BoundTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BoundTask.ProtoReflect.Descriptor instead.
+func (*BoundTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BoundTask) GetMultipliers() []float64 {
+	if x != nil {
+		return x.Multipliers
+	}
+	return nil
+}
+
+// CertifyTask asks for the area's share of an infeasibility certificate: see Answer.excess_mw.
+type CertifyTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Tables.
+	Direction     []float64 `protobuf:"fixed64,1,rep,packed,name=direction,proto3" json:"direction,omitempty"`
+	TargetsMw     []float64 `protobuf:"fixed64,2,rep,packed,name=targets_mw,json=targetsMw,proto3" json:"targets_mw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertifyTask) Reset() {
+	*x = CertifyTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertifyTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertifyTask) ProtoMessage() {}
+
+func (x *CertifyTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertifyTask.ProtoReflect.Descriptor instead.
+func (*CertifyTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CertifyTask) GetDirection() []float64 {
+	if x != nil {
+		return x.Direction
+	}
+	return nil
+}
+
+func (x *CertifyTask) GetTargetsMw() []float64 {
+	if x != nil {
+		return x.TargetsMw
+	}
+	return nil
+}
+
+// FixTask has the area fix more of its units on or off, and solve its relaxation under those fixings.
+// An integral answer has a residual.
+type FixTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Terms *Terms                 `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	// Release every earlier fixing first.
+	Release bool `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`
+	// The share of what is still fractional to fix in this call, from 0 to 1.
+	Share float64 `protobuf:"fixed64,3,opt,name=share,proto3" json:"share,omitempty"`
+	// With 0 the area makes its usual choices. Any other seed varies them at random.
+	Seed uint32 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
+	// Where no rounding is cheap, the area may fix its units as the base version has them.
+	FollowBase bool `protobuf:"varint,5,opt,name=follow_base,json=followBase,proto3" json:"follow_base,omitempty"`
+	// Multiplies the price at which the area leaves a shortfall for later rounds to cover.
+	ShortfallFactor float64 `protobuf:"fixed64,6,opt,name=shortfall_factor,json=shortfallFactor,proto3" json:"shortfall_factor,omitempty"`
+	// How many rounds of local search the area may spend on reconsidering its fixings.
+	PolishTurns   uint32 `protobuf:"varint,7,opt,name=polish_turns,json=polishTurns,proto3" json:"polish_turns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FixTask) Reset() {
+	*x = FixTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FixTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FixTask) ProtoMessage() {}
+
+func (x *FixTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FixTask.ProtoReflect.Descriptor instead.
+func (*FixTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FixTask) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *FixTask) GetRelease() bool {
+	if x != nil {
+		return x.Release
 	}
 	return false
 }
 
-func (x *Task) GetVariation() uint32 {
+func (x *FixTask) GetShare() float64 {
 	if x != nil {
-		return x.Variation
+		return x.Share
 	}
 	return 0
 }
 
-func (x *Task) GetPolish() bool {
+func (x *FixTask) GetSeed() uint32 {
 	if x != nil {
-		return x.Polish
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *FixTask) GetFollowBase() bool {
+	if x != nil {
+		return x.FollowBase
 	}
 	return false
 }
 
-func (x *Task) GetPremiums() []float64 {
+func (x *FixTask) GetShortfallFactor() float64 {
+	if x != nil {
+		return x.ShortfallFactor
+	}
+	return 0
+}
+
+func (x *FixTask) GetPolishTurns() uint32 {
+	if x != nil {
+		return x.PolishTurns
+	}
+	return 0
+}
+
+// SettleTask has the area solve again with its latest integral unit commitment fixed.
+type SettleTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Terms         *Terms                 `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettleTask) Reset() {
+	*x = SettleTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettleTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettleTask) ProtoMessage() {}
+
+func (x *SettleTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettleTask.ProtoReflect.Descriptor instead.
+func (*SettleTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SettleTask) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+// ConfirmTask has the area meet its targets, unless that costs more than the premiums even with
+// another unit commitment, and have its validator check the plan.
+type ConfirmTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Tables. A premium is the price of a MW off target, in either direction.
+	TargetsMw   []float64 `protobuf:"fixed64,1,rep,packed,name=targets_mw,json=targetsMw,proto3" json:"targets_mw,omitempty"`
+	Multipliers []float64 `protobuf:"fixed64,2,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
+	Premiums    []float64 `protobuf:"fixed64,3,rep,packed,name=premiums,proto3" json:"premiums,omitempty"`
+	// The area may change its unit commitment within so many periods of a target that it would miss.
+	MarginPeriods uint32 `protobuf:"varint,4,opt,name=margin_periods,json=marginPeriods,proto3" json:"margin_periods,omitempty"`
+	// As in FixTask.
+	Seed uint32 `protobuf:"varint,5,opt,name=seed,proto3" json:"seed,omitempty"`
+	// Even a large area is to search by branch and bound, where it would otherwise round only once.
+	Thorough bool `protobuf:"varint,6,opt,name=thorough,proto3" json:"thorough,omitempty"`
+	// After a thorough search, the area is to try a mixed-integer solver as well.
+	Exact         bool `protobuf:"varint,7,opt,name=exact,proto3" json:"exact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmTask) Reset() {
+	*x = ConfirmTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmTask) ProtoMessage() {}
+
+func (x *ConfirmTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmTask.ProtoReflect.Descriptor instead.
+func (*ConfirmTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ConfirmTask) GetTargetsMw() []float64 {
+	if x != nil {
+		return x.TargetsMw
+	}
+	return nil
+}
+
+func (x *ConfirmTask) GetMultipliers() []float64 {
+	if x != nil {
+		return x.Multipliers
+	}
+	return nil
+}
+
+func (x *ConfirmTask) GetPremiums() []float64 {
 	if x != nil {
 		return x.Premiums
 	}
 	return nil
 }
 
-func (x *Task) GetSearchSeconds() float64 {
+func (x *ConfirmTask) GetMarginPeriods() uint32 {
 	if x != nil {
-		return x.SearchSeconds
+		return x.MarginPeriods
 	}
 	return 0
+}
+
+func (x *ConfirmTask) GetSeed() uint32 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *ConfirmTask) GetThorough() bool {
+	if x != nil {
+		return x.Thorough
+	}
+	return false
+}
+
+func (x *ConfirmTask) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
+// KeepTask has the area's validator check its plan of the base version against today's files. The
+// answer has that plan's residual. Unless the state has a bound, the area proves one as for a BoundTask.
+type KeepTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Tables: the base version's flows, and the multipliers for the bound.
+	TargetsMw     []float64 `protobuf:"fixed64,1,rep,packed,name=targets_mw,json=targetsMw,proto3" json:"targets_mw,omitempty"`
+	Multipliers   []float64 `protobuf:"fixed64,2,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepTask) Reset() {
+	*x = KeepTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepTask) ProtoMessage() {}
+
+func (x *KeepTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepTask.ProtoReflect.Descriptor instead.
+func (*KeepTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *KeepTask) GetTargetsMw() []float64 {
+	if x != nil {
+		return x.TargetsMw
+	}
+	return nil
+}
+
+func (x *KeepTask) GetMultipliers() []float64 {
+	if x != nil {
+		return x.Multipliers
+	}
+	return nil
 }
 
 // Answer is an area's reply to a Task.
@@ -831,19 +1375,19 @@ type Answer struct {
 	Multipliers []float64 `protobuf:"fixed64,4,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
 	// The optimality residual, rounded up to two digits.
 	Residual float64 `protobuf:"fixed64,5,opt,name=residual,proto3" json:"residual,omitempty"`
-	// For KIND_REACH: a lower bound on the sum of multipliers * (exports - targets).
+	// For a CertifyTask: a lower bound on the sum of direction * (exports - targets), whatever the cost.
 	ExcessMw float64 `protobuf:"fixed64,6,opt,name=excess_mw,json=excessMw,proto3" json:"excess_mw,omitempty"`
-	// Whether every commitment decision behind these exports is whole.
-	Whole bool `protobuf:"varint,7,opt,name=whole,proto3" json:"whole,omitempty"`
-	// The periods in which these exports leave the area short. One a period, or none.
-	Short         []bool `protobuf:"varint,8,rep,packed,name=short,proto3" json:"short,omitempty"`
+	// Whether every unit is either on or off, and none fractional, behind these exports.
+	Integral bool `protobuf:"varint,7,opt,name=integral,proto3" json:"integral,omitempty"`
+	// The periods in which these exports leave the area with a shortfall. One a period, or none.
+	Shortfall     []bool `protobuf:"varint,8,rep,packed,name=shortfall,proto3" json:"shortfall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_v1_border_proto_msgTypes[4]
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +1399,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[4]
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1412,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{4}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Answer) GetStatus() Answer_Status {
@@ -913,16 +1457,16 @@ func (x *Answer) GetExcessMw() float64 {
 	return 0
 }
 
-func (x *Answer) GetWhole() bool {
+func (x *Answer) GetIntegral() bool {
 	if x != nil {
-		return x.Whole
+		return x.Integral
 	}
 	return false
 }
 
-func (x *Answer) GetShort() []bool {
+func (x *Answer) GetShortfall() []bool {
 	if x != nil {
-		return x.Short
+		return x.Shortfall
 	}
 	return nil
 }
@@ -945,7 +1489,7 @@ type PlanKey struct {
 
 func (x *PlanKey) Reset() {
 	*x = PlanKey{}
-	mi := &file_tieline_v1_border_proto_msgTypes[5]
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1501,7 @@ func (x *PlanKey) String() string {
 func (*PlanKey) ProtoMessage() {}
 
 func (x *PlanKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[5]
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1514,7 @@ func (x *PlanKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanKey.ProtoReflect.Descriptor instead.
 func (*PlanKey) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{5}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PlanKey) GetRun() string {
@@ -1035,7 +1579,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_tieline_v1_border_proto_msgTypes[6]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1591,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[6]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1604,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{6}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -1160,7 +1704,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tieline_v1_border_proto_msgTypes[7]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1716,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[7]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1729,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{7}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Agenda) GetLatestVersion() uint64 {
@@ -1221,7 +1765,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_tieline_v1_border_proto_msgTypes[8]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1777,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[8]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1790,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Order) GetBrief() *Brief {
@@ -1325,7 +1869,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[9]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1881,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[9]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1894,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -1394,7 +1938,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[10]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1950,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[10]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1963,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -1535,7 +2079,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +2091,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +2104,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -1597,7 +2141,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +2153,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +2166,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -1671,7 +2215,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +2227,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +2240,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -1719,7 +2263,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +2275,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +2288,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -1779,7 +2323,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +2335,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +2348,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -1836,7 +2380,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +2392,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +2405,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -1910,7 +2454,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2466,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2479,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -1991,7 +2535,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2547,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2560,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -2043,7 +2587,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2599,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2612,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -2117,7 +2661,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2673,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2686,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -2171,7 +2715,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2727,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2740,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -2247,39 +2791,65 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04ties\x18\x06 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\x17\n" +
 	"\awhat_if\x18\a \x01(\bR\x06whatIf\x12\"\n" +
 	"\rstart_unix_ms\x18\b \x01(\x03R\vstartUnixMs\x12\x1b\n" +
-	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\"\xd6\x04\n" +
-	"\x04Task\x12)\n" +
-	"\x04kind\x18\x01 \x01(\x0e2\x15.tieline.v1.Task.KindR\x04kind\x12\x1d\n" +
+	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\"\x89\x04\n" +
+	"\x04Task\x12\x1d\n" +
 	"\n" +
-	"from_state\x18\x02 \x01(\x06R\tfromState\x12\x1d\n" +
+	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
+	"\rtypical_price\x18\a \x01(\x01R\ftypicalPrice\x12%\n" +
+	"\x0esearch_seconds\x18\x0f \x01(\x01R\rsearchSeconds\x12-\n" +
+	"\x05quote\x18\x10 \x01(\v2\x15.tieline.v1.QuoteTaskH\x00R\x05quote\x12-\n" +
+	"\x05price\x18\x11 \x01(\v2\x15.tieline.v1.PriceTaskH\x00R\x05price\x12-\n" +
+	"\x05bound\x18\x12 \x01(\v2\x15.tieline.v1.BoundTaskH\x00R\x05bound\x123\n" +
+	"\acertify\x18\x13 \x01(\v2\x17.tieline.v1.CertifyTaskH\x00R\acertify\x12'\n" +
+	"\x03fix\x18\x14 \x01(\v2\x13.tieline.v1.FixTaskH\x00R\x03fix\x120\n" +
+	"\x06settle\x18\x15 \x01(\v2\x16.tieline.v1.SettleTaskH\x00R\x06settle\x123\n" +
+	"\aconfirm\x18\x16 \x01(\v2\x17.tieline.v1.ConfirmTaskH\x00R\aconfirm\x12*\n" +
+	"\x04keep\x18\x17 \x01(\v2\x14.tieline.v1.KeepTaskH\x00R\x04keepB\x06\n" +
+	"\x04kindJ\x04\b\x01\x10\x02J\x04\b\x03\x10\aJ\x04\b\b\x10\x0f\"\x8a\x01\n" +
+	"\x05Terms\x12\x1d\n" +
 	"\n" +
-	"targets_mw\x18\x03 \x03(\x01R\ttargetsMw\x12 \n" +
-	"\vmultipliers\x18\x04 \x03(\x01R\vmultipliers\x12\x1f\n" +
-	"\vtie_weights\x18\x05 \x03(\x01R\n" +
+	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
+	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\x12\x1f\n" +
+	"\vtie_weights\x18\x03 \x03(\x01R\n" +
 	"tieWeights\x12\x1f\n" +
-	"\vnet_weights\x18\x06 \x03(\x01R\n" +
-	"netWeights\x12#\n" +
-	"\rtypical_price\x18\a \x01(\x01R\ftypicalPrice\x12!\n" +
-	"\fcommit_share\x18\b \x01(\x01R\vcommitShare\x12\x16\n" +
-	"\x06afresh\x18\x0e \x01(\bR\x06afresh\x12\x1c\n" +
-	"\tvariation\x18\n" +
-	" \x01(\rR\tvariation\x12\x16\n" +
-	"\x06polish\x18\v \x01(\bR\x06polish\x12\x1a\n" +
-	"\bpremiums\x18\r \x03(\x01R\bpremiums\x12%\n" +
-	"\x0esearch_seconds\x18\x0f \x01(\x01R\rsearchSeconds\"\x9b\x01\n" +
-	"\x04Kind\x12\x14\n" +
-	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\vnet_weights\x18\x04 \x03(\x01R\n" +
+	"netWeights\"*\n" +
+	"\tQuoteTask\x12\x1d\n" +
 	"\n" +
-	"KIND_PRICE\x10\x01\x12\x0e\n" +
+	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\"4\n" +
+	"\tPriceTask\x12'\n" +
+	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"-\n" +
+	"\tBoundTask\x12 \n" +
+	"\vmultipliers\x18\x01 \x03(\x01R\vmultipliers\"J\n" +
+	"\vCertifyTask\x12\x1c\n" +
+	"\tdirection\x18\x01 \x03(\x01R\tdirection\x12\x1d\n" +
 	"\n" +
-	"KIND_BOUND\x10\x02\x12\x0e\n" +
+	"targets_mw\x18\x02 \x03(\x01R\ttargetsMw\"\xe5\x01\n" +
+	"\aFixTask\x12'\n" +
+	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\bR\arelease\x12\x14\n" +
+	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x12\n" +
+	"\x04seed\x18\x04 \x01(\rR\x04seed\x12\x1f\n" +
+	"\vfollow_base\x18\x05 \x01(\bR\n" +
+	"followBase\x12)\n" +
+	"\x10shortfall_factor\x18\x06 \x01(\x01R\x0fshortfallFactor\x12!\n" +
+	"\fpolish_turns\x18\a \x01(\rR\vpolishTurns\"5\n" +
 	"\n" +
-	"KIND_REACH\x10\x03\x12\x0f\n" +
-	"\vKIND_COMMIT\x10\x04\x12\x0f\n" +
-	"\vKIND_SETTLE\x10\x05\x12\x10\n" +
-	"\fKIND_CONFIRM\x10\x06\x12\r\n" +
-	"\tKIND_KEEP\x10\b\"\x04\b\a\x10\a\"\x04\b\t\x10\tJ\x04\b\t\x10\n" +
-	"J\x04\b\f\x10\r\"\xab\x03\n" +
+	"SettleTask\x12'\n" +
+	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\xd7\x01\n" +
+	"\vConfirmTask\x12\x1d\n" +
+	"\n" +
+	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
+	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\x12\x1a\n" +
+	"\bpremiums\x18\x03 \x03(\x01R\bpremiums\x12%\n" +
+	"\x0emargin_periods\x18\x04 \x01(\rR\rmarginPeriods\x12\x12\n" +
+	"\x04seed\x18\x05 \x01(\rR\x04seed\x12\x1a\n" +
+	"\bthorough\x18\x06 \x01(\bR\bthorough\x12\x14\n" +
+	"\x05exact\x18\a \x01(\bR\x05exact\"K\n" +
+	"\bKeepTask\x12\x1d\n" +
+	"\n" +
+	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
+	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\"\xb9\x03\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -2287,9 +2857,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"exports_mw\x18\x03 \x03(\x01R\texportsMw\x12 \n" +
 	"\vmultipliers\x18\x04 \x03(\x01R\vmultipliers\x12\x1a\n" +
 	"\bresidual\x18\x05 \x01(\x01R\bresidual\x12\x1b\n" +
-	"\texcess_mw\x18\x06 \x01(\x01R\bexcessMw\x12\x14\n" +
-	"\x05whole\x18\a \x01(\bR\x05whole\x12\x14\n" +
-	"\x05short\x18\b \x03(\bR\x05short\"\xab\x01\n" +
+	"\texcess_mw\x18\x06 \x01(\x01R\bexcessMw\x12\x1a\n" +
+	"\bintegral\x18\a \x01(\bR\bintegral\x12\x1c\n" +
+	"\tshortfall\x18\b \x03(\bR\tshortfall\"\xab\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATUS_SOLVED\x10\x01\x12\x14\n" +
@@ -2422,81 +2992,99 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_border_proto_rawDescData
 }
 
-var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
-	(Task_Kind)(0),           // 2: tieline.v1.Task.Kind
-	(Answer_Status)(0),       // 3: tieline.v1.Answer.Status
-	(Decline_Cause)(0),       // 4: tieline.v1.Decline.Cause
-	(Receipt_Upgrade)(0),     // 5: tieline.v1.Receipt.Upgrade
-	(*Tie)(nil),              // 6: tieline.v1.Tie
-	(*Flow)(nil),             // 7: tieline.v1.Flow
-	(*Brief)(nil),            // 8: tieline.v1.Brief
-	(*Task)(nil),             // 9: tieline.v1.Task
-	(*Answer)(nil),           // 10: tieline.v1.Answer
-	(*PlanKey)(nil),          // 11: tieline.v1.PlanKey
-	(*Instruction)(nil),      // 12: tieline.v1.Instruction
-	(*Agenda)(nil),           // 13: tieline.v1.Agenda
-	(*Order)(nil),            // 14: tieline.v1.Order
-	(*Prepare)(nil),          // 15: tieline.v1.Prepare
-	(*Report)(nil),           // 16: tieline.v1.Report
-	(*Decline)(nil),          // 17: tieline.v1.Decline
-	(*Receipt)(nil),          // 18: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 19: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 20: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 21: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 22: tieline.v1.Decisions
-	(*Version)(nil),          // 23: tieline.v1.Version
-	(*Recall)(nil),           // 24: tieline.v1.Recall
-	(*Recollection)(nil),     // 25: tieline.v1.Recollection
-	(*Holding)(nil),          // 26: tieline.v1.Holding
-	(*Decisions_Ending)(nil), // 27: tieline.v1.Decisions.Ending
+	(Answer_Status)(0),       // 2: tieline.v1.Answer.Status
+	(Decline_Cause)(0),       // 3: tieline.v1.Decline.Cause
+	(Receipt_Upgrade)(0),     // 4: tieline.v1.Receipt.Upgrade
+	(*Tie)(nil),              // 5: tieline.v1.Tie
+	(*Flow)(nil),             // 6: tieline.v1.Flow
+	(*Brief)(nil),            // 7: tieline.v1.Brief
+	(*Task)(nil),             // 8: tieline.v1.Task
+	(*Terms)(nil),            // 9: tieline.v1.Terms
+	(*QuoteTask)(nil),        // 10: tieline.v1.QuoteTask
+	(*PriceTask)(nil),        // 11: tieline.v1.PriceTask
+	(*BoundTask)(nil),        // 12: tieline.v1.BoundTask
+	(*CertifyTask)(nil),      // 13: tieline.v1.CertifyTask
+	(*FixTask)(nil),          // 14: tieline.v1.FixTask
+	(*SettleTask)(nil),       // 15: tieline.v1.SettleTask
+	(*ConfirmTask)(nil),      // 16: tieline.v1.ConfirmTask
+	(*KeepTask)(nil),         // 17: tieline.v1.KeepTask
+	(*Answer)(nil),           // 18: tieline.v1.Answer
+	(*PlanKey)(nil),          // 19: tieline.v1.PlanKey
+	(*Instruction)(nil),      // 20: tieline.v1.Instruction
+	(*Agenda)(nil),           // 21: tieline.v1.Agenda
+	(*Order)(nil),            // 22: tieline.v1.Order
+	(*Prepare)(nil),          // 23: tieline.v1.Prepare
+	(*Report)(nil),           // 24: tieline.v1.Report
+	(*Decline)(nil),          // 25: tieline.v1.Decline
+	(*Receipt)(nil),          // 26: tieline.v1.Receipt
+	(*LocateRequest)(nil),    // 27: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 28: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 29: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 30: tieline.v1.Decisions
+	(*Version)(nil),          // 31: tieline.v1.Version
+	(*Recall)(nil),           // 32: tieline.v1.Recall
+	(*Recollection)(nil),     // 33: tieline.v1.Recollection
+	(*Holding)(nil),          // 34: tieline.v1.Holding
+	(*Decisions_Ending)(nil), // 35: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
-	6,  // 1: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
-	2,  // 2: tieline.v1.Task.kind:type_name -> tieline.v1.Task.Kind
-	3,  // 3: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	13, // 4: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	14, // 5: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	22, // 6: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	24, // 7: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	8,  // 8: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	9,  // 9: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	15, // 10: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	11, // 11: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	7,  // 12: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	18, // 13: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	10, // 14: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 15: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	25, // 16: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	17, // 17: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	4,  // 18: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	5,  // 19: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	23, // 20: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	27, // 21: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	11, // 22: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	7,  // 23: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	26, // 24: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	26, // 25: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	23, // 26: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	6,  // 27: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	11, // 28: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	16, // 29: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	16, // 30: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	19, // 31: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	21, // 32: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	12, // 33: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	12, // 34: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	20, // 35: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	22, // 36: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	33, // [33:37] is the sub-list for method output_type
-	29, // [29:33] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	5,  // 1: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
+	10, // 2: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	11, // 3: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	12, // 4: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	13, // 5: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	14, // 6: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	15, // 7: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	16, // 8: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	17, // 9: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	9,  // 10: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	9,  // 11: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	9,  // 12: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	2,  // 13: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	21, // 14: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	22, // 15: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	30, // 16: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	32, // 17: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	7,  // 18: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	8,  // 19: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	23, // 20: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	19, // 21: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	6,  // 22: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	26, // 23: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	18, // 24: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 25: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	33, // 26: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	25, // 27: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	3,  // 28: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	4,  // 29: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	31, // 30: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	35, // 31: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	19, // 32: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	6,  // 33: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	34, // 34: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	34, // 35: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	31, // 36: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	5,  // 37: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	19, // 38: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	24, // 39: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	24, // 40: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	27, // 41: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	29, // 42: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	20, // 43: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	20, // 44: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	28, // 45: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	30, // 46: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	43, // [43:47] is the sub-list for method output_type
+	39, // [39:43] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -2505,17 +3093,27 @@ func file_tieline_v1_border_proto_init() {
 		return
 	}
 	file_tieline_v1_border_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tieline_v1_border_proto_msgTypes[6].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[3].OneofWrappers = []any{
+		(*Task_Quote)(nil),
+		(*Task_Price)(nil),
+		(*Task_Bound)(nil),
+		(*Task_Certify)(nil),
+		(*Task_Fix)(nil),
+		(*Task_Settle)(nil),
+		(*Task_Confirm)(nil),
+		(*Task_Keep)(nil),
+	}
+	file_tieline_v1_border_proto_msgTypes[15].OneofWrappers = []any{
 		(*Instruction_Agenda)(nil),
 		(*Instruction_Order)(nil),
 		(*Instruction_Decisions)(nil),
 		(*Instruction_Recall)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[8].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[17].OneofWrappers = []any{
 		(*Order_Task)(nil),
 		(*Order_Prepare)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[10].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[19].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
@@ -2527,8 +3125,8 @@ func file_tieline_v1_border_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   22,
+			NumEnums:      5,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2626,7 +2626,23 @@ type Progress_Sample struct {
 	Stage      Progress_Stage         `protobuf:"varint,2,opt,name=stage,proto3,enum=tieline.v1.Progress_Stage" json:"stage,omitempty"`
 	MismatchMw float32                `protobuf:"fixed32,3,opt,name=mismatch_mw,json=mismatchMw,proto3" json:"mismatch_mw,omitempty"`
 	// Since the run was submitted.
-	ElapsedS      float32 `protobuf:"fixed32,4,opt,name=elapsed_s,json=elapsedS,proto3" json:"elapsed_s,omitempty"`
+	ElapsedS float32 `protobuf:"fixed32,4,opt,name=elapsed_s,json=elapsedS,proto3" json:"elapsed_s,omitempty"`
+	// The primal residual in money: each area's distance from its targets, valued at its prices.
+	PrimalResidual float32 `protobuf:"fixed32,5,opt,name=primal_residual,json=primalResidual,proto3" json:"primal_residual,omitempty"`
+	// The dual residual, as a price for one period: the root mean square difference between the
+	// multipliers that the areas were sent and those that they answered with.
+	DualResidual float32 `protobuf:"fixed32,6,opt,name=dual_residual,json=dualResidual,proto3" json:"dual_residual,omitempty"`
+	// The gap that this round proved, or else that of the run's best agreement, if it has one.
+	GapBound *float32 `protobuf:"fixed32,7,opt,name=gap_bound,json=gapBound,proto3,oneof" json:"gap_bound,omitempty"`
+	// The medians of the penalty's weights on net export and on each tie, over all areas and periods.
+	NetWeight float32 `protobuf:"fixed32,8,opt,name=net_weight,json=netWeight,proto3" json:"net_weight,omitempty"`
+	TieWeight float32 `protobuf:"fixed32,9,opt,name=tie_weight,json=tieWeight,proto3" json:"tie_weight,omitempty"`
+	// The area whose answer came last.
+	WaitedFor string `protobuf:"bytes,10,opt,name=waited_for,json=waitedFor,proto3" json:"waited_for,omitempty"`
+	// What the areas were asked for: the name of one of Task's kinds.
+	Task string `protobuf:"bytes,11,opt,name=task,proto3" json:"task,omitempty"`
+	// A run can try several things side by side. Its main line is branch 0.
+	Branch        uint32 `protobuf:"varint,12,opt,name=branch,proto3" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2685,6 +2701,62 @@ func (x *Progress_Sample) GetMismatchMw() float32 {
 func (x *Progress_Sample) GetElapsedS() float32 {
 	if x != nil {
 		return x.ElapsedS
+	}
+	return 0
+}
+
+func (x *Progress_Sample) GetPrimalResidual() float32 {
+	if x != nil {
+		return x.PrimalResidual
+	}
+	return 0
+}
+
+func (x *Progress_Sample) GetDualResidual() float32 {
+	if x != nil {
+		return x.DualResidual
+	}
+	return 0
+}
+
+func (x *Progress_Sample) GetGapBound() float32 {
+	if x != nil && x.GapBound != nil {
+		return *x.GapBound
+	}
+	return 0
+}
+
+func (x *Progress_Sample) GetNetWeight() float32 {
+	if x != nil {
+		return x.NetWeight
+	}
+	return 0
+}
+
+func (x *Progress_Sample) GetTieWeight() float32 {
+	if x != nil {
+		return x.TieWeight
+	}
+	return 0
+}
+
+func (x *Progress_Sample) GetWaitedFor() string {
+	if x != nil {
+		return x.WaitedFor
+	}
+	return ""
+}
+
+func (x *Progress_Sample) GetTask() string {
+	if x != nil {
+		return x.Task
+	}
+	return ""
+}
+
+func (x *Progress_Sample) GetBranch() uint32 {
+	if x != nil {
+		return x.Branch
 	}
 	return 0
 }
@@ -2784,7 +2856,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\x12\x16\n" +
-	"\x06absent\x18\x05 \x01(\bR\x06absent\"\xf3\x04\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absent\"\xfa\x06\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +
@@ -2797,13 +2869,27 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\ahistory\x18\a \x03(\v2\x1b.tieline.v1.Progress.SampleR\ahistory\x1a9\n" +
 	"\vSolvesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a\x8e\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a\x95\x03\n" +
 	"\x06Sample\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x120\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x1f\n" +
 	"\vmismatch_mw\x18\x03 \x01(\x02R\n" +
 	"mismatchMw\x12\x1b\n" +
-	"\telapsed_s\x18\x04 \x01(\x02R\belapsedS\"\x8b\x01\n" +
+	"\telapsed_s\x18\x04 \x01(\x02R\belapsedS\x12'\n" +
+	"\x0fprimal_residual\x18\x05 \x01(\x02R\x0eprimalResidual\x12#\n" +
+	"\rdual_residual\x18\x06 \x01(\x02R\fdualResidual\x12 \n" +
+	"\tgap_bound\x18\a \x01(\x02H\x00R\bgapBound\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"net_weight\x18\b \x01(\x02R\tnetWeight\x12\x1d\n" +
+	"\n" +
+	"tie_weight\x18\t \x01(\x02R\ttieWeight\x12\x1d\n" +
+	"\n" +
+	"waited_for\x18\n" +
+	" \x01(\tR\twaitedFor\x12\x12\n" +
+	"\x04task\x18\v \x01(\tR\x04task\x12\x16\n" +
+	"\x06branch\x18\f \x01(\rR\x06branchB\f\n" +
+	"\n" +
+	"_gap_bound\"\x8b\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTAGE_QUEUED\x10\x01\x12\x0f\n" +
@@ -3141,6 +3227,7 @@ func file_tieline_v1_coordinator_proto_init() {
 	}
 	file_tieline_v1_border_proto_init()
 	file_tieline_v1_trust_proto_init()
+	file_tieline_v1_coordinator_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

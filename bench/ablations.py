@@ -1,0 +1,77 @@
+"""How to switch off each heuristic of the method, by changing its settings.
+
+A setting is named by its path in `Settings` of internal/method, or as `search.` and a field of
+`SearchSettings`. journal/ablation.md has what each switch costs.
+"""
+
+import json
+from collections.abc import Iterable
+from dataclasses import replace
+from typing import Any
+
+from tieline.area.search_settings import Scope, SearchSettings
+
+NEVER = 10**6
+ABLATIONS: dict[str, dict[str, Any]] = {
+    "over-relaxation": {"Price.Step": 0.5},
+    "secants": {"Penalty.Trust": 0},
+    "fading": {"Penalty.FadingAnswers": NEVER},
+    "pooling": {"Penalty.PooledPeriods": 0},
+    "doubling": {"Price.PatientSweeps": NEVER},
+    "halving": {"Price.Softening": 1},
+    "leisurely-estimate": {"Stop.LeisurelyEstimateTolerance": 1e-4},
+    "long-run-leniency": {"Stop.StrictSweeps": NEVER},
+    "slow-leniency": {"Stop.SlowLeniency": 1},
+    "feasibility-stage": {"Certify.MostRounds": 0},
+    "soft-dive": {"Fix.Stiffness": [1, 4, 0.6, 0.2]},
+    "varied-attempts": {"Fix.Stiffness": [0.6]},
+    "stuck-stiffening": {"Fix.StuckStiffening": 1},
+    "dive-stiffening": {"Fix.DiveStiffening": 1},
+    "polish-stiffening": {"Fix.PolishStiffening": 1},
+    "polishing": {"Fix.PolishRounds": 0, "Fix.FollowingRounds": 0},
+    "following": {"Fix.FollowingRounds": 0},
+    "integral-rounds": {"Fix.IntegralRounds": 1},
+    "tempering": {"Fix.TemperedPrices": NEVER},
+    "shortfall-growth": {"Fix.ShortfallGrowth": 1},
+    "follow-base": {"Fix.FollowBase": False},
+    "settle-softening": {"Settle.Softening": 1},
+    "stalled-growth": {"Penalty.StalledGrowth": 2},
+    "strain": {"Settle.StrainedPrices": NEVER},
+    "settling-again": {"Improve.SettleAgain": False},
+    "late-growth": {"Confirm.LateGrowth": 3},
+    "tilt": {"Confirm.Tilt": 0},
+    "jumps": {"Confirm.RoundsBeforeJumps": NEVER},
+    "growing-margins": {"Confirm.MarginPeriods": [2]},
+    "thorough-search": {"Confirm.ThoroughTry": NEVER},
+    "exact-search": {"Confirm.RoundsPerExactSearch": NEVER},
+    "further-attempts": {"Improve.MostAttempts": 0},
+    "weight-range": {"Warm.WeightRange": NEVER},
+    "warm-sweep-limit": {"Warm.MostSweeps": NEVER},
+    "unevenness": {"Warm.Unevenness": NEVER},
+    "resting": {"SlowAreas.RestRounds": 0},
+    "lone-stiffening": {"SlowAreas.LoneStiffening": 1},
+    "anchor-stiffening": {"SlowAreas.AnchorStiffening": 1},
+    "anchor-premium": {"SlowAreas.PremiumGrowth": 1},
+    "held-flows": {"SlowAreas.HeldRounds": 0},
+    "size-classes": {"search.class_share": -1, "search.guided_share": -1},
+    "rounding-up": {"search.least_rounded_up": 0.5},
+    "wide-scopes": {"search.polish_scopes": (Scope(1, wide=False),)},
+    "window-search": {"search.good_dive_share": NEVER, "search.window_solves": 0},
+}
+
+
+def settings_without(names: Iterable[str]) -> tuple[dict[str, Any], SearchSettings]:
+    """Return the coordinator's changed settings, and an area's. In place of an ablation's name,
+    `PATH=JSON` changes one setting."""
+    method: dict[str, Any] = {}
+    search = SearchSettings()
+    for name in names:
+        path, equals, text = name.partition("=")
+        changes = {path: json.loads(text)} if equals else ABLATIONS[name]
+        for path, value in changes.items():
+            group, field = path.split(".")
+            if group == "search":
+                search = replace(search, **{field: value})
+            else:
+                method.setdefault(group, {})[field] = value
+    return method, search

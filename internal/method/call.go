@@ -1,0 +1,145 @@
+package method
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+const (
+	// No honest answer holds a larger number, and sums of smaller ones cannot overflow.
+	largestNumber = 1e18
+	// Exports may pass a tie's limit by a solver's tolerance.
+	limitSlackMW = 0.005
+	// An area whose solver fails this often in a row fails the run.
+	mostFailures = 3
+)
+
+// Calls returns the open calls, by branch and then in the grid's order of areas.
+func (r *Run) Calls() []Call {
+	var calls []Call
+	for _, b := range r.Branches {
+		for i, name := range r.Names {
+			if open := b.Calls[i]; open != nil {
+				calls = append(calls, Call{CallName{name, b.Number, open.Round}, open.Task.task})
+			}
+		}
+	}
+	return calls
+}
+
+// Receive takes the answer to a call, `left` before the deadline. An answer that is out of turn,
+// replayed, wrongly sized or not finite gives an error and changes nothing.
+func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) error {
+	b, a := r.find(name)
+	if b == nil {
+		return fmt.Errorf("round %d is not open for this area", name.Round)
+	}
+	open := b.Calls[a.Index]
+	if err := b.Market.check(a, open.Task.task, answer); err != nil {
+		return err
+	}
+
+	r.setClock(left)
+	delete(b.Calls, a.Index)
+	if b.Tracing != nil {
+		b.Tracing.WaitedFor = name.Area
+	}
+	if answer.GetStatus() != pb.Answer_STATUS_STATE_LOST { // That took no solver.
+		r.Budget.record(a.Index, open.Task.task, open.Left-left)
+	}
+	switch answer.GetStatus() {
+	case pb.Answer_STATUS_SOLVED, pb.Answer_STATUS_NOT_CONFIRMED:
+		a.State, a.Residual, a.AnsweredIn = answer.GetState(), answer.GetResidual(), b.Round
+		b.Stage.learn(b, a, open.Task.task, answer)
+	case pb.Answer_STATUS_STATE_LOST:
+		r.startOver()
+	case pb.Answer_STATUS_BAD_INPUT:
+		r.Failure = &Failure{pb.Run_REFUSAL_BAD_INPUT, "the files of " + name.Area + " are unusable", []string{name.Area}}
+	case pb.Answer_STATUS_INFEASIBLE:
+		r.Failure = &Failure{pb.Run_REFUSAL_NO_AGREEMENT, "no agreement exists: " + name.Area + " has no schedule at any flows", []string{name.Area}}
+	default:
+		b.retry(a, open)
+	}
+	r.advance()
+	return nil
+}
+
+// find returns the branch and the area that have the call open, or nil.
+func (r *Run) find(name CallName) (*branch, *area) {
+	index := slices.Index(r.Names, name.Area)
+	for _, b := range r.Branches {
+		if open := b.Calls[index]; b.Number == name.Branch && open != nil && open.Round == name.Round {
+			return b, b.Market.Areas[index]
+		}
+	}
+	return nil, nil
+}
+
+// retry asks for the same task again, in a round of its own.
+func (b *branch) retry(a *area, failed *call) {
+	if name := b.run.Names[a.Index]; failed.Failures+1 >= mostFailures {
+		b.run.Failure = &Failure{pb.Run_REFUSAL_AREA_FAILED, "the solver of " + name + " keeps failing", []string{name}}
+		return
+	}
+	b.beginRound(failed.Task.task)
+	b.Calls[a.Index] = &call{Round: b.Round, Task: failed.Task, Left: b.run.Budget.Left, Failures: failed.Failures + 1}
+}
+
+// check trusts nothing about an answer.
+func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
+	switch answer.GetStatus() {
+	case pb.Answer_STATUS_BAD_INPUT, pb.Answer_STATUS_SOLVER_FAILED, pb.Answer_STATUS_STATE_LOST,
+		pb.Answer_STATUS_INFEASIBLE:
+		return nil
+	case pb.Answer_STATUS_SOLVED:
+	case pb.Answer_STATUS_NOT_CONFIRMED:
+		if task.GetConfirm() == nil && task.GetKeep() == nil {
+			return errors.New("status: the task asked for no confirmation")
+		}
+	default:
+		return errors.New("status: unknown")
+	}
+
+	periods := m.coupling.Periods
+	size := len(a.Ends) * periods
+	if task.GetBound() != nil || task.GetCertify() != nil {
+		size = 0
+	}
+	if entries := len(answer.GetShortfall()); entries != 0 && entries != periods {
+		return fmt.Errorf("shortfall: has %d entries for %d periods", entries, periods)
+	}
+	if answer.GetResidual() < 0 {
+		return errors.New("residual: is negative")
+	}
+	if err := errors.Join(
+		checkNumbers("exports_mw", answer.GetExportsMw(), size),
+		checkNumbers("multipliers", answer.GetMultipliers(), size),
+		checkNumbers("residual", []float64{answer.GetResidual()}, 1),
+		checkNumbers("excess_mw", []float64{answer.GetExcessMw()}, 1),
+	); err != nil {
+		return err
+	}
+	for n, export := range answer.GetExportsMw() {
+		end, t := a.Ends[n/periods], n%periods
+		tie, flow := m.coupling.Ties[end.Tie], end.Sign*export
+		if flow < tie.LowMW[t]-limitSlackMW || flow > tie.HighMW[t]+limitSlackMW {
+			return fmt.Errorf("exports_mw: beyond the limit of %s", tie.Name)
+		}
+	}
+	return nil
+}
+
+func checkNumbers(field string, values []float64, size int) error {
+	if len(values) != size {
+		return fmt.Errorf("%s: has %d numbers instead of %d", field, len(values), size)
+	}
+	if slices.ContainsFunc(values, func(v float64) bool { return !(math.Abs(v) < largestNumber) }) {
+		return fmt.Errorf("%s: is not finite", field)
+	}
+	return nil
+}

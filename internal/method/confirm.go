@@ -1,0 +1,121 @@
+package method
+
+import (
+	"math"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
+)
+
+// The second promise allows the ends of a tie to differ by 0.5 MW. That is not free energy: the run
+// aims at exactMW, and takes toleratedMW only when more rounds do no better.
+const (
+	exactMW     = 1e-3
+	toleratedMW = 0.25
+)
+
+// confirming has every area come as near to its targets as is worth a premium, and validate that plan.
+// Between rounds the pump moves the flows, until all areas have confirmed the same ones.
+type confirming struct {
+	Pump pump
+	// AnchoredCalls counts each anchored area's calls in this stage.
+	AnchoredCalls []int
+}
+
+func startConfirming(b *branch) stage {
+	reviewAnchors(b)
+	return &confirming{Pump: startPump(b), AnchoredCalls: make([]int, len(b.Market.Areas))}
+}
+
+func (*confirming) name() stageName { return confirmStage }
+
+func (c *confirming) step(b *branch) event {
+	if !b.idle() {
+		return pending
+	}
+	m := b.Market
+	if b.StageRounds > 0 {
+		reviewAnchors(b)
+		if m.every(confirmed) && m.mismatchMW() <= toleratedMW {
+			b.run.consider(m.agreement())
+			if closeEnough(b) {
+				return finished
+			}
+		}
+		if c.Pump.inVain(b) {
+			b.Attempt.Misses = c.Pump.Misses
+			return stuck
+		}
+		c.Pump.stroke(b)
+	}
+	// An anchored area's calls are dear, so it waits until the others have confirmed.
+	taskFor := func(a *area) *pb.Task { return c.task(b, a) }
+	if b.ask(unlessAnchored(taskFor)); b.idle() {
+		b.ask(taskFor)
+	}
+	if b.idle() { // Every plan is at its targets.
+		b.run.consider(m.agreement())
+		return finished
+	}
+	return pending
+}
+
+func confirmed(a *area) bool { return a.Confirmed }
+
+// closeEnough reports whether a tolerable mismatch is not worth more rounds.
+func closeEnough(b *branch) bool {
+	m, s := b.Market, b.run.Settings.Confirm
+	return m.mismatchMW() <= exactMW || b.StageRounds >= s.StrictRounds ||
+		b.StageRounds >= s.ExactRounds && m.totalMismatchMW() <= toleratedMW
+}
+
+// task returns nil if the area's plan is already at its targets.
+func (c *confirming) task(b *branch, a *area) *pb.Task {
+	if a.Confirmed && (a.Anchored || a.within(exactMW/2)) {
+		return nil
+	}
+	s := b.run.Settings.Confirm
+	multipliers, premiums := c.offer(b, a)
+	if a.Anchored {
+		c.AnchoredCalls[a.Index]++
+		c.Pump.HeldUntil = b.StageRounds + b.run.Settings.SlowAreas.HeldRounds
+	}
+	try := b.StageRounds / s.RoundsPerTry
+	return &pb.Task{Kind: &pb.Task_Confirm{Confirm: &pb.ConfirmTask{
+		TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: multipliers.Flatten(), Premiums: premiums.Flatten(),
+		MarginPeriods: s.MarginPeriods[try%len(s.MarginPeriods)], Seed: uint32(try), Thorough: try >= s.ThoroughTry,
+		Exact: (b.StageRounds+1)%s.RoundsPerExactSearch == 0 && !b.run.Budget.hurried(),
+	}}}
+}
+
+// offer returns the multipliers and the premiums under which the area is to confirm.
+//
+// Together they span a range of marginal costs within which it meets a target. That range holds the
+// area's converged price and its latest, or a wrong price would tempt it away by thousands of MW, and
+// the period's premium beyond both.
+func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Table) {
+	r, s := b.run, b.run.Settings.Confirm
+	converged, latest := r.Equilibrium.Market.Areas[a.Index].Curve.Multipliers, r.tempered(a)
+	least := math.Pow(r.Settings.SlowAreas.PremiumGrowth, float64(c.AnchoredCalls[a.Index]))
+	beyond := func(t int) float64 {
+		return b.Market.TypicalPrice * min(max(s.premium(c.Pump.Misses[t]), least), s.MostPremium)
+	}
+	multipliers = latest.Map(func(i, t int) float64 {
+		pushes := c.Pump.Pushes[a.Ends[i].Tie][t]
+		return (converged[i][t]+latest[i][t])/2 + beyond(t)*pushes/(math.Abs(pushes)+1)*s.Tilt
+	})
+	premiums = latest.Map(func(i, t int) float64 { return math.Abs(converged[i][t]-latest[i][t])/2 + beyond(t) })
+	return multipliers, premiums
+}
+
+// premium is in typical prices, for a period that has been open for so many rounds.
+func (s ConfirmSettings) premium(misses int) float64 {
+	steepAt := math.Log(s.SteepPremium) / math.Log(s.PremiumGrowth)
+	return min(math.Pow(s.PremiumGrowth, float64(misses)), s.SteepPremium*math.Pow(s.LateGrowth, max(float64(misses)-steepAt, 0)))
+}
+
+func (*confirming) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
+	multipliers := a.Latest.Multipliers // A solve under an exact penalty shows no true price.
+	b.Market.record(a, answer)
+	a.Latest.Multipliers, a.Confirmed = multipliers, answer.GetStatus() == pb.Answer_STATUS_SOLVED
+}

@@ -1,0 +1,123 @@
+// Package coupling has the constraints on tie flows, which are all that joins the areas' problems.
+// They are public. The method needs three things from them, and knows nothing else about them:
+//
+//   - Clear finds the allowed flows at which the areas' supply curves meet.
+//   - Project finds the allowed flows that are nearest to some others.
+//   - Bound gives the constraints' term in the proof of a schedule's gap.
+//
+// A new kind of constraint has to be added to those three, and nowhere else.
+package coupling
+
+import (
+	"math"
+	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
+)
+
+// Coupling describes the ties over the periods that a run may change.
+type Coupling struct {
+	Periods int
+	Ties    []Tie
+	// Ends lists each area's ends of ties, in the grid's order of areas and of ties.
+	Ends [][]End
+}
+
+// Tie is one tie-line.
+type Tie struct {
+	Name string
+	// Sides has the end whose export the flow is, and then the other.
+	Sides         [2]Side
+	LowMW, HighMW []float64
+	// RampMW bounds the change into each period from the one before, and is infinite where nothing
+	// does. The change into the first period is left to the areas, which know their own past.
+	RampMW []float64
+}
+
+// Side finds one of a tie's two ends: the area, and the end among that area's own.
+type Side struct{ Area, End int }
+
+// End is one area's end of a tie. Sign turns the tie's flow into the area's export.
+type End struct {
+	Tie  int
+	Sign float64
+}
+
+// New reads the grid from a period on.
+func New(grid *pb.Grid, fromPeriod int) *Coupling {
+	c := &Coupling{Periods: int(grid.GetPeriods()) - fromPeriod, Ends: make([][]End, len(grid.GetAreas()))}
+	for k, public := range grid.GetTies() {
+		tie := readTie(public, fromPeriod)
+		for n, name := range []string{public.GetFromArea(), public.GetToArea()} {
+			area := slices.Index(grid.GetAreas(), name)
+			tie.Sides[n] = Side{area, len(c.Ends[area])}
+			c.Ends[area] = append(c.Ends[area], End{Tie: k, Sign: float64(1 - 2*n)})
+		}
+		c.Ties = append(c.Ties, tie)
+	}
+	return c
+}
+
+func readTie(public *pb.Tie, fromPeriod int) Tie {
+	tie := Tie{Name: public.GetName(), HighMW: slices.Clone(public.GetLimitMw()[fromPeriod:])}
+	for _, limit := range public.GetReverseLimitMw()[fromPeriod:] {
+		tie.LowMW = append(tie.LowMW, -limit)
+	}
+	tie.RampMW = slices.Repeat([]float64{math.Inf(1)}, len(tie.HighMW))
+	if len(public.GetRampMw()) > 0 {
+		copy(tie.RampMW[1:], public.GetRampMw()[fromPeriod+1:])
+		tie.dropUnreachableRamps()
+	}
+	return tie
+}
+
+// CapacityMW sums, over an area's ties, the most that each ever carries either way.
+func (c *Coupling) CapacityMW(area int) float64 {
+	sum := 0.0
+	for _, end := range c.Ends[area] {
+		tie := c.Ties[end.Tie]
+		sum += max(slices.Max(tie.HighMW), -slices.Min(tie.LowMW))
+	}
+	return sum
+}
+
+// Exports turns the flows of all ties into one area's exports.
+func (c *Coupling) Exports(area int, flowsMW table.Table) table.Table {
+	ends := c.Ends[area]
+	return table.Of(len(ends), c.Periods, func(i, t int) float64 { return ends[i].Sign * flowsMW[ends[i].Tie][t] })
+}
+
+// Rows picks one area's rows from a table whose entries are the same at both ends of a tie.
+func (c *Coupling) Rows(area int, byTie table.Table) table.Table {
+	ends := c.Ends[area]
+	return table.Of(len(ends), c.Periods, func(i, t int) float64 { return byTie[ends[i].Tie][t] })
+}
+
+// Project returns the flows within the ties' limits and ramps that are nearest to the wanted ones.
+func (c *Coupling) Project(wantedMW table.Table) table.Table {
+	flowsMW := wantedMW.Map(func(k, t int) float64 { return table.Clamp(wantedMW[k][t], c.Ties[k].LowMW[t], c.Ties[k].HighMW[t]) })
+	for k, tie := range c.Ties {
+		if tie.breaksRamps(flowsMW[k]) {
+			flowsMW[k] = tie.minimise(slices.Repeat([]float64{1}, c.Periods), wantedMW[k])
+		}
+	}
+	return flowsMW
+}
+
+// Bound returns the most that the sum over areas of multipliers·exports can be, at any flows within
+// the ties' limits and ramps. It is zero if the two ends of every tie have the same multipliers.
+func (c *Coupling) Bound(multipliers []table.Table) float64 {
+	sum, zeros := 0.0, make([]float64, c.Periods)
+	for _, tie := range c.Ties {
+		from, to := tie.Sides[0], tie.Sides[1]
+		spread := make([]float64, c.Periods)
+		for t := range spread {
+			spread[t] = multipliers[from.Area][from.End][t] - multipliers[to.Area][to.End][t]
+		}
+		for t, mw := range tie.minimise(zeros, spread) {
+			sum += spread[t] * mw
+		}
+	}
+	return sum
+}

@@ -1,0 +1,172 @@
+package method
+
+import (
+	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/coupling"
+	"tieline/internal/method/table"
+)
+
+// admmStep is the share of the way from its terms to its answer that an area's curve moves in ADMM.
+const admmStep = 0.5
+
+// A market is one iterate of ADMM: the flows, and a supply curve and terms for each area.
+type market struct {
+	coupling *coupling.Coupling
+	settings *Settings
+
+	// TypicalPrice sets the money scale. It is zero until the first answers are in.
+	TypicalPrice float64
+	FlowsMW      table.Table
+	Areas        []*area
+}
+
+// An area is all that a market knows of one. Its tables are signed as its exports.
+type area struct {
+	Index      int
+	Ends       []coupling.End
+	CapacityMW float64
+
+	Penalty penalty
+	Terms   point // its targets and multipliers from the latest clearing
+	Curve   point // its damped answers. The penalty is the slope of the curve through this point.
+
+	// The rest is from its latest answer.
+	Latest     point
+	Integral   bool
+	Shortfall  []bool
+	Residual   float64
+	AnsweredIn uint32
+	// State names the private state that its next task continues from. That holds a lower bound,
+	// proven at BoundMultipliers, against which the residual is measured.
+	State            uint64
+	BoundMultipliers table.Table
+	// Confirmed says that Latest has a validated plan behind it.
+	Confirmed bool
+	// Anchored says that the area is slow and has fixed its units: see anchor.go.
+	Anchored bool
+}
+
+// A point pairs an area's exports with the multipliers that call for them.
+type point struct {
+	ExportsMW, Multipliers table.Table
+}
+
+// toward returns the point that lies the given share of the way from p to other.
+func (p point) toward(other point, share float64) point {
+	blend := func(from, to table.Table) table.Table {
+		return from.Map(func(i, t int) float64 { return from[i][t] + share*(to[i][t]-from[i][t]) })
+	}
+	return point{blend(p.ExportsMW, other.ExportsMW), blend(p.Multipliers, other.Multipliers)}
+}
+
+// newMarket knows no prices, and has the flows that are nearest to none.
+func newMarket(c *coupling.Coupling) *market {
+	m := &market{coupling: c, FlowsMW: c.Project(table.Zeros(len(c.Ties), c.Periods))}
+	for index, ends := range c.Ends {
+		m.Areas = append(m.Areas, &area{Index: index, Ends: ends, CapacityMW: c.CapacityMW(index)})
+	}
+	return m
+}
+
+// with returns the same market, but with copies of the given areas. They share their tables, which
+// are replaced and never changed in place.
+func (m *market) with(areas []*area) *market {
+	other := *m
+	other.Areas = nil
+	for _, a := range areas {
+		copied := *a
+		other.Areas = append(other.Areas, &copied)
+	}
+	return &other
+}
+
+func (m *market) copy() *market { return m.with(m.Areas) }
+
+// forgetStates lets every area's next task start from nothing.
+func (m *market) forgetStates() {
+	for _, a := range m.Areas {
+		a.State, a.Confirmed, a.Anchored = 0, false, false
+	}
+}
+
+// clear finds the flows at which the areas' supply curves meet, and sets every area's terms.
+func (m *market) clear() {
+	curves := make([]coupling.Curve, len(m.Areas))
+	for i, a := range m.Areas {
+		curves[i] = coupling.Curve{ExportsMW: a.Curve.ExportsMW, Multipliers: a.Curve.Multipliers, Net: a.Penalty.Net, Split: a.Penalty.Split}
+	}
+	m.setFlows(m.coupling.Clear(curves, m.FlowsMW))
+	for i, a := range m.Areas {
+		a.Terms.Multipliers = curves[i].MultipliersAt(a.Terms.ExportsMW)
+	}
+}
+
+// setFlows makes the flows the areas' targets.
+func (m *market) setFlows(flowsMW table.Table) {
+	m.FlowsMW = flowsMW
+	for _, a := range m.Areas {
+		a.Terms.ExportsMW = m.coupling.Exports(a.Index, flowsMW)
+		a.followTargets()
+	}
+}
+
+// terms puts the area's terms and penalty in the form in which they cross the border.
+func (a *area) terms() *pb.Terms {
+	return &pb.Terms{
+		TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: a.Terms.Multipliers.Flatten(),
+		TieWeights: slices.Repeat(a.Penalty.Split, len(a.Ends)), NetWeights: slices.Clone(a.Penalty.Net),
+	}
+}
+
+// asked returns the terms that an answer was made for. A slow area's have changed since.
+func (m *market) asked(a *area, terms *pb.Terms) point {
+	return m.readPoint(a, terms.GetTargetsMw(), terms.GetMultipliers())
+}
+
+// record makes an answer that has exports the area's latest.
+func (m *market) record(a *area, answer *pb.Answer) {
+	a.Latest = m.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers())
+	a.Integral, a.Shortfall, a.Confirmed = answer.GetIntegral(), answer.GetShortfall(), false
+}
+
+func (m *market) readPoint(a *area, exportsMW, multipliers []float64) point {
+	return point{table.Unflatten(exportsMW, len(a.Ends), m.coupling.Periods), table.Unflatten(multipliers, len(a.Ends), m.coupling.Periods)}
+}
+
+func (a *area) shortIn(t int) bool { return len(a.Shortfall) > 0 && a.Shortfall[t] }
+
+func (m *market) every(holds func(*area) bool) bool {
+	return !slices.ContainsFunc(m.Areas, func(a *area) bool { return !holds(a) })
+}
+
+// anywhere reports whether something holds for some area in some period.
+func (m *market) anywhere(holds func(a *area, t int) bool) bool {
+	for _, a := range m.Areas {
+		for t := range m.coupling.Periods {
+			if holds(a, t) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// sumByTie adds up a term over the two ends of each tie.
+func (m *market) sumByTie(term func(a *area, i, t int) float64) table.Table {
+	sum := table.Zeros(len(m.coupling.Ties), m.coupling.Periods)
+	for _, a := range m.Areas {
+		for i, end := range a.Ends {
+			for t := range m.coupling.Periods {
+				sum[end.Tie][t] += term(a, i, t)
+			}
+		}
+	}
+	return sum
+}
+
+// meanMultipliers gives each tie the mean of its two ends' multipliers.
+func (m *market) meanMultipliers() table.Table {
+	return m.sumByTie(func(a *area, i, t int) float64 { return a.Terms.Multipliers[i][t] / 2 })
+}

@@ -1,0 +1,115 @@
+package method
+
+import (
+	"math"
+
+	"tieline/internal/method/table"
+)
+
+// A penalty is, for each period, the matrix W = Split·I + Net·11ᵀ over an area's ties. Net weighs
+// the area's net export, which its generators must follow. Split weighs the division between its
+// ties, which matters only while its network is congested. Plain consensus ADMM has Net = 0.
+type penalty struct {
+	Net, Split []float64
+}
+
+// openingWeight is the weight on an area's net export before anything is known of its costs.
+func (m *market) openingWeight(a *area) float64 {
+	return m.settings.Penalty.OpeningSlope * m.TypicalPrice / max(a.CapacityMW, 1)
+}
+
+// setPenalty gives the area new weights for each period, and keeps them within their range.
+func (m *market) setPenalty(a *area, weights func(t int) (net, split float64)) {
+	s, opening := m.settings.Penalty, m.openingWeight(a)
+	p := penalty{make([]float64, m.coupling.Periods), make([]float64, m.coupling.Periods)}
+	for t := range p.Net {
+		net, split := weights(t)
+		p.Net[t] = table.Clamp(net, s.Softest*opening, s.Stiffest*opening)
+		p.Split[t] = table.Clamp(split, s.LeastSplitShare*p.Net[t], s.Stiffest*opening)
+	}
+	a.Penalty = p
+}
+
+// rescale multiplies both of an area's weights by a factor for each period.
+func (m *market) rescale(a *area, factor func(t int) float64) {
+	m.setPenalty(a, func(t int) (net, split float64) { return a.Penalty.Net[t] * factor(t), a.Penalty.Split[t] * factor(t) })
+}
+
+func (m *market) stiffenArea(a *area, factor float64) {
+	m.rescale(a, func(int) float64 { return factor })
+}
+
+func (m *market) stiffen(factor float64) {
+	for _, a := range m.Areas {
+		m.stiffenArea(a, factor)
+	}
+}
+
+// tighten is target cascading's rule (Tosserams et al. 2006): weights grow where an area is still
+// off the targets that it was asked for, and faster where it has come no closer than it was. It
+// returns how far off the area is now, in each period.
+func (m *market) tighten(a *area, asked point, wasOffMW []float64) []float64 {
+	s, offMW := m.settings.Penalty, make([]float64, m.coupling.Periods)
+	for t := range offMW {
+		offMW[t] = furthestMW(a.Latest, asked, t)
+	}
+	m.rescale(a, func(t int) float64 {
+		switch {
+		case offMW[t] <= toleratedMW/2:
+			return 1
+		case len(wasOffMW) > 0 && offMW[t] > s.StalledShare*wasOffMW[t]:
+			return s.StalledGrowth
+		default:
+			return s.SteadyGrowth
+		}
+	})
+	return offMW
+}
+
+// followSecants moves the weights toward the slopes that the area showed between an earlier answer
+// and its latest. It has given so many answers, and the moves fade as they grow more.
+func (m *market) followSecants(a *area, earlier point, answers uint32) {
+	if len(a.Ends) == 0 {
+		return
+	}
+	s, moves := m.settings.Penalty, make([]movement, m.coupling.Periods)
+	for t := range moves {
+		moves[t] = movementBetween(earlier, a.Latest, t)
+	}
+	// A smaller move says more of the breakpoints in a solver's piecewise-linear penalty than of its costs.
+	noiseMW := table.Clamp(a.CapacityMW/200, 0.05, 2)
+	moved := func(weight, squaredPrice, squaredMW float64) float64 {
+		ratio := (math.Sqrt(squaredPrice)/weight + noiseMW) / (math.Sqrt(squaredMW) + noiseMW)
+		ratio = table.Clamp(ratio, 1/s.LargestSecantFactor, s.LargestSecantFactor)
+		return weight * math.Pow(ratio, s.Trust/(1+float64(answers)/s.FadingAnswers))
+	}
+	m.setPenalty(a, func(t int) (net, split float64) {
+		var pooled movement
+		for _, move := range moves[max(t-s.PooledPeriods, 0):min(t+s.PooledPeriods+1, len(moves))] {
+			pooled.netMW += move.netMW
+			pooled.meanPrice += move.meanPrice
+			pooled.splitMW += move.splitMW
+			pooled.splitPrice += move.splitPrice
+		}
+		return moved(a.Penalty.Net[t], pooled.meanPrice, pooled.netMW), moved(a.Penalty.Split[t], pooled.splitPrice, pooled.splitMW)
+	})
+}
+
+// A movement holds the squared changes between two answers in one period.
+type movement struct {
+	netMW, meanPrice, splitMW, splitPrice float64
+}
+
+func movementBetween(before, after point, t int) movement {
+	ties := float64(len(after.ExportsMW))
+	net := after.ExportsMW.Net(t) - before.ExportsMW.Net(t)
+	meanPrice := (after.Multipliers.Net(t) - before.Multipliers.Net(t)) / ties
+	m := movement{netMW: net * net, meanPrice: meanPrice * meanPrice}
+	for i := range after.ExportsMW {
+		export := after.ExportsMW[i][t] - before.ExportsMW[i][t] - net/ties
+		price := after.Multipliers[i][t] - before.Multipliers[i][t] - meanPrice
+		m.splitMW += export * export
+		m.splitPrice += price * price
+	}
+	return m
+}

@@ -1,0 +1,89 @@
+package method
+
+import (
+	"strings"
+	"testing"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+func TestPricingTakesTheSameRoundsInAnyCurrency(t *testing.T) {
+	sweeps := map[int]bool{}
+	for _, scale := range []float64{1e-6, 1, 1e6} {
+		m := newTrial(t, scale)
+		m.agree(200, 100, 2)
+		sweeps[m.traders["east"].calls("price")] = true
+	}
+	if len(sweeps) != 1 {
+		t.Errorf("the counts of sweeps differ: %v", sweeps)
+	}
+}
+
+// Stiff penalties make the flows agree at once, wherever they happen to be.
+func TestAgreementOnWrongPricesIsNotConvergence(t *testing.T) {
+	m := newTrial(t, 1)
+	stiffened := false
+	m.watch = func() {
+		if m.in(priceStage) && !stiffened {
+			stiffened = true
+			m.main().Market.stiffen(1e4)
+			m.main().Market.clear()
+		}
+	}
+	m.agree(200, 100, 5.01) // Pricing stops 5.3 MW out, which is within its share of the value traded.
+}
+
+func TestPricingRecoversFromPenaltiesThatAreFarTooSoft(t *testing.T) {
+	m := newTrial(t, 1)
+	softened := false
+	m.watch = func() {
+		if m.in(priceStage) && !softened {
+			softened = true
+			m.main().Market.stiffen(m.run.Settings.Penalty.Softest)
+			m.main().Market.clear()
+		}
+	}
+	m.agree(200, 100, 5)
+}
+
+func TestNoAgreementIsProved(t *testing.T) {
+	for name, mostMW := range map[string]float64{"while pricing": 150, "once overlooked by the stopping test": 195, "by 1 MW": 199} {
+		t.Run(name, func(t *testing.T) {
+			m, overlooked := newTrial(t, 1), mostMW > 150
+			// The hub must import more than east can export.
+			m.traders["hub"].relaxedMW, m.traders["hub"].committedMW = -200, -200
+			m.traders["east"].relaxedMW, m.traders["east"].committedMW = mostMW, mostMW
+			for _, area := range m.traders {
+				area.takes = each(0)
+			}
+			_, failure := m.play()
+			if failure == nil || failure.Refusal != pb.Run_REFUSAL_NO_AGREEMENT {
+				t.Fatalf("the failure is %v", failure)
+			}
+			if checked := m.run.FeasibilityChecked; checked != overlooked {
+				t.Errorf("feasibility was checked: %v", checked)
+			}
+			if !strings.HasSuffix(failure.Reason, ": tie east-hub in periods 0-1") {
+				t.Errorf("the reason is %q", failure.Reason)
+			}
+		})
+	}
+}
+
+func TestScarcityIsNotMistakenForNoAgreement(t *testing.T) {
+	m := newTrial(t, 1)
+	m.traders["hub"].relaxedMW, m.traders["hub"].committedMW = -200, -200
+	m.traders["east"].slope = 20
+	m.agree(200, 200, 0.5)
+	if m.traders["east"].calls("certify") == 0 {
+		t.Error("the prices raised no suspicion, so nothing was tested")
+	}
+}
+
+func TestPeriodsAreNamedAsTheStudyNumbersThem(t *testing.T) {
+	for want, chosen := range map[string]string{"": "......", "period 15": ".....x", "periods 10-12, 14": "xxx.x."} {
+		if got := describePeriods(10, 6, func(t int) bool { return chosen[t] == 'x' }); got != want {
+			t.Errorf("%s is described as %q, want %q", chosen, got, want)
+		}
+	}
+}

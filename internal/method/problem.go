@@ -1,0 +1,60 @@
+package method
+
+import pb "tieline/internal/gen/tieline/v1"
+
+// Problem is the public side of a run.
+type Problem struct {
+	Grid *pb.Grid
+	// FromPeriod is the first period that may change.
+	FromPeriod int
+	// Base has the flows of the version that the run starts from, if there is one. They stay as they
+	// are before FromPeriod, where a tie that is missing carried nothing.
+	Base []*pb.Flow
+	// WarmStart is an earlier Agreement's, or nil. One that does not fit the grid is ignored.
+	WarmStart []byte
+	// Settings is nil for the defaults.
+	Settings *Settings
+}
+
+// CallName tells one call from every other. A name never has two tasks in the life of a Run value.
+type CallName struct {
+	Area string
+	// Branch numbers a sequence of calls, each of which continues from the one before. An area has at
+	// most one call open in a branch. Branch 0 is the run's main line, and the most urgent.
+	Branch uint32
+	// Round rises within a branch.
+	Round uint32
+}
+
+// Call is a task that an area has not answered yet.
+type Call struct {
+	CallName
+	Task *pb.Task
+}
+
+// Agreement is a set of flows for which every area has confirmed a plan.
+type Agreement struct {
+	// Flows covers every tie and the whole horizon, the past included.
+	Flows []*pb.Flow
+	// States names, for each area, the Answer.state whose plan it confirmed.
+	States    map[string]uint64
+	GapBound  float64
+	WarmStart []byte
+	// Prices has each tie's, by name.
+	Prices map[string]TiePrices
+}
+
+// TiePrices are what a MW for one period was worth on a tie when pricing ended, from FromPeriod on.
+type TiePrices struct {
+	// Middle is the price at which both areas proved their bounds.
+	Middle []float64
+	// Spread is the price in the tie's to_area less that in its from_area.
+	Spread []float64
+}
+
+// Failure says why a run cannot reach agreement.
+type Failure struct {
+	Refusal pb.Run_Refusal
+	Reason  string
+	Areas   []string
+}

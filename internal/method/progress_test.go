@@ -1,0 +1,60 @@
+package method
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// To a client, a return to pricing means that the run has started over.
+func TestAFeasibilityCheckIsNotReportedAsPricing(t *testing.T) {
+	m := edgy(t)
+	m.traders["east"].stubborn = true
+	m.watch = func() {
+		if m.in(feasibilityStage) {
+			m.traders["east"].stubborn = false
+			if got := m.run.Progress().GetStage(); got != pb.Progress_STAGE_COMMIT {
+				t.Fatalf("it is reported as %v", got)
+			}
+		}
+	}
+	if m.version(); !m.run.FeasibilityChecked {
+		t.Error("feasibility was never checked")
+	}
+}
+
+func TestTheTraceHasOneLineForEachRound(t *testing.T) {
+	m := newTrial(t, 1)
+	m.traders["west"].takes = each(3 * time.Second)
+	m.version()
+	trace := m.run.TakeTrace()
+	if len(trace) != int(m.run.Round) || len(m.run.TakeTrace()) > 0 {
+		t.Fatalf("%d lines for %d rounds", len(trace), m.run.Round)
+	}
+	var tasks []string
+	for n, line := range trace {
+		if tasks = append(tasks, line.Task); line.Round != uint32(n+1) || line.WaitedFor != "west" {
+			t.Errorf("line %d is %v", n, line)
+		}
+	}
+	if want := []string{"quote", "price", "bound", "fix", "settle", "confirm"}; !slices.Equal(slices.Compact(slices.Clone(tasks)), want) {
+		t.Errorf("the tasks were %v, want %v", tasks, want)
+	}
+	first, bound, last := trace[1], trace[slices.Index(tasks, "bound")], trace[len(trace)-1]
+	if bound.PrimalResidual > first.PrimalResidual/10 || bound.DualResidual > first.DualResidual/10 || first.NetWeight <= 0 {
+		t.Errorf("pricing went from %v to %v", first, bound)
+	}
+	if first.GapBound != nil || bound.GapBound == nil || last.GetGapBound() != float32(m.run.Best.GapBound) {
+		t.Errorf("the gaps are %v, %v and %v", first.GapBound, bound.GapBound, last.GapBound)
+	}
+}
+
+func TestAKeptScheduleDoesNotReportThePricingsMismatch(t *testing.T) {
+	m := newTrial(t, 1).follow(newTrial(t, 1).version()).withStandingPlans()
+	m.version()
+	if got := m.run.Progress().GetMismatchMw(); got != 0 {
+		t.Errorf("the mismatch is reported as %g MW", got)
+	}
+}

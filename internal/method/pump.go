@@ -1,0 +1,104 @@
+package method
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"tieline/internal/method/table"
+)
+
+// ADMM never quite arrives, and the unit commitments may not fit together at all. So the confirm stage
+// is a feasibility pump (Fischetti, Glover and Lodi 2005) under an exact penalty: an area misses a
+// target only if meeting it would cost more than a premium, after trying other unit commitments. Each
+// flow then moves to the end that missed, and wherever a period stays open the premium rises, until
+// some area finds it worth closing the gap. journal/pump.md has the measurements.
+type pump struct {
+	// Misses counts, for each period, the rounds that it has been open.
+	Misses []int
+	// Pushes counts, for each tie and period, the rounds in which its two ends together exported
+	// more than nothing, less those in which they exported less.
+	Pushes table.Table
+	// Fewest is the fewest periods that were open after any round, and NarrowedAt that round.
+	Fewest, NarrowedAt int
+	// HeldUntil is the last round in which the flows at an anchored area's ties follow only that area.
+	HeldUntil int
+}
+
+func startPump(b *branch) pump {
+	m, c := b.Market, b.run.Coupling
+	m.moveFlows(func(k, t int) float64 {
+		return m.shiftToEndMW(k, t, func(a *area) bool { return a.Anchored && a.Confirmed })
+	})
+	return pump{
+		Misses: make([]int, c.Periods), Pushes: table.Zeros(len(c.Ties), c.Periods),
+		Fewest: c.Periods + 1, HeldUntil: b.run.Settings.SlowAreas.HeldRounds,
+	}
+}
+
+// stroke moves the flows after a round that left some periods open.
+func (p *pump) stroke(b *branch) {
+	m := b.Market
+	mismatchesMW := m.mismatchesMW()
+	p.countMisses(b, mismatchesMW)
+	random := rand.New(rand.NewPCG(uint64(b.Round), uint64(b.Number)))
+	m.moveFlows(func(k, t int) float64 {
+		if sides := m.coupling.Ties[k].Sides; b.StageRounds <= p.HeldUntil && (m.Areas[sides[0].Area].Anchored || m.Areas[sides[1].Area].Anchored) {
+			return m.shiftToEndMW(k, t, anchored)
+		}
+		return m.shiftToEndMW(k, t, func(*area) bool { return true }) + p.jumpMW(m, k, t, math.Abs(mismatchesMW[k][t]), random)
+	})
+}
+
+func (p *pump) countMisses(b *branch, mismatchesMW table.Table) {
+	open := 0
+	for t := range p.Misses {
+		missed := slices.ContainsFunc(b.Market.Areas, func(a *area) bool { return a.shortIn(t) })
+		for k, row := range mismatchesMW {
+			if math.Abs(row[t]) > exactMW {
+				missed = true
+				p.Pushes[k][t] += math.Copysign(1, row[t])
+			}
+		}
+		if missed {
+			p.Misses[t]++
+			open++
+		}
+	}
+	if open < p.Fewest {
+		p.Fewest, p.NarrowedAt = open, b.StageRounds
+	}
+}
+
+func (p *pump) inVain(b *branch) bool {
+	s := b.run.Settings.Confirm
+	return b.StageRounds > s.Patience+s.PatiencePerRound*p.NarrowedAt || b.run.Best != nil && b.StageRounds > s.OptionalPatience
+}
+
+// jumpMW goes either way, by at least the mismatch. Its size grows with each jump, to the tie's range.
+func (p *pump) jumpMW(m *market, k, t int, mismatchMW float64, random *rand.Rand) float64 {
+	s, tie := m.settings.Confirm, m.coupling.Ties[k]
+	late := p.Misses[t] - s.RoundsBeforeJumps
+	if late < 0 || late%s.RoundsPerTry != 0 || mismatchMW <= exactMW {
+		return 0
+	}
+	largest := min(math.Exp2(float64(2+late)), (tie.HighMW[t]-tie.LowMW[t])/mismatchMW)
+	return math.Copysign(mismatchMW*math.Pow(largest, random.Float64()), random.NormFloat64())
+}
+
+// shiftToEndMW takes a flow to the end that is further from it, of those that count.
+func (m *market) shiftToEndMW(k, t int, counts func(*area) bool) float64 {
+	shiftMW := 0.0
+	for _, side := range m.coupling.Ties[k].Sides {
+		a := m.Areas[side.Area]
+		if offMW := a.Ends[side.End].Sign * a.offTargetMW(side.End, t); counts(a) && math.Abs(offMW) > math.Abs(shiftMW) {
+			shiftMW = offMW
+		}
+	}
+	return shiftMW
+}
+
+// moveFlows shifts the flows as far as the ties allow, and the areas' targets with them.
+func (m *market) moveFlows(shiftMW func(k, t int) float64) {
+	m.setFlows(m.coupling.Project(m.FlowsMW.Map(func(k, t int) float64 { return m.FlowsMW[k][t] + shiftMW(k, t) })))
+}

@@ -1,0 +1,67 @@
+package method
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// edgy makes a trial in which the hub needs 190 MW on each tie, and east has committed only 180.
+func edgy(t *testing.T) *trial {
+	m := newTrial(t, 1)
+	m.traders["hub"].relaxedMW, m.traders["hub"].committedMW = -190, -190
+	m.traders["east"].committedMW = 180
+	for _, area := range m.traders {
+		area.takes = each(0)
+	}
+	return m
+}
+
+func (a *trader) confirmations() (tasks []*pb.ConfirmTask) {
+	for _, task := range a.tasks {
+		if task.GetConfirm() != nil {
+			tasks = append(tasks, task.GetConfirm())
+		}
+	}
+	return tasks
+}
+
+func TestThePremiumRisesUntilAnAreaClosesTheGap(t *testing.T) {
+	m := edgy(t)
+	m.agree(195, 190, 10)
+	asked := m.traders["east"].confirmations()
+	if !m.traders["east"].recommitted || len(asked) < 2 || asked[1].GetPremiums()[0] <= asked[0].GetPremiums()[0] {
+		t.Errorf("east was asked %d times, and recommitted: %v", len(asked), m.traders["east"].recommitted)
+	}
+}
+
+// Runaway multipliers would tempt an area to export all that it can, and stale ones to stop.
+func TestAnOfferHoldsTheConvergedPriceHoweverFarSettlingRanAway(t *testing.T) {
+	m := edgy(t)
+	m.play()
+	converged := m.run.Equilibrium.Market.Areas[1].Curve.Multipliers[0][0]
+	for _, task := range m.traders["east"].confirmations() {
+		if math.Abs(task.GetMultipliers()[0]-converged) >= task.GetPremiums()[0] {
+			t.Errorf("%g ± %g leaves out %g", task.GetMultipliers()[0], task.GetPremiums()[0], converged)
+		}
+	}
+}
+
+func TestFlowsJumpOnlyAfterAPeriodHasGoneInACircle(t *testing.T) {
+	m := edgy(t)
+	m.traders["east"].stubborn = true
+	m.watch = func() {
+		if m.run.Attempts > 1 {
+			m.traders["east"].stubborn = false
+		}
+	}
+	m.play()
+	jumped := slices.IndexFunc(m.traders["east"].confirmations(), func(task *pb.ConfirmTask) bool {
+		return math.Abs(task.GetTargetsMw()[0]-185) > 15
+	})
+	if jumped < m.run.Settings.Confirm.RoundsBeforeJumps/2 {
+		t.Errorf("the first jump came in east's call %d", jumped)
+	}
+}

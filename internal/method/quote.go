@@ -1,0 +1,66 @@
+package method
+
+import (
+	"math"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// quoting is the first stage of a cold run. Every area answers on its own terms, and the prices that
+// they quote set the money scale, so that none has to be configured.
+type quoting struct{ Asked bool }
+
+func knowsNoPrices(b *branch) bool { return b.Market.TypicalPrice == 0 }
+
+func startQuoting(*branch) stage { return &quoting{} }
+
+// startCold forgets the warm start. The base version's plans may still stand.
+func startCold(b *branch) stage {
+	b.run.Base = inheritance{FlowsMW: b.run.Base.FlowsMW}
+	b.Market = newMarket(b.run.Coupling)
+	b.run.link()
+	return startQuoting(b)
+}
+
+func (*quoting) name() stageName { return quoteStage }
+
+func (q *quoting) step(b *branch) event {
+	m := b.Market
+	if !q.Asked {
+		q.Asked = true
+		b.ask(func(a *area) *pb.Task {
+			targetsMW := m.coupling.Exports(a.Index, m.FlowsMW)
+			return &pb.Task{Kind: &pb.Task_Quote{Quote: &pb.QuoteTask{TargetsMw: targetsMW.Flatten()}}}
+		})
+	}
+	if !b.idle() {
+		return pending
+	}
+	if m.TypicalPrice = m.quotedPrice(); m.TypicalPrice == 0 {
+		m.TypicalPrice = 1 // Nothing has a price, so any scale serves.
+	}
+	for _, a := range m.Areas {
+		opening := m.openingWeight(a)
+		m.setPenalty(a, func(int) (net, split float64) { return opening, m.settings.Penalty.OpeningSplitShare * opening })
+	}
+	m.clear()
+	return finished
+}
+
+func (*quoting) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
+	b.Market.record(a, answer)
+	a.Curve = a.Latest
+}
+
+// quotedPrice is the median size of the areas' latest multipliers, where they have any.
+func (m *market) quotedPrice() float64 {
+	var prices []float64
+	for _, a := range m.Areas {
+		for _, multiplier := range a.Latest.Multipliers.Flatten() {
+			if math.Abs(multiplier) > 1/largestNumber {
+				prices = append(prices, math.Abs(multiplier))
+			}
+		}
+	}
+	return median(prices)
+}

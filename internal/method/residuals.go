@@ -1,0 +1,113 @@
+package method
+
+import (
+	"math"
+
+	"tieline/internal/method/table"
+)
+
+// These measure how far a market is from agreement. Those in money can be compared with the value
+// traded, so that no test depends on the currency or its scale.
+
+// valuation is the price at which the tests value a MW. It is kept within a factor of ten of the
+// typical price, so that neither a scarce period nor a free one decides alone.
+func (m *market) valuation(multiplier float64) float64 {
+	return table.Clamp(math.Abs(multiplier), 0.1*m.TypicalPrice, 10*m.TypicalPrice)
+}
+
+// valueTraded prices the areas' net exports, so flows round a loop do not count. Areas that hardly
+// trade are taken to use a twentieth of their ties, or no test could ever pass.
+func (m *market) valueTraded() float64 {
+	value, capacityMW := 0.0, 1.0
+	for _, a := range m.Areas {
+		if len(a.Ends) == 0 {
+			continue
+		}
+		capacityMW += a.CapacityMW
+		for t := range m.coupling.Periods {
+			price := a.Terms.Multipliers.Net(t) / float64(len(a.Ends))
+			value += m.valuation(price) * math.Abs(a.Terms.ExportsMW.Net(t))
+		}
+	}
+	return max(value, 0.05*capacityMW*float64(m.coupling.Periods)*m.TypicalPrice) / 2
+}
+
+// primalResidual is how far the areas are from their targets, in money.
+func (m *market) primalResidual() float64 {
+	return m.sumOverEnds(func(a *area, i, t int) float64 {
+		return m.valuation(a.Terms.Multipliers[i][t]) * math.Abs(a.offTargetMW(i, t))
+	})
+}
+
+// dualResidual is the root mean square distance of the areas' own prices from their multipliers.
+func (m *market) dualResidual() float64 {
+	squares := m.sumOverEnds(func(a *area, i, t int) float64 { return a.offPrice(i, t) * a.offPrice(i, t) })
+	return math.Sqrt(squares / float64(max(2*len(m.coupling.Ties)*m.coupling.Periods, 1)))
+}
+
+// optimalityResidual adds up how far each area's latest answer is from its best one, as it has proven.
+func (m *market) optimalityResidual() float64 {
+	sum := 0.0
+	for _, a := range m.Areas {
+		sum += a.Residual
+	}
+	return sum
+}
+
+// estimatedGap multiplies the primal residual by the dual one. A MW off target costs only as much as
+// the area's own price differs from its multiplier, so this follows the true gap as neither does alone.
+func (a *area) estimatedGap(i, t int) float64 {
+	return math.Abs(a.offTargetMW(i, t) * a.offPrice(i, t))
+}
+
+func (a *area) offTargetMW(i, t int) float64 {
+	return a.Latest.ExportsMW[i][t] - a.Terms.ExportsMW[i][t]
+}
+
+func (a *area) offPrice(i, t int) float64 {
+	return a.Latest.Multipliers[i][t] - a.Terms.Multipliers[i][t]
+}
+
+// within reports whether the area's latest exports are so near to its targets everywhere.
+func (a *area) within(mw float64) bool { return a.Terms.ExportsMW.Map(a.offTargetMW).Largest() <= mw }
+
+func (m *market) sumOverEnds(term func(a *area, i, t int) float64) float64 {
+	sum := 0.0
+	for _, a := range m.Areas {
+		for i := range a.Ends {
+			for t := range m.coupling.Periods {
+				sum += term(a, i, t)
+			}
+		}
+	}
+	return sum
+}
+
+// furthestMW is the largest difference on any tie between two points' exports in one period.
+func furthestMW(one, other point, t int) float64 {
+	furthest := 0.0
+	for i := range one.ExportsMW {
+		furthest = max(furthest, math.Abs(one.ExportsMW[i][t]-other.ExportsMW[i][t]))
+	}
+	return furthest
+}
+
+// mismatchesMW has the disagreement between the latest answers at the two ends of each tie.
+func (m *market) mismatchesMW() table.Table {
+	return m.sumByTie(func(a *area, i, t int) float64 {
+		if a.Latest.ExportsMW == nil {
+			return 0
+		}
+		return a.Latest.ExportsMW[i][t]
+	})
+}
+
+func (m *market) mismatchMW() float64 { return m.mismatchesMW().Largest() }
+
+func (m *market) totalMismatchMW() float64 {
+	sum := 0.0
+	for _, mw := range m.mismatchesMW().Flatten() {
+		sum += math.Abs(mw)
+	}
+	return sum
+}

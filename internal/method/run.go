@@ -1,0 +1,157 @@
+package method
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/coupling"
+	"tieline/internal/method/table"
+)
+
+// Run is the state of one negotiation. It is not safe for concurrent use.
+type Run struct {
+	shared
+	// trace has the rounds that have ended since TakeTrace was last called.
+	trace []*pb.Progress_Sample
+}
+
+// shared is what all the branches of a run have in common.
+type shared struct {
+	Settings *Settings
+	Names    []string // of the areas
+	Coupling *coupling.Coupling
+	// PastMW has each tie's flows in the periods that the run may not change.
+	FromPeriod int
+	PastMW     table.Table
+
+	Budget *budget
+	Base   inheritance
+	// Equilibrium is where pricing ended. It is nil until the prices have converged.
+	Equilibrium *equilibrium
+	// Attempts counts the times that the fix stage has been entered.
+	Attempts           int
+	FeasibilityChecked bool
+
+	// Branches are those that are under way. The run is over when there are none.
+	Branches []*branch
+	// Round is the highest round of any branch, and MismatchMW the main branch's as of its last.
+	Round      uint32
+	MismatchMW float64
+
+	Best    *agreement
+	Failure *Failure
+}
+
+// New starts a negotiation.
+func New(problem Problem) *Run {
+	grid, settings := problem.Grid, cmp.Or(problem.Settings, DefaultSettings())
+	r := &Run{shared: shared{
+		Settings: settings, Names: grid.GetAreas(), Coupling: coupling.New(grid, problem.FromPeriod),
+		FromPeriod: problem.FromPeriod, PastMW: table.Zeros(len(grid.GetTies()), problem.FromPeriod),
+		Budget: &budget{Paces: make([]pace, len(grid.GetAreas()))},
+	}}
+	for k, tie := range r.Coupling.Ties {
+		copy(r.PastMW[k], flowOn(tie, problem.Base))
+	}
+	main := &branch{Market: newMarket(r.Coupling)}
+	r.Branches = []*branch{main}
+	r.link()
+	r.inherit(problem, main.Market)
+	main.follow(started)
+	r.advance()
+	return r
+}
+
+func flowOn(tie coupling.Tie, flows []*pb.Flow) []float64 {
+	if k := slices.IndexFunc(flows, func(flow *pb.Flow) bool { return flow.GetTie() == tie.Name }); k >= 0 {
+		return flows[k].GetMw()
+	}
+	return nil
+}
+
+// Tick tells the run how long is left. Call it a few times a second; it may open calls.
+func (r *Run) Tick(left time.Duration) {
+	r.setClock(left)
+	r.advance()
+}
+
+func (r *Run) setClock(left time.Duration) {
+	r.Budget.setClock(left)
+	for _, b := range r.Branches {
+		for _, open := range b.Calls {
+			if open.Left == 0 {
+				open.Left = left
+			}
+		}
+	}
+}
+
+// advance lets each branch take its next step.
+func (r *Run) advance() {
+	for _, b := range r.Branches {
+		if r.Failure != nil || r.Best != nil && r.Budget.mustPublish() {
+			b.stop()
+		}
+		b.advance()
+	}
+	r.Branches = slices.DeleteFunc(r.Branches, func(b *branch) bool { return b.Stage == nil })
+}
+
+// Outcome returns the agreement or the failure, or neither while the run goes on.
+func (r *Run) Outcome() (*Agreement, *Failure) {
+	if len(r.Branches) > 0 {
+		return nil, nil
+	}
+	if r.Failure != nil {
+		return nil, r.Failure
+	}
+	return r.publishable(), nil
+}
+
+// Reopen withdraws the agreement because an area no longer has the plan that it confirmed.
+func (r *Run) Reopen() {
+	if r.Failure == nil {
+		r.startOver()
+		r.advance()
+	}
+}
+
+// startOver recomputes all that the areas keep for this run. The prices are still good.
+func (r *Run) startOver() {
+	var m *market
+	if r.Equilibrium != nil {
+		m = r.Equilibrium.Market.copy()
+	} else {
+		m = r.Branches[0].Market
+	}
+	for _, b := range r.Branches {
+		b.stop()
+	}
+	m.forgetStates()
+	main := &branch{Market: m, Round: r.Round}
+	r.Branches, r.Equilibrium, r.Best, r.Attempts = []*branch{main}, nil, nil, 0
+	r.link()
+	main.follow(stateLost)
+}
+
+// Progress reports where the run stands.
+func (r *Run) Progress() *pb.Progress {
+	progress := &pb.Progress{
+		Stage: pb.Progress_STAGE_PUBLISH, Round: r.Round, MismatchMw: r.MismatchMW,
+		Solves: map[string]uint32{}, Warm: r.Base.Warm,
+	}
+	if len(r.Branches) > 0 {
+		progress.Stage = publicStages[r.Branches[0].Stage.name()]
+	} else if r.Failure == nil {
+		progress.MismatchMw = r.Best.MismatchMW
+	}
+	for i, name := range r.Names {
+		progress.Solves[name] = r.Budget.Paces[i].Answers
+		if slices.ContainsFunc(r.Branches, func(b *branch) bool { return b.Calls[i] != nil }) {
+			progress.WaitingFor = append(progress.WaitingFor, name)
+		}
+	}
+	return progress
+}

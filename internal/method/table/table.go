@@ -1,0 +1,81 @@
+// Package table holds the method's one kind of array, which has a row for each tie and a column for
+// each period that a run may change.
+package table
+
+import (
+	"math"
+	"slices"
+)
+
+// A Table is never changed once it has been handed on, so copies of a run's state can share it.
+type Table [][]float64
+
+// Zeros makes a table of zeros.
+func Zeros(rows, periods int) Table {
+	m := make(Table, rows)
+	for i := range m {
+		m[i] = make([]float64, periods)
+	}
+	return m
+}
+
+// Of makes the table whose entries are entry(row, period).
+func Of(rows, periods int, entry func(i, t int) float64) Table {
+	m := Zeros(rows, periods)
+	for i, row := range m {
+		for t := range row {
+			row[t] = entry(i, t)
+		}
+	}
+	return m
+}
+
+// Unflatten reads a table in the form in which it crosses the border.
+func Unflatten(values []float64, rows, periods int) Table {
+	return Of(rows, periods, func(i, t int) float64 { return values[i*periods+t] })
+}
+
+// Flatten lists the entries row by row.
+func (m Table) Flatten() []float64 { return slices.Concat(m...) }
+
+// Map makes a table of the same shape.
+func (m Table) Map(entry func(i, t int) float64) Table {
+	if len(m) == 0 {
+		return nil
+	}
+	return Of(len(m), len(m[0]), entry)
+}
+
+// Net sums one period over all rows.
+func (m Table) Net(t int) float64 {
+	sum := 0.0
+	for _, row := range m {
+		sum += row[t]
+	}
+	return sum
+}
+
+// Dot sums the products of the two tables' entries.
+func (m Table) Dot(other Table) float64 {
+	sum := 0.0
+	for i, row := range m {
+		for t, value := range row {
+			sum += value * other[i][t]
+		}
+	}
+	return sum
+}
+
+// Largest is the largest absolute value of an entry.
+func (m Table) Largest() float64 {
+	size := 0.0
+	for _, row := range m {
+		for _, value := range row {
+			size = max(size, math.Abs(value))
+		}
+	}
+	return size
+}
+
+// Clamp returns the number from low to high that is nearest to the value.
+func Clamp(value, low, high float64) float64 { return min(max(value, low), high) }

@@ -1,0 +1,111 @@
+package method
+
+import (
+	"fmt"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// A stage is one part of the method. Its type holds all the state that only it needs.
+type stage interface {
+	name() stageName
+	// step opens the next round and returns pending, or returns the event that ends the stage. It is
+	// called whenever every area that is worth waiting for has answered.
+	step(b *branch) event
+	// learn takes in an answer to one of the stage's own calls.
+	learn(b *branch, a *area, task *pb.Task, answer *pb.Answer)
+}
+
+type stageName int
+
+const (
+	anyStage         stageName = iota
+	quoteStage                 // find the money scale
+	keepStage                  // see whether the base version is still good enough
+	priceStage                 // find prices at which the areas' convex relaxations agree
+	fixStage                   // fix the units on or off, a few at a time
+	settleStage                // bring the flows together with every unit fixed
+	confirmStage               // close what is left, and have each area validate its plan
+	feasibilityStage           // find out whether even the relaxations can agree exactly
+)
+
+type event int
+
+const (
+	pending    event = iota // the stage goes on
+	started                 // the run is new
+	finished                // the stage has done what it is for
+	goodEnough              // the run has an agreement that nothing need better
+	misled                  // the prices of the warm start are no use today
+	stuck                   // these unit commitments cannot be brought to agree
+	infeasible              // it is proven that no agreement exists
+	stateLost               // an area no longer has something that it computed for this run
+)
+
+// A transition leads to a new stage, or ends the branch if `to` returns nil.
+type transition struct {
+	from stageName
+	on   event
+	when func(*branch) bool
+	to   func(*branch) stage
+}
+
+// transitions is the whole course of a run. The first row that fits is taken.
+var transitions = []transition{
+	{anyStage, started, knowsNoPrices, startQuoting},
+	{anyStage, started, baseMayStand, startKeeping},
+	{anyStage, started, always, startPricing},
+
+	{quoteStage, finished, always, startPricing},
+
+	{keepStage, goodEnough, always, end},
+	{keepStage, finished, pricesHaveConverged, startFixing},
+	{keepStage, finished, always, startPricing},
+
+	{priceStage, misled, always, startCold},
+	{priceStage, finished, baseMayStand, startKeeping},
+	{priceStage, finished, always, startFixing},
+
+	{fixStage, finished, always, startSettling},
+
+	{settleStage, finished, always, startConfirming},
+
+	{confirmStage, finished, worthSettlingAgain, startSettlingAgain},
+	{confirmStage, finished, worthAnotherAttempt, startFixing},
+	{confirmStage, finished, always, end},
+	{confirmStage, stuck, feasibilityInDoubt, startFeasibilityCheck},
+	{confirmStage, stuck, worthAnotherAttempt, startFixing},
+	{confirmStage, stuck, always, end},
+
+	{feasibilityStage, finished, always, startFixing},
+
+	{anyStage, infeasible, always, end},
+	{anyStage, stateLost, knowsNoPrices, startQuoting},
+	{anyStage, stateLost, always, startPricing},
+}
+
+func always(*branch) bool { return true }
+
+func end(*branch) stage { return nil }
+
+// next returns the stage that follows an event, or nil if the branch is over.
+func next(b *branch, e event) stage {
+	for _, row := range transitions {
+		if row.on == e && (row.from == anyStage || row.from == b.Stage.name()) && row.when(b) {
+			return row.to(b)
+		}
+	}
+	panic(fmt.Sprintf("method: stage %d has no transition for event %d", b.Stage.name(), e))
+}
+
+// publicStages are the stages as a client is told them. To a client, a return to pricing means that
+// the run has started over, so the feasibility stage is not reported as that.
+var publicStages = map[stageName]pb.Progress_Stage{
+	quoteStage:       pb.Progress_STAGE_PRICE,
+	keepStage:        pb.Progress_STAGE_PRICE,
+	priceStage:       pb.Progress_STAGE_PRICE,
+	fixStage:         pb.Progress_STAGE_COMMIT,
+	feasibilityStage: pb.Progress_STAGE_COMMIT,
+	settleStage:      pb.Progress_STAGE_SETTLE,
+	confirmStage:     pb.Progress_STAGE_CONFIRM,
+}

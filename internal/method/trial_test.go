@@ -1,0 +1,228 @@
+package method
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
+)
+
+// A trial plays a run against modelled areas, on a simulated clock. One area, the hub, has a tie
+// to each of the others.
+type trial struct {
+	t       *testing.T
+	grid    *pb.Grid
+	run     *Run
+	traders map[string]*trader
+	now     time.Duration
+	due     map[CallName]time.Duration
+	// watch, if set, is called before every event.
+	watch func()
+}
+
+const (
+	trialPeriods  = 2
+	trialLimitMW  = 500
+	trialDeadline = 900 * time.Second
+)
+
+// A trader's marginal cost on each tie is price + slope·exports, so its answers have a closed form.
+type trader struct {
+	price, slope float64
+	// The most that it can export on a tie: when relaxed, and with the units that it has committed.
+	relaxedMW, committedMW float64
+	// takes says how long its next call lasts.
+	takes func(task *pb.Task) time.Duration
+	// forgetsAt is the call, counted from 1, at which it finds its state lost.
+	forgetsAt int
+	// stands says whether its plan of the base version is still valid.
+	stands bool
+	// planLoss is what its present commitment wastes.
+	planLoss float64
+	// lumpLoss is what any whole commitment wastes.
+	lumpLoss float64
+	// recommitted says that a premium has moved it to commit all that it has.
+	recommitted bool
+	// stubborn says that no premium does.
+	stubborn bool
+
+	tasks     []*pb.Task
+	exportsMW []float64
+	prices    []float64 // at which it proved its bound
+}
+
+func newTrader(price float64) *trader {
+	return &trader{price: price, slope: price / 400, relaxedMW: trialLimitMW, committedMW: trialLimitMW, takes: each(2 * time.Second)}
+}
+
+func each(took time.Duration) func(*pb.Task) time.Duration {
+	return func(*pb.Task) time.Duration { return took }
+}
+
+// newTrial has a dear hub, which imports 200 MW from east and 100 MW from west at the optimum.
+func newTrial(t *testing.T, moneyScale float64) *trial {
+	m := &trial{t: t, due: map[CallName]time.Duration{}, traders: map[string]*trader{
+		"hub": newTrader(60 * moneyScale), "east": newTrader(20 * moneyScale), "west": newTrader(36 * moneyScale),
+	}}
+	limits := slices.Repeat([]float64{trialLimitMW}, trialPeriods)
+	grid := &pb.Grid{Periods: trialPeriods, Areas: []string{"hub", "east", "west"}}
+	for _, name := range grid.Areas[1:] {
+		grid.Ties = append(grid.Ties, &pb.Tie{Name: name + "-hub", FromArea: name, ToArea: "hub", LimitMw: limits, ReverseLimitMw: limits})
+	}
+	m.grid, m.run = grid, New(Problem{Grid: grid})
+	return m
+}
+
+// main is the run's first branch, which it has only until it ends.
+func (m *trial) main() *branch { return m.run.Branches[0] }
+
+func (m *trial) in(stage stageName) bool { return m.main().Stage.name() == stage }
+
+func (m *trial) area(name string) *area {
+	return m.main().Market.Areas[slices.Index(m.run.Names, name)]
+}
+
+// ahead says how many rounds the others have played since an area's open call, if it has one.
+func (m *trial) ahead(name string) (rounds uint32, open bool) {
+	if c := m.main().Calls[m.area(name).Index]; c != nil {
+		return m.run.Round - c.Round, true
+	}
+	return 0, false
+}
+
+// play runs to the outcome. It fails the test at the deadline.
+func (m *trial) play() (*Agreement, *Failure) {
+	m.t.Helper()
+	for ; m.now < trialDeadline; m.now += time.Second / 4 {
+		m.run.Tick(trialDeadline - m.now)
+		for _, request := range m.run.Calls() {
+			m.serve(request)
+		}
+		if agreement, failure := m.run.Outcome(); agreement != nil || failure != nil {
+			return agreement, failure
+		}
+	}
+	m.t.Fatalf("no outcome by the deadline, at %v", m.run.Progress())
+	return nil, nil
+}
+
+func (m *trial) serve(request Call) {
+	if b, _ := m.run.find(request.CallName); b == nil {
+		return // another area's answer has just withdrawn it
+	}
+	if m.watch != nil {
+		m.watch()
+	}
+	area := m.traders[request.Area]
+	if _, begun := m.due[request.CallName]; !begun {
+		m.due[request.CallName] = m.now + area.takes(request.Task)
+	}
+	if m.now < m.due[request.CallName] {
+		return
+	}
+	delete(m.due, request.CallName)
+	if err := m.run.Receive(request.CallName, area.answer(request.Task), trialDeadline-m.now); err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+// agree plays the run, and wants the given flows from east and west.
+func (m *trial) agree(eastMW, westMW, withinMW float64) {
+	m.t.Helper()
+	agreement, failure := m.play()
+	if failure != nil {
+		m.t.Fatal(failure.Reason)
+	}
+	for k, want := range []float64{eastMW, westMW} {
+		if got := agreement.Flows[k].GetMw(); slices.Max(got) > want+withinMW || slices.Min(got) < want-withinMW {
+			m.t.Errorf("%s carries %.2f MW, want %g", agreement.Flows[k].GetTie(), got, want)
+		}
+	}
+}
+
+func (a *trader) calls(kind string) int {
+	return len(slices.DeleteFunc(slices.Clone(a.tasks), func(task *pb.Task) bool { return KindOf(task) != kind }))
+}
+
+func (a *trader) answer(task *pb.Task) *pb.Answer {
+	a.tasks = append(a.tasks, task)
+	if len(a.tasks) == a.forgetsAt {
+		return &pb.Answer{Status: pb.Answer_STATUS_STATE_LOST}
+	}
+	answer := &pb.Answer{Status: pb.Answer_STATUS_SOLVED, State: uint64(len(a.tasks)), Integral: task.GetPrice() == nil && task.GetQuote() == nil}
+	switch KindOf(task) {
+	case "bound":
+		a.prices = task.GetBound().GetMultipliers()
+		answer.Residual = a.residual()
+		return answer
+	case "keep":
+		a.prices, a.exportsMW = task.GetKeep().GetMultipliers(), task.GetKeep().GetTargetsMw()
+		answer.ExportsMw, answer.Multipliers, answer.Residual = a.exportsMW, a.prices, a.residual()
+		if !a.stands {
+			answer.Status = pb.Answer_STATUS_NOT_CONFIRMED
+		}
+	case "certify":
+		for n, direction := range task.GetCertify().GetDirection() {
+			answer.ExcessMw += min(-direction*trialLimitMW, direction*a.relaxedMW) - direction*task.GetCertify().GetTargetsMw()[n]
+		}
+		return answer
+	case "quote":
+		a.exportsMW = make([]float64, len(task.GetQuote().GetTargetsMw()))
+		answer.ExportsMw, answer.Multipliers = a.exportsMW, slices.Repeat([]float64{-a.price}, len(a.exportsMW))
+	case "price":
+		a.planLoss = 0
+		a.trade(task.GetPrice().GetTerms(), a.relaxedMW, answer)
+	case "confirm":
+		a.meet(task.GetConfirm(), answer)
+		answer.Residual = a.residual() + a.lumpLoss
+	default:
+		a.trade(cmp.Or(task.GetFix().GetTerms(), task.GetSettle().GetTerms()), a.committedMW, answer)
+		answer.Residual = a.lumpLoss
+	}
+	return answer
+}
+
+// trade minimises the cost, the multipliers' charge and the penalty.
+func (a *trader) trade(task *pb.Terms, mostMW float64, answer *pb.Answer) {
+	size := len(task.GetTargetsMw())
+	a.exportsMW, answer.Multipliers = make([]float64, size), slices.Repeat([]float64{-a.price}, size)
+	answer.ExportsMw = a.exportsMW
+	ties := size / trialPeriods
+	targets, multipliers := table.Unflatten(task.GetTargetsMw(), ties, trialPeriods), table.Unflatten(task.GetMultipliers(), ties, trialPeriods)
+	weights := penalty{Net: task.GetNetWeights(), Split: task.GetTieWeights()}
+	x := table.Unflatten(task.GetTargetsMw(), ties, trialPeriods)
+	slope := func(i, t int) float64 {
+		return weights.Split[t]*(x[i][t]-targets[i][t]) + weights.Net[t]*(x.Net(t)-targets.Net(t))
+	}
+	for range 500 { // coordinate descent
+		for n := range size {
+			i, t := n/trialPeriods, n%trialPeriods
+			asked := multipliers[i][t] + slope(i, t)
+			x[i][t] = table.Clamp(x[i][t]-(a.price+a.slope*x[i][t]+asked)/(a.slope+weights.Net[t]+weights.Split[t]), -trialLimitMW, mostMW)
+			a.exportsMW[n], answer.Multipliers[n] = x[i][t], multipliers[i][t]+slope(i, t)
+		}
+	}
+}
+
+func (a *trader) meet(task *pb.ConfirmTask, answer *pb.Answer) {
+	if !a.stubborn && slices.Max(task.GetTargetsMw()) > a.committedMW && a.committedMW < a.relaxedMW && slices.Max(task.GetPremiums()) > 10*a.price {
+		a.recommitted, a.committedMW = true, a.relaxedMW
+	}
+	a.exportsMW = nil
+	for _, target := range task.GetTargetsMw() {
+		a.exportsMW = append(a.exportsMW, table.Clamp(target, -trialLimitMW, a.committedMW))
+	}
+	answer.ExportsMw, answer.Multipliers = a.exportsMW, make([]float64, len(a.exportsMW))
+}
+
+func (a *trader) residual() float64 {
+	sum := a.planLoss
+	for n, multiplier := range a.prices {
+		value := func(mw float64) float64 { return (a.price + multiplier + a.slope*mw/2) * mw }
+		sum += value(a.exportsMW[n]) - value(table.Clamp(-(a.price+multiplier)/a.slope, -trialLimitMW, a.relaxedMW))
+	}
+	return max(sum, 0)
+}

@@ -1,0 +1,139 @@
+package method
+
+import (
+	"slices"
+
+	"tieline/internal/method/table"
+)
+
+// A warmStart is the market at the end of a run's pricing, from which the next run begins. It is stored
+// with every version, so its fields keep their names and meanings.
+type warmStart struct {
+	FromPeriod, Periods int
+	TypicalPrice        float64
+	AttainedGap         float64 // see inheritance
+	Prices              []warmTie
+	Areas               []warmArea
+}
+
+type warmTie struct {
+	Name        string
+	Multipliers []float64
+}
+
+type warmArea struct {
+	Name    string
+	Ties    []string
+	Curve   point
+	Penalty penalty
+}
+
+// An inheritance is what a run still holds of the version that it started from.
+type inheritance struct {
+	// Warm says that the market came from a warm start, which has not proved misleading.
+	Warm bool
+	// Prices are the multipliers at which the base proved its bound, if the run is warm.
+	Prices table.Table
+	// AttainedGap is the base's gap bound, or zero if it was short of time to look for a better one.
+	AttainedGap float64
+	// FlowsMW are the base's flows, or nil once it is known that its plans cannot stand.
+	FlowsMW table.Table
+}
+
+func (r *Run) warmStart() []byte {
+	e := r.Equilibrium
+	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Coupling.Periods, TypicalPrice: e.Market.TypicalPrice, AttainedGap: r.attainedGap()}
+	for k, tie := range r.Coupling.Ties {
+		warm.Prices = append(warm.Prices, warmTie{tie.Name, e.Prices[k]})
+	}
+	for _, a := range e.Market.Areas {
+		warm.Areas = append(warm.Areas, warmArea{r.Names[a.Index], r.tieNames(a), a.Curve, a.Penalty})
+	}
+	return encode(warm)
+}
+
+// attainedGap is the gap at which the next run need look no further. A schedule that is merely
+// kept hands on the figure that it was held to, or every run could widen it a little.
+func (r *Run) attainedGap() float64 {
+	switch {
+	case r.Best.IsBase && r.Best.GapBound <= roundingFactor*r.Base.AttainedGap:
+		return r.Base.AttainedGap
+	case r.Budget.late():
+		return 0
+	default:
+		return r.Best.GapBound
+	}
+}
+
+func (r *Run) tieNames(a *area) []string {
+	var names []string
+	for _, end := range a.Ends {
+		names = append(names, r.Coupling.Ties[end.Tie].Name)
+	}
+	return names
+}
+
+// inherit sets the market from the warm start, if that covers every area, tie and period. Without ties
+// there are no prices to inherit, and nothing to show that its money is today's.
+func (r *Run) inherit(problem Problem, m *market) {
+	r.Base.FlowsMW = r.standingFlows(problem.Base)
+	warm := readWarmStart(problem.WarmStart)
+	if warm == nil || m.every(func(a *area) bool { return a.CapacityMW == 0 }) {
+		return
+	}
+	skipped := r.FromPeriod - warm.FromPeriod
+	if skipped < 0 || warm.Periods-skipped != r.Coupling.Periods {
+		return
+	}
+	prices, areas := r.inheritedPrices(warm, skipped), r.inheritedAreas(warm, m, skipped)
+	if prices == nil || areas == nil {
+		return
+	}
+	r.Base.Warm, r.Base.Prices, r.Base.AttainedGap, m.TypicalPrice = true, prices, warm.AttainedGap, warm.TypicalPrice
+	for i, a := range m.Areas {
+		was, opening := areas[i], m.openingWeight(a)
+		low, high := opening/r.Settings.Warm.WeightRange, opening*r.Settings.Warm.WeightRange
+		a.Curve, a.Latest = was.Curve, was.Curve
+		m.setPenalty(a, func(t int) (net, split float64) {
+			return table.Clamp(was.Penalty.Net[skipped+t], low, high), min(was.Penalty.Split[skipped+t], high)
+		})
+	}
+	m.clear()
+}
+
+// inheritedPrices returns the multipliers at which the base proved its bound, or nil if a tie is new.
+func (r *Run) inheritedPrices(warm *warmStart, skipped int) table.Table {
+	var prices table.Table
+	for _, tie := range r.Coupling.Ties {
+		k := slices.IndexFunc(warm.Prices, func(was warmTie) bool { return was.Name == tie.Name })
+		if k < 0 {
+			return nil
+		}
+		prices = append(prices, warm.Prices[k].Multipliers[skipped:])
+	}
+	return prices
+}
+
+// inheritedAreas returns each area with a curve for today's ties and periods, or nil if an area or one
+// of its ends is new.
+func (r *Run) inheritedAreas(warm *warmStart, m *market, skipped int) []warmArea {
+	var areas []warmArea
+	for _, a := range m.Areas {
+		n := slices.IndexFunc(warm.Areas, func(was warmArea) bool { return was.Name == r.Names[a.Index] })
+		if n < 0 {
+			return nil
+		}
+		was, curve := warm.Areas[n], point{}
+		for _, name := range r.tieNames(a) {
+			i := slices.Index(was.Ties, name)
+			if i < 0 {
+				return nil
+			}
+			curve.ExportsMW = append(curve.ExportsMW, was.Curve.ExportsMW[i][skipped:])
+			curve.Multipliers = append(curve.Multipliers, was.Curve.Multipliers[i][skipped:])
+		}
+		was.Curve = curve
+		areas = append(areas, was)
+	}
+	return areas
+}

@@ -1,0 +1,127 @@
+package method
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// follow makes the trial's run start from a version.
+func (m *trial) follow(base *Agreement) *trial {
+	m.run = New(Problem{Grid: m.grid, Base: base.Flows, WarmStart: base.WarmStart})
+	return m
+}
+
+func (m *trial) version() *Agreement {
+	m.t.Helper()
+	agreement, failure := m.play()
+	if failure != nil {
+		m.t.Fatal(failure.Reason)
+	}
+	return agreement
+}
+
+func (m *trial) withStandingPlans() *trial {
+	for _, a := range m.traders {
+		a.stands = true
+	}
+	return m
+}
+
+func sameFlows(one, other *Agreement) bool {
+	return slices.EqualFunc(one.Flows, other.Flows, func(a, b *pb.Flow) bool { return proto.Equal(a, b) })
+}
+
+func TestUnchangedDataKeepTheFlowsAfterOneCall(t *testing.T) {
+	base := newTrial(t, 1).version()
+	m := newTrial(t, 1).withStandingPlans().follow(base)
+	if again := m.version(); !sameFlows(base, again) || m.run.Round != 1 {
+		t.Errorf("flows %v became %v, in %d rounds", base.Flows, again.Flows, m.run.Round)
+	}
+}
+
+func TestTheFlowsAreKeptWithoutAWarmStartToo(t *testing.T) {
+	base := newTrial(t, 1).version()
+	base.WarmStart = []byte("torn")
+	base.Flows[0].Mw[0] += 0.5 // no run would end here, and none gains anything by leaving
+	if again := newTrial(t, 1).withStandingPlans().follow(base).version(); !sameFlows(base, again) {
+		t.Errorf("flows %v became %v", base.Flows, again.Flows)
+	}
+}
+
+func TestPlansThatStandGiveWayToCheaperOnes(t *testing.T) {
+	m := newTrial(t, 1).withStandingPlans().follow(newTrial(t, 1).version())
+	m.traders["east"].price = 30
+	m.agree(150, 100, 10)
+}
+
+func TestOneFallenPlanIsEnoughToNegotiate(t *testing.T) {
+	m := newTrial(t, 1).withStandingPlans().follow(newTrial(t, 1).version())
+	east := m.traders["east"]
+	east.stands, east.relaxedMW, east.committedMW = false, 120, 120
+	m.agree(120, 100, 5)
+}
+
+func TestFlowsBeyondTodaysLimitsDoNotStand(t *testing.T) {
+	m := newTrial(t, 1).withStandingPlans()
+	m.grid.Ties[0].LimitMw = []float64{199, 199}
+	base := newTrial(t, 1).version()
+	base.Flows[0].Mw = []float64{200, 200}
+	if flows := m.follow(base).run.Base.FlowsMW; flows != nil {
+		t.Errorf("the run would keep %v", flows)
+	}
+}
+
+func TestAWarmStartInOtherMoneyIsGivenUp(t *testing.T) {
+	for _, scale := range []float64{1e-3, 1e3} {
+		m := newTrial(t, scale).withStandingPlans().follow(newTrial(t, 1).version())
+		m.traders["east"].price = 30 * scale
+		m.agree(150, 100, 10)
+		if typical := m.run.Equilibrium.Market.TypicalPrice / scale; typical < 20 || typical > 60 {
+			t.Errorf("at scale %g the typical price is %g", scale, typical*scale)
+		}
+	}
+}
+
+func TestANewTieStartsCold(t *testing.T) {
+	m := newTrial(t, 1)
+	m.grid.Ties[1].Name = "west-hub-new"
+	m.follow(newTrial(t, 1).version()).agree(200, 100, 10)
+}
+
+func TestAHundredRunsDoNotCarryTheWeightsOff(t *testing.T) {
+	version := newTrial(t, 1).version()
+	var rounds []uint32
+	for n := range 100 {
+		m := newTrial(t, 1).follow(version)
+		// Every other update leaves east at a limit, where its secants only ever grow.
+		east := m.traders["east"]
+		east.relaxedMW = 110 + 300*float64(n%2)
+		east.committedMW = east.relaxedMW
+		for _, a := range m.main().Market.Areas {
+			ratio := a.Penalty.Net[0] / m.main().Market.openingWeight(a)
+			if math.Abs(math.Log(ratio)) > math.Log(m.run.Settings.Warm.WeightRange)+1e-9 {
+				t.Fatalf("run %d: %s starts at %g times its opening weight", n, m.run.Names[a.Index], ratio)
+			}
+		}
+		m.agree(min(east.relaxedMW, 200), 100, 10)
+		version, rounds = m.version(), append(rounds, m.run.Round)
+	}
+	if early, late := slices.Max(rounds[:10]), slices.Max(rounds[90:]); late > early+5 {
+		t.Errorf("runs took up to %d rounds at first, and %d in the end", early, late)
+	}
+}
+
+func TestKeepingDoesNotWidenTheGapThatIsAccepted(t *testing.T) {
+	base := newTrial(t, 1).version()
+	m := newTrial(t, 1).withStandingPlans().follow(base)
+	m.run.Base.AttainedGap = 1000
+	m.traders["hub"].planLoss = 1050
+	if kept := m.version(); !sameFlows(base, kept) || readWarmStart(kept.WarmStart).AttainedGap != 1000 {
+		t.Errorf("the next run would accept a gap of %g", readWarmStart(kept.WarmStart).AttainedGap)
+	}
+}

@@ -1,0 +1,61 @@
+"""Every tuned number of an area's search for a unit commitment, with its reason.
+
+The coordinator's numbers are in the Settings type of internal/method. journal/ablation.md shows
+what is lost without each.
+"""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+
+class Scope(NamedTuple):
+    """What a turn of polishing decides again around a fixing that it reverses."""
+
+    margin_periods: int
+    wide: bool  # all units there and the reversed one throughout, or only the disputed ones there
+
+
+@dataclass(frozen=True)
+class SearchSettings:
+    """A share is a share of the area's cost."""
+
+    # An area pays almost anything before it accepts a shortfall, and misses any target first.
+    shortfall_in_typical_prices: float = 3000
+    shortfall_in_dearest_prices: float = 100
+    shortfall_in_premiums: float = 10
+
+    # A rounding that costs less than this is not worth trying the other way.
+    negligible_share: float = 1e-5
+    # The most that it may cost to round all units of about one size at once.
+    class_share: float = 3e-4
+    # Where rounding to the nearest leaves too little capacity, so much of a unit rounds up.
+    least_rounded_up: float = 0.02
+    # In a fleet of so many units, searching gains little and takes long.
+    large_fleet_units: int = 200
+    # Where no rounding is cheap, a large fleet takes the base version's for up to this much.
+    guided_share: float = 3e-3
+
+    # Branch and bound goes on only while it could gain this much.
+    search_gap_share: float = 2e-4
+    # An area polishes for as many solves as its distance from its own relaxation is worth. Nearer
+    # than the last share, it has nothing to gain.
+    polish_solves: tuple[tuple[float, int], ...] = ((0.015, 80), (1.5e-3, 40))
+    # Turns of polishing take these in order. The narrowest finds most of the gain in half the
+    # solves, and to repeat a scope would mostly repeat its failures. See journal/polishing.md.
+    polish_scopes: tuple[Scope, ...] = (
+        Scope(1, wide=False),
+        Scope(2, wide=True),
+        Scope(3, wide=False),
+        Scope(2, wide=True),
+    )
+
+    # While confirming, a dive that ends this near to its relaxation needs no further search.
+    good_dive_share: float = 1e-3
+    # Otherwise each window of periods gets so many solves of branch and bound.
+    window_solves: int = 40
+    # HiGHS gets so long, and so many units. With 800 it has not begun to search when time is up.
+    exact_search_s: float = 5
+    exact_units: int = 150
+
+
+DEFAULT_SETTINGS = SearchSettings()
