@@ -105,7 +105,7 @@ func (a *admission) checkBrief(ctx context.Context) (*Objection, error) {
 	if objection == nil || a.brief.FromPeriod == 0 || a.brief.BaseVersion == 0 || !slices.ContainsFunc(asked.Ties, closed) {
 		return objection, nil
 	}
-	base, err := a.area.Schedule(ctx, a.brief.BaseVersion)
+	base, err := a.area.Schedule(ctx, publish.PastVersion(a.brief))
 	if errors.Is(err, publish.ErrNotFound) {
 		return objection, nil
 	}

@@ -129,6 +129,9 @@ func (d Desk) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run
 		return nil, unconfirmed
 	}
 	work, err := d.draft(ctx, request, now.Earliest) // So that no wrong clock can put the deadline off.
+	if err == nil && request.BackToVersion != 0 {
+		err = d.warnOfUsedSlots(ctx, work.Run)
+	}
 	if err == nil {
 		err = d.checkRoom(ctx, request) // The timetable's runs do not come this way.
 	}
@@ -142,6 +145,11 @@ func (d Desk) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run
 func (d Desk) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.Time) (*publish.Work, error) {
 	// The grid is read last, so that it is no older than the version's, nor than a confirmation.
 	latest, err := d.Ledger.LatestBase(ctx)
+	var backTo publish.Base
+	if err == nil {
+		backTo, err = d.backTo(ctx, request, latest)
+	}
+	past := continued(backTo, latest)
 	var unconfirmed bool
 	if err == nil && !request.WhatIf {
 		unconfirmed, err = publish.FilesUnconfirmed(ctx, d.Ledger.Store)
@@ -151,7 +159,7 @@ func (d Desk) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.
 		grid, err = d.gridFor(ctx, request)
 	}
 	if err == nil {
-		grid, err = followLatest(request, grid, latest)
+		grid, err = followLatest(request, grid, past)
 	}
 	if err == nil {
 		grid, err = d.fixShape(ctx, grid, latest)
@@ -165,11 +173,11 @@ func (d Desk) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.
 		Request: request, Submitted: timestamppb.New(now), Deadline: timestamppb.New(now.Add(request.Deadline.AsDuration())),
 		Progress: &pb.Progress{Stage: pb.Progress_STAGE_QUEUED}, Start: grid.Start, PeriodMinutes: grid.PeriodMinutes,
 	}
-	if err := keepWhatHasBegun(run, grid, latest); err != nil {
+	if err := keepWhatHasBegun(run, grid, past); err != nil {
 		return nil, input.Errorf("%w", err)
 	}
 	warnOfDroppedScenario(run, latest)
-	return &publish.Work{Run: run, Grid: grid, GridReadAfter: latest.Version.Number, GridUnconfirmed: unconfirmed}, nil
+	return &publish.Work{Run: run, Grid: grid, GridReadAfter: latest.Version.Number, GridUnconfirmed: unconfirmed, BackTo: backTo}, nil
 }
 
 // gridFor returns the grid in force, with the patch of the request's scenario applied.
@@ -195,6 +203,9 @@ func followLatest(request *pb.SubmitRunRequest, grid *pb.Grid, base publish.Base
 	grid, err := place(grid, request, base)
 	if err == nil {
 		_, err = gridAfter(grid, int(request.FromPeriod), base)
+	}
+	if errors.Is(err, errHorizonMoved) {
+		err = fmt.Errorf("%w. If it was rolled by mistake, go back to an earlier version with `tieline run --back-to`", err)
 	}
 	if err != nil {
 		return nil, input.Errorf("%w", err)

@@ -79,9 +79,9 @@ func (r *run) horizon() publish.Horizon { return publish.HorizonOf(r.submittedGr
 // followsOn reports whether the run's plans continue the base version's, and so hold on no other base.
 func (r *run) followsOn() bool { return r.Request.FromPeriod > 0 || r.Start != nil }
 
-// inherited returns the latest version's warm start, rolled on to the run's horizon.
+// inherited returns the warm start of the version that a run continues, rolled on to the run's horizon.
 func (l *Leader) inherited(r *run) []byte {
-	h := r.horizon()
-	shift, _ := l.latest.Shift(h)
-	return method.Roll(l.latest.Basis.GetWarmStart(), shift)
+	past := l.pastOf(r)
+	shift, _ := past.Shift(r.horizon())
+	return method.Roll(past.Basis.GetWarmStart(), shift)
 }

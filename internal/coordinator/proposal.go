@@ -30,7 +30,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 			Key: key, Flows: agreement.Flows, GapBound: agreement.GapBound, Progress: proto.CloneOf(r.progress),
 			Basis: &records.Basis{
 				Scenario: r.Request.Scenario, Grid: r.grid, WarmStart: method.Backfill(agreement.WarmStart, l.inherited(r)),
-				Prices: borderPrices(r.grid, agreement.Prices, l.latest.PricesIn(r.horizon())),
+				Prices: borderPrices(r.grid, agreement.Prices, l.pastOf(r).PricesIn(r.horizon())),
 			},
 		}
 		r.prepared = map[string]bool{}

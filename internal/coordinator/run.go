@@ -33,6 +33,8 @@ type run struct {
 	*pb.Run
 	// submittedGrid is the scenario's grid, and grid the one being negotiated: see gridAfter.
 	submittedGrid, grid *pb.Grid
+	// backTo is zero unless the run goes back to an earlier version: see pastOf.
+	backTo publish.Base
 	overtaking
 
 	negotiation Negotiation
@@ -109,7 +111,7 @@ func (l *Leader) left(r *run) time.Duration {
 
 // takeUp ends a run's time in the queue.
 func (l *Leader) takeUp(r *run, work *publish.Work) {
-	r.queued, r.submittedGrid, r.grid = false, work.Grid, work.Grid
+	r.queued, r.submittedGrid, r.grid, r.backTo = false, work.Grid, work.Grid, work.BackTo
 	r.gridReadAfter, r.firstBase = work.GridReadAfter, l.latest.Version.Number
 	l.Log.Info("taking up a run", "run", r.Id, "round", r.progress.GetRound())
 	l.guard(r, func() { l.resume(r, work) })
@@ -135,7 +137,7 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 	}
 	negotiation, err := l.Method.Restore(checkpoint.Negotiation)
 	if err == nil {
-		r.grid, err = gridAfter(r.submittedGrid, int(r.Request.FromPeriod), l.latest)
+		r.grid, err = gridAfter(r.submittedGrid, int(r.Request.FromPeriod), l.pastOf(r))
 	}
 	if err != nil {
 		l.Log.Warn("cannot resume from the checkpoint", "run", r.Id, "error", err)
@@ -147,10 +149,13 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 
 // negotiate starts a negotiation from the latest version, in place of any earlier one.
 func (l *Leader) negotiate(r *run, warmStart []byte) {
-	from := int(r.Request.FromPeriod)
-	grid, err := gridAfter(r.submittedGrid, from, l.latest)
+	from, past := int(r.Request.FromPeriod), l.pastOf(r)
+	grid, err := gridAfter(r.submittedGrid, from, past)
+	if err == nil && l.outgrown(grid) {
+		err = errJoinedMeanwhile
+	}
 	if err == nil {
-		err = checkKeepsWhatHasBegun(r, l.latest, l.timeOfDay())
+		err = checkKeepsWhatHasBegun(r, past, l.timeOfDay())
 	}
 	if errors.Is(err, errHorizonMoved) {
 		r.refuse(pb.Run_REFUSAL_HORIZON_MOVED, err.Error())
@@ -162,7 +167,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	r.earlier = &pb.Progress{Round: max(r.progress.GetRound(), r.nextRound), Solves: r.progress.GetSolves()}
 	r.grid, r.base, r.unsaved = grid, l.latest.Version.Number, true
 	clear(r.orders)
-	r.negotiation = l.Method.New(method.Problem{Grid: grid, FromPeriod: from, Base: l.latest.FlowsIn(r.horizon()), WarmStart: warmStart})
+	r.negotiation = l.Method.New(method.Problem{Grid: grid, FromPeriod: from, Base: past.FlowsIn(r.horizon()), WarmStart: warmStart})
 }
 
 func (l *Leader) tick(r *run) {
@@ -282,7 +287,7 @@ func (l *Leader) orderTasks(r *run) {
 func (l *Leader) order(r *run, area string, want *pb.Order) {
 	want.DeadlineUnixMs = r.rankedDeadline().UnixMilli()
 	want.Brief = &pb.Brief{
-		Run: r.Id, Scenario: r.Request.Scenario, WhatIf: r.Request.WhatIf, BaseVersion: r.base,
+		Run: r.Id, Scenario: r.Request.Scenario, WhatIf: r.Request.WhatIf, BaseVersion: r.base, BackToVersion: r.Request.BackToVersion,
 		Periods: r.grid.Periods, FromPeriod: r.Request.FromPeriod, Ties: publish.TiesOf(area, r.grid),
 		StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(),
 	}

@@ -30,7 +30,8 @@ const (
 	missedForRestore = "the coordinator was restored from a backup that is older than the slot, so it may have had a run"
 )
 
-// SetTimetable replaces the timetable for the slots that have yet to open. Nil stops it.
+// SetTimetable replaces the timetable for the slots that have yet to open. Nil stops it. If the
+// timetable has run ahead of the time, setting it opens those slots again.
 func (d Desk) SetTimetable(ctx context.Context, message *pb.Timetable) error {
 	if message != nil {
 		grid, err := d.gridFor(ctx, &pb.SubmitRunRequest{})
@@ -43,14 +44,14 @@ func (d Desk) SetTimetable(ctx context.Context, message *pb.Timetable) error {
 	}
 	for {
 		read, err := d.Ledger.Timetable(ctx)
-		if err != nil || proto.Equal(read.GetTimetable(), message) {
-			return err
-		}
-		confirmed, err := d.Clock(ctx)
 		if err != nil {
 			return err
 		}
+		confirmed, err := d.Clock(ctx) // After the record, or a pause in between would look as if that had run ahead.
 		now := confirmed.Earliest
+		if err != nil || proto.Equal(read.GetTimetable(), message) && !publish.RanAhead(read, now) {
+			return err
+		}
 		var set bool
 		if len(opened(read, now, "")) > 0 {
 			_, err = d.FollowTimetable(ctx) // The old timetable's slots must not go unrecorded.

@@ -95,7 +95,7 @@ func unpack(ctx context.Context, area publish.Area, name string, brief *pb.Brief
 	var err error
 	if brief.BaseVersion != 0 {
 		// A plan that a restore has lost is no obstacle to a day-ahead run. The worker decides.
-		if _, basePlan, err = area.Plan(ctx, brief.BaseVersion); err != nil && !errors.Is(err, publish.ErrNotFound) {
+		if _, basePlan, err = area.Plan(ctx, publish.PastVersion(brief)); err != nil && !errors.Is(err, publish.ErrNotFound) {
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -57,6 +58,9 @@ func StartOf(key *pb.PlanKey) *timestamppb.Timestamp {
 func periodMinutes(key *pb.PlanKey) float64 {
 	return (time.Duration(key.GetPeriodMs()) * time.Millisecond).Minutes()
 }
+
+// PastVersion returns the version whose plan a brief continues, or 0 if there is none.
+func PastVersion(brief *pb.Brief) uint64 { return cmp.Or(brief.BackToVersion, brief.BaseVersion) }
 
 // Shift counts the periods by which a horizon begins later than the version's. It reports whether
 // the version leads into that horizon, with no gap.

@@ -39,6 +39,8 @@ func gridChangedKey(run string) string { return workPrefix(run) + "grid-changed"
 func versionKey(number uint64) string  { return numbered("version", number) }
 func basisKey(number uint64) string    { return numbered("basis", number) }
 
+func backToKey(run, part string) string { return workPrefix(run) + "back-to-" + part }
+
 // numbered makes keys that sort as their numbers do.
 func numbered(kind string, number uint64) string { return fmt.Sprintf("%s/%012d", kind, number) }
 
@@ -66,6 +68,9 @@ func opening(work *Work) []store.Entry {
 	entries := []store.Entry{store.Record(runPrefix+id, &records.Run{Run: work.Run}), store.Record(OpenKey(id), work.Grid)}
 	if work.GridReadAfter > 0 {
 		entries = append(entries, store.Counter(gridReadKey(id), work.GridReadAfter))
+	}
+	if work.BackTo.Version != nil {
+		entries = append(entries, store.Record(backToKey(id, "version"), work.BackTo.Version), store.Record(backToKey(id, "basis"), work.BackTo.Basis))
 	}
 	if work.GridUnconfirmed {
 		entries = append(entries, store.Entry{Key: workPrefix(id) + unconfirmedKey})
@@ -169,8 +174,11 @@ type Work struct {
 	GridReadAfter, GridChangedAfter uint64
 	// GridUnconfirmed means that Grid came from a backup, and that nobody had confirmed it yet.
 	GridUnconfirmed bool
-	Checkpoint      *records.Checkpoint
-	Proposal        *records.Proposal
+	// BackTo is zero unless the run goes back to an earlier version. It is a copy, so that the leader
+	// never waits for the archive.
+	BackTo     Base
+	Checkpoint *records.Checkpoint
+	Proposal   *records.Proposal
 }
 
 // Resume reads those of the runs that are still undecided, in one read however many they are.
@@ -187,6 +195,7 @@ func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, e
 			store.One(runPrefix+id, &f.record), store.One(OpenKey(id), &f.Grid), store.One(progressKey(id), &f.progress),
 			store.Count(gridReadKey(id), &f.GridReadAfter), store.Count(gridChangedKey(id), &f.GridChangedAfter),
 			store.Has(workPrefix(id)+unconfirmedKey, &f.GridUnconfirmed),
+			store.One(backToKey(id, "version"), &f.BackTo.Version), store.One(backToKey(id, "basis"), &f.BackTo.Basis),
 			store.One(checkpointKey(id), &f.Checkpoint), store.One(proposalKey(id), &f.Proposal))
 	}
 	if err := store.Read(ctx, l.Store, queries...); err != nil {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"tieline/internal/clock"
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/store"
@@ -19,9 +20,11 @@ const (
 	slotPrefix = "slot/"
 )
 
-func slotEntry(slot *pb.Slot) store.Entry {
-	return store.Record(slotPrefix+slot.Opens.AsTime().Format("2006-01-02/15:04:05.000"), slot)
+func slotKey(opens time.Time) string {
+	return slotPrefix + opens.UTC().Format("2006-01-02/15:04:05.000")
 }
+
+func slotEntry(slot *pb.Slot) store.Entry { return store.Record(slotKey(slot.Opens.AsTime()), slot) }
 
 // Timetable reads the timetable. The record is nil if there has never been one.
 func (l Ledger) Timetable(ctx context.Context) (record *records.Timetable, err error) {
@@ -29,15 +32,32 @@ func (l Ledger) Timetable(ctx context.Context) (record *records.Timetable, err e
 	return record, err
 }
 
-// SetTimetable replaces the timetable, unless the record has changed since it was read.
+// RanAhead reports whether a timetable has been followed into the future, as it is while a majority of
+// the clocks is ahead. Otherwise no two readings can differ by so much.
+func RanAhead(read *records.Timetable, now time.Time) bool {
+	return read.GetFollowed().AsTime().Sub(now) > 2*(SkewAllowance+clock.Tolerance+clock.Patience)
+}
+
+// SetTimetable replaces the timetable, unless the record has changed since it was read. If it ran
+// ahead, the slots after now are forgotten, and will open at their right times.
 func (l Ledger) SetTimetable(ctx context.Context, read *records.Timetable, timetable *pb.Timetable, now time.Time) (bool, error) {
-	followed := timestamppb.New(now)
-	// Another replica's clock may be a little ahead. One that was far ahead must not stop the
-	// timetable until then, so setting it afresh is the way back.
-	if ahead := read.GetFollowed().AsTime().Sub(now); 0 < ahead && ahead < time.Hour {
-		followed = read.Followed
+	next, ranAhead := &records.Timetable{Timetable: timetable, Followed: timestamppb.New(now)}, RanAhead(read, now)
+	if !ranAhead && read.GetFollowed().AsTime().After(now) { // Another replica's clock may be a little ahead.
+		next.Followed = read.Followed
 	}
-	return l.Store.Write(ctx, replacing(read, &records.Timetable{Timetable: timetable, Followed: followed}))
+	change := replacing(read, next)
+	if ranAhead {
+		var names []string
+		if err := store.Read(ctx, l.Store, store.Names(slotPrefix, &names)); err != nil {
+			return false, err
+		}
+		for _, name := range names {
+			if key := slotPrefix + name; key > slotKey(now) {
+				change.Delete = append(change.Delete, store.Key(key))
+			}
+		}
+	}
+	return l.Store.Write(ctx, change)
 }
 
 // Follow records the timetable's next slots, and accepts the last one's run unless that is nil. All

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -303,7 +304,7 @@ func (p *promises) auditPlan(g *group, request *pb.GetPlanRequest, agreed []*pb.
 func (p *promises) auditPast(run *pb.Run) {
 	from := run.Request.FromPeriod
 	for _, flow := range run.Flows {
-		before := p.flows[versionTie{run.Version - 1, flow.Tie}]
+		before := p.flows[versionTie{cmp.Or(run.Request.BackToVersion, run.Version-1), flow.Tie}]
 		if from > 0 && (before == nil || !slices.Equal(before[:from], flow.Mw[:from])) {
 			p.broken(consistent, "version %d changed the past from %v to %v", run.Version, before, flow)
 		}

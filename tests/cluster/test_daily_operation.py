@@ -88,6 +88,13 @@ def test_the_horizon_rolls_once_every_area_has_a_forecast(rig: Rig, tmp_path: Pa
     rig.run("--start", DAWN).assert_bad_input("start", "moved on")
     assert rig("outage", unit, "--over", "--area", NORTH, "--json").json()["outages"] == {}
 
+    back = tmp_path / "back"
+    assert rig.run("--back-to", version, "--from-period", 6, "--out", back).json()["version"]
+    assert rig.schedule()["start"] == rig.schedule("--node", f"{NORTH}-gateway-0")["start"] == DAWN
+    write_json(file, json.loads(file.read_bytes()) | {"outages": {}})
+    checked = tieline("check", rig.study, back, "--from-period", 6, "--base", first, "--json")
+    assert checked.json()["valid"]
+
 
 def test_a_bad_revision_changes_nothing(rig: Rig, tmp_path: Path) -> None:
     before = rig("outage", "--area", NORTH, "--json").json()

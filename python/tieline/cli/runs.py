@@ -43,6 +43,15 @@ def run(
             metavar="TIME", help="Roll the horizon on to begin then, such as 2030-01-31T00:00Z."
         ),
     ] = "",
+    back_to: Annotated[
+        int | None,
+        Option(
+            metavar="VERSION",
+            min=1,
+            max=2**63,
+            help="Continue this earlier version, to undo a horizon that was rolled by mistake.",
+        ),
+    ] = None,
     out: options.Out = None,
     as_json: options.Json = False,
 ) -> None:
@@ -60,6 +69,7 @@ def run(
             what_if=what_if,
             key=key,
             start=options.time("--start", start) if start else None,
+            back_to_version=back_to or 0,
         )
         decided = _see_through(coordinator, submitted, out)
     _conclude(decided, *_collect(access, decided, out), as_json=as_json)

@@ -71,6 +71,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         what_if: bool = False,
         key: str = "",
         start: datetime | None = None,
+        back_to_version: int = 0,
     ) -> pb.Run:
         """Starts a run, or returns the run that was started with the same `key`.
 
@@ -83,6 +84,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
             from_period=from_period or 0,
             what_if=what_if,
             rewrite_past=from_period == 0,
+            back_to_version=back_to_version,
         )
         request.deadline.FromTimedelta(deadline)
         if start:

@@ -163,6 +163,7 @@ class Brief(_message.Message):
     WHAT_IF_FIELD_NUMBER: _builtins.int
     START_UNIX_MS_FIELD_NUMBER: _builtins.int
     PERIOD_MS_FIELD_NUMBER: _builtins.int
+    BACK_TO_VERSION_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     scenario: _builtins.str
     """The scenario's name, or empty. Each area applies its own private patch, if it has one."""
@@ -174,6 +175,8 @@ class Brief(_message.Message):
     start_unix_ms: _builtins.int
     """When period 0 begins, or 0 in a study without times."""
     period_ms: _builtins.int
+    back_to_version: _builtins.int
+    """Unless 0, the run takes its past from this earlier version instead of `base_version`."""
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
         """The area's own ties, sorted by name."""
@@ -190,10 +193,11 @@ class Brief(_message.Message):
         what_if: _builtins.bool = ...,
         start_unix_ms: _builtins.int = ...,
         period_ms: _builtins.int = ...,
+        back_to_version: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_version", b"base_version", "from_period", b"from_period", "period_ms", b"period_ms", "periods", b"periods", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "ties", b"ties", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["back_to_version", b"back_to_version", "base_version", b"base_version", "from_period", b"from_period", "period_ms", b"period_ms", "periods", b"periods", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "ties", b"ties", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -933,6 +933,7 @@ class SubmitRunRequest(_message.Message):
     WHAT_IF_FIELD_NUMBER: _builtins.int
     START_FIELD_NUMBER: _builtins.int
     REWRITE_PAST_FIELD_NUMBER: _builtins.int
+    BACK_TO_VERSION_FIELD_NUMBER: _builtins.int
     key: _builtins.str
     scenario: _builtins.str
     from_period: _builtins.int
@@ -942,6 +943,10 @@ class SubmitRunRequest(_message.Message):
     what_if: _builtins.bool
     rewrite_past: _builtins.bool
     """Take a `from_period` of 0 at its word, even if that plans anew hours that have passed."""
+    back_to_version: _builtins.int
+    """Unless 0, the run takes its horizon and its past from this version instead of the latest. That is
+    the way back from a horizon that was rolled by mistake.
+    """
     @_builtins.property
     def deadline(self) -> _duration_pb2.Duration:
         """Counted from submission."""
@@ -962,10 +967,11 @@ class SubmitRunRequest(_message.Message):
         what_if: _builtins.bool = ...,
         start: _timestamp_pb2.Timestamp | None = ...,
         rewrite_past: _builtins.bool = ...,
+        back_to_version: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "from_period", b"from_period", "key", b"key", "rewrite_past", b"rewrite_past", "scenario", b"scenario", "start", b"start", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["back_to_version", b"back_to_version", "deadline", b"deadline", "from_period", b"from_period", "key", b"key", "rewrite_past", b"rewrite_past", "scenario", b"scenario", "start", b"start", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

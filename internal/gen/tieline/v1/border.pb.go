@@ -492,8 +492,10 @@ type Brief struct {
 	Ties   []*Tie `protobuf:"bytes,6,rep,name=ties,proto3" json:"ties,omitempty"`
 	WhatIf bool   `protobuf:"varint,7,opt,name=what_if,json=whatIf,proto3" json:"what_if,omitempty"`
 	// When period 0 begins, or 0 in a study without times.
-	StartUnixMs   int64 `protobuf:"varint,8,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
-	PeriodMs      int64 `protobuf:"varint,9,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
+	StartUnixMs int64 `protobuf:"varint,8,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	PeriodMs    int64 `protobuf:"varint,9,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
+	// Unless 0, the run takes its past from this earlier version instead of `base_version`.
+	BackToVersion uint64 `protobuf:"varint,15,opt,name=back_to_version,json=backToVersion,proto3" json:"back_to_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +589,13 @@ func (x *Brief) GetStartUnixMs() int64 {
 func (x *Brief) GetPeriodMs() int64 {
 	if x != nil {
 		return x.PeriodMs
+	}
+	return 0
+}
+
+func (x *Brief) GetBackToVersion() uint64 {
+	if x != nil {
+		return x.BackToVersion
 	}
 	return 0
 }
@@ -2780,7 +2789,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\v_flow_t0_mw\"(\n" +
 	"\x04Flow\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x0e\n" +
-	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\x92\x02\n" +
+	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\xba\x02\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -2791,7 +2800,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04ties\x18\x06 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\x17\n" +
 	"\awhat_if\x18\a \x01(\bR\x06whatIf\x12\"\n" +
 	"\rstart_unix_ms\x18\b \x01(\x03R\vstartUnixMs\x12\x1b\n" +
-	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\"\x89\x04\n" +
+	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\x12&\n" +
+	"\x0fback_to_version\x18\x0f \x01(\x04R\rbackToVersion\"\x89\x04\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +

@@ -1782,7 +1782,10 @@ type SubmitRunRequest struct {
 	// time rolls the horizon on.
 	Start *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
 	// Take a `from_period` of 0 at its word, even if that plans anew hours that have passed.
-	RewritePast   bool `protobuf:"varint,10,opt,name=rewrite_past,json=rewritePast,proto3" json:"rewrite_past,omitempty"`
+	RewritePast bool `protobuf:"varint,10,opt,name=rewrite_past,json=rewritePast,proto3" json:"rewrite_past,omitempty"`
+	// Unless 0, the run takes its horizon and its past from this version instead of the latest. That is
+	// the way back from a horizon that was rolled by mistake.
+	BackToVersion uint64 `protobuf:"varint,15,opt,name=back_to_version,json=backToVersion,proto3" json:"back_to_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1864,6 +1867,13 @@ func (x *SubmitRunRequest) GetRewritePast() bool {
 		return x.RewritePast
 	}
 	return false
+}
+
+func (x *SubmitRunRequest) GetBackToVersion() uint64 {
+	if x != nil {
+		return x.BackToVersion
+	}
+	return 0
 }
 
 type SubmitRunResponse struct {
@@ -2985,7 +2995,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\"\x15\n" +
 	"\x13ConfirmFilesRequest\"\x16\n" +
-	"\x14ConfirmFilesResponse\"\x86\x02\n" +
+	"\x14ConfirmFilesResponse\"\xae\x02\n" +
 	"\x10SubmitRunRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1a\n" +
@@ -2995,7 +3005,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\awhat_if\x18\x05 \x01(\bR\x06whatIf\x120\n" +
 	"\x05start\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12!\n" +
 	"\frewrite_past\x18\n" +
-	" \x01(\bR\vrewritePast\"6\n" +
+	" \x01(\bR\vrewritePast\x12&\n" +
+	"\x0fback_to_version\x18\x0f \x01(\x04R\rbackToVersion\"6\n" +
 	"\x11SubmitRunResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\"P\n" +
 	"\rGetRunRequest\x12\x10\n" +
