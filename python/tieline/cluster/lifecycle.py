@@ -22,6 +22,9 @@ STALLED_S = 60.0
 LINGER_S = 20.0
 # The same, where a paused node may be what is awaited.
 LINGER_PAUSED_S = 5.0
+# A worker whose solver keeps the processor busy while it loads is compiling, which counts as coming
+# nearer for at most this long.
+COMPILING_S = 900.0
 STARTS = 3
 
 
@@ -105,6 +108,7 @@ class _Launch:
         self._running = processes.find(cluster.nodes)
         self._starts: Counter[str] = Counter()
         self._warned: set[Obstacle] = set()
+        self._began, self._compiled_s = time.monotonic(), 0.0
         self._start_those_down()
         self._record()
 
@@ -124,6 +128,8 @@ class _Launch:
                 return True
             if fewest is None or len(blocking) + len(late) < fewest:
                 fewest, since = len(blocking) + len(late), time.monotonic()
+            if self._is_compiling(seen):
+                since = time.monotonic()
             if self._waited_enough(seen, blocking, late, time.monotonic() - since):
                 for obstacle in blocking + late:
                     log.warning("%s", obstacle.text)
@@ -134,6 +140,15 @@ class _Launch:
         """The nodes that we started and that are not ready."""
         started = (node for node in self._cluster.nodes if self._starts[node.name])
         return [Obstacle(n.area, f"{n.name}: {why}") for n in started if (why := seen.trouble(n))]
+
+    def _is_compiling(self, seen: Survey) -> bool:
+        """Whether the solvers of the workers that we wait for have worked since the last look."""
+        workers = (n for n in self._cluster.nodes if n.role == "worker" and self._starts[n.name])
+        awaited = (self._running[node.name] for node in workers if seen.trouble(node))
+        # The most that any has used, to which a solver that keeps crashing adds nothing.
+        used_s = max(map(processes.busiest_child_s, awaited), default=0.0)
+        before, self._compiled_s = self._compiled_s, max(used_s, self._compiled_s)
+        return used_s > before and time.monotonic() - self._began < COMPILING_S
 
     def _waited_enough(
         self, seen: Survey, blocking: list[Obstacle], late: list[Obstacle], waited_s: float

@@ -75,6 +75,18 @@ def is_paused(process: psutil.Process) -> bool:
         return False
 
 
+def busiest_child_s(process: psutil.Process) -> float:
+    """The most processor time that one of its children has used."""
+    try:
+        children = Path(f"/proc/{process.pid}/task").glob(
+            "*/children"
+        )  # psutil would scan every pid
+        pids = [int(pid) for listed in children for pid in listed.read_text().split()]
+        return max((psutil.Process(pid).cpu_times().user for pid in pids), default=0.0)
+    except (psutil.Error, OSError):
+        return 0.0
+
+
 def stop(nodes: Iterable[psutil.Process]) -> None:
     """Ends these processes and their children, paused or not, and waits until they are gone."""
     everyone = []

@@ -3,6 +3,7 @@
 import logging
 import signal
 import threading
+import time
 from collections.abc import Collection
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
@@ -19,6 +20,9 @@ log = logging.getLogger(__name__)
 # How long an unwanted call may go on before it is interrupted, which costs all the warm state, and
 # then again before it is killed.
 GRACE_S = 1.0
+# A solver that is still loading is left alone for this long, since the next call needs it too.
+# Then it is killed outright: NumPy's import would report an interrupt as a broken installation.
+LOADING_GRACE_S = 60.0
 # A job that crashes this many solver processes is reported as failed.
 CRASHES = 2
 
@@ -90,10 +94,12 @@ class Lane:
         return self._last is not None and not self._last.done()
 
     def _stop(self, call: Call) -> None:
-        for harsher in chain([signal.SIGINT], repeat(signal.SIGKILL)):
-            if wait([call.solved], GRACE_S).done:
-                return
-            if call.solved.running() and (process := self._process):
+        signals = chain([signal.SIGINT], repeat(signal.SIGKILL))
+        must_load_by = time.monotonic() + LOADING_GRACE_S
+        while not wait([call.solved], GRACE_S).done:
+            process = self._process if call.solved.running() else None
+            if process and (process.ready or time.monotonic() >= must_load_by):
+                harsher = next(signals) if process.ready else signal.SIGKILL
                 log.info("stopping the solver", extra={"run": call.job.run, "by": harsher.name})
                 process.signal(harsher)
 
@@ -103,6 +109,8 @@ class Lane:
             if abandoned.is_set():
                 break
             process = self._ready_process()
+            if abandoned.is_set():
+                break
             try:
                 return process.answer(job, keep_warm, self._read_inputs)
             except CrashedError as error:

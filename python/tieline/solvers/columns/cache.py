@@ -3,11 +3,16 @@
 import numpy as np
 
 from tieline.solvers.columns.relaxation import ColumnRelaxation
+from tieline.solvers.columns.take_turns import compile_in_turn
 from tieline.solvers.problem import AreaProblem, Startup, Unit
 
 
 def fill_cache() -> None:
-    """Compile everything, or load it from numba's cache, by solving the smallest of areas."""
+    """Compile everything, or load it from numba's cache."""
+    compile_in_turn(_solve_smallest_area)
+
+
+def _solve_smallest_area() -> None:
     one, no = np.ones(1), np.zeros(1, np.bool_)
     unit = Unit(
         name="unit",
