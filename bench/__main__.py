@@ -10,6 +10,7 @@ COMMANDS = {
     "suite": ("suite.command", "many seeded studies of every kind, with their misses"),
     "report": ("suite.report", "print, compare or record saved results of the suite"),
     "central": ("suite.central", "solve the suite's studies centrally, for reference"),
+    "disclosure": ("disclosure", "what an area's answers reveal about its private model"),
 }
 
 
