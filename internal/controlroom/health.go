@@ -31,7 +31,7 @@ func (s *Service) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.Ge
 	}
 	asker := identity.FromContext(ctx).Area
 	for _, area := range health.Areas {
-		area.CertificateExpiring = (asker == "" || asker == area.Name) && warnsOfExpiry(area.Name, views)
+		area.CertificateExpiring = warnsOfExpiry(area.Name, views)
 		if area.Name == asker {
 			hearGateways(area, views)
 		} else {

@@ -55,6 +55,7 @@ func redact(area string, response proto.Message) {
 				return !slices.ContainsFunc(own, func(tie *pb.Tie) bool { return tie.Name == price.Tie })
 			})
 		case *pb.GetHealthResponse_Area:
+			m.CertificateExpiring = m.CertificateExpiring && !isOther(m.Name)
 			// That an area is down is public. While it is up, this would show when it answers.
 			if isOther(m.Name) && m.State == pb.GetHealthResponse_Area_STATE_ATTENDING {
 				m.LastHeard = nil
