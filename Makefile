@@ -87,7 +87,7 @@ bench: install ## Time the main job on a fresh cluster; pass options in ARGS
 	python bench/main_job.py $(ARGS)
 
 bench-failover: install ## Time the pause that a leader's death causes in a run
-	go run ./bench/failover $(ARGS)
+	python -m bench failover $(or $(ARGS),--areas 3 --generators 6:10 --periods 8 --solve-floor 0.1)
 
 proto: go ## Regenerate the Go and Python code from proto/
 	$(call generate,.)

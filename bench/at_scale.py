@@ -5,7 +5,6 @@ It watches the nodes through their own metrics, and checks every answer. See REA
 
 import argparse
 import json
-import random
 import shutil
 import sys
 import threading
@@ -13,18 +12,16 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from datetime import timedelta
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from tieline.client import Access, Coordinator
+from tieline.client import Coordinator
 from tieline.client.coordinator import seconds_taken
-from tieline.cluster.loading import load_own_part
 from tieline.v1.coordinator_pb2 import Run
 
-from bench.main_job import add_checker_option
-from bench.spread import Node, party_folder, read_nodes
-from bench.what_ifs.traffic import Traffic, add_scenarios, describe, draw
+from bench.load.traffic import Traffic, add_traffic_options, copy_with_scenarios
+from bench.main_job import Checks, add_checker_option
+from bench.spread import Node, read_nodes
 
 SAMPLE_S = 2.0
 # The busiest stretch is this many samples long.
@@ -124,31 +121,6 @@ def census(root: Path, nodes: list[Node]) -> dict[str, float]:
     }
 
 
-def contend(arguments: argparse.Namespace, traffic: Traffic) -> Run:
-    """Keeps the what-ifs open for as long as the deadline run lasts. The first ones all finish."""
-    over, count = threading.Event(), arguments.what_ifs
-
-    def keep_open(scenario: str) -> None:
-        traffic.run(coordinator, scenario, what_if=True)
-        while not over.is_set():
-            traffic.run(coordinator, scenario, what_if=True, stop=over)
-
-    with (
-        Coordinator(traffic.access.endpoint()) as coordinator,
-        ThreadPoolExecutor(count + 1) as pool,
-    ):
-        scenarios = draw(random.Random(1), traffic.scenarios, count) if count else []
-        ends = [pool.submit(keep_open, scenario) for scenario in scenarios]
-        try:
-            time.sleep(arguments.head_start if count else 0)
-            run = traffic.run(coordinator)
-        finally:
-            over.set()
-        say(deadline_run=summary(run))
-    traffic.faults += [f"a client failed: {error!r}" for end in ends if (error := end.exception())]
-    return run
-
-
 def summary(run: Run) -> dict[str, Any]:
     return {
         "run": run.id,
@@ -161,48 +133,42 @@ def summary(run: Run) -> dict[str, Any]:
     }
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("folder", type=Path, help="from `spread.py lay-out`")
+    add("folder", type=Path, help="from `spread lay-out`")
     add("study", type=Path, help="the generated study that it was laid out for")
     add("out", type=Path, help="a new folder, for study/, results/ and samples.json")
-    add("--what-ifs", type=int, default=40, metavar="N")
-    add("--reads", type=float, default=100, metavar="N", help="a second, by all readers")
-    add("--deadline", type=float, default=900, metavar="SECONDS", help="of every run")
-    add("--head-start", type=float, default=10, metavar="SECONDS", help="of the what-ifs")
     add("--patience", type=float, default=300, metavar="SECONDS", help="for nodes to be ready")
+    add_traffic_options(parser)
     add_checker_option(parser)
-    return parser.parse_args()
+    parser.set_defaults(deadline=900)
 
 
-def main() -> int:
-    arguments = parse_arguments()
-    root, study, nodes = arguments.folder, arguments.out / "study", read_nodes(arguments.folder)
-    unused = [] if arguments.what_ifs else ["scenarios"]
-    shutil.copytree(arguments.study, study, ignore=shutil.ignore_patterns(*unused))
-    scenarios = add_scenarios(study, random.Random(1)) if arguments.what_ifs else []
-    access = Access.open(root)
+def main(arguments: argparse.Namespace) -> int:
+    root, nodes = arguments.folder, read_nodes(arguments.folder)
+    checks = Checks(copy_with_scenarios(arguments.study, arguments.out), arguments.checker)
+    if not arguments.what_ifs:
+        shutil.rmtree(checks.study / "scenarios")
     late = await_ready(root, nodes, arguments.patience)
     say(nodes=len(nodes), not_ready=[node.name for node in late])
-    load_own_part(Access.open(party_folder(root, None)), study)
-    load_own_part(access, study)
-    say(loaded=len(scenarios))
-
-    traffic = Traffic(access, scenarios, timedelta(seconds=arguments.deadline), seed=1)
+    traffic = Traffic(root, checks, arguments)
+    traffic.load_study()
     coordinators = [node for node in nodes if node.role == "coordinator"]
-    with sampled(root, coordinators) as samples, traffic.readers(arguments.reads):
-        run = contend(arguments, traffic)
+    with (
+        sampled(root, coordinators) as samples,
+        traffic.busy() as what_ifs,
+        Coordinator(traffic.access.endpoint()) as coordinator,
+    ):
+        time.sleep(arguments.warm_up if arguments.what_ifs else 0)
+        say(deadline_run=summary(traffic.run(coordinator)))
     (arguments.out / "samples.json").write_text(json.dumps([s._asdict() for s in samples]))
-    say(what_ifs=describe([other for other in traffic.runs if other is not run], traffic.read_s))
-    say(
-        coordinator={n.name: strain([s for s in samples if s.node == n.name]) for n in coordinators}
-    )
-    say(areas=census(root, nodes))
-    checked = traffic.check_runs(study, arguments.out / "results", arguments.checker)
-    say(checked=checked, checker=arguments.checker, faults=traffic.faults)
-    return 1 if traffic.faults else 0
+    say(what_ifs=what_ifs, areas=census(root, nodes))
+    strains = {n.name: strain([s for s in samples if s.node == n.name]) for n in coordinators}
+    say(coordinator=strains)
+    traffic.check_runs()
+    return checks.report()
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    add_options(own_parser := argparse.ArgumentParser(description=__doc__))
+    sys.exit(main(own_parser.parse_args()))

@@ -24,10 +24,10 @@ import psutil
 
 GENERATE_OPTIONS = (
     *("areas", "generators", "ties", "periods", "period-minutes"),
-    *("seed", "fleet", "networks"),
+    *("seed", "fleet", "networks", "day"),
 )
 UP_OPTIONS = ("replicas", "workers", "solver")
-REFUSED, INVALID = 3, 1
+INVALID, BAD_INPUT, REFUSED = 1, 2, 3
 LEAST_WAIT_S = 0.25  # a shorter pause between rounds is the service's, whoever is still solving
 
 
@@ -45,11 +45,8 @@ class Job(NamedTuple):
         return self.taken_s + self.solving_s
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--study", type=Path, help="time this study instead of generating one")
+def add_options(parser: argparse.ArgumentParser) -> None:
     add_shared_options(parser)
-    add_checker_option(parser)
     parser.add_argument("--deadline", default="900s")
     parser.add_argument(
         "--more-runs", type=int, default=0, metavar="N", help="run again, before memory is read"
@@ -59,24 +56,37 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--from-period", default="12", metavar="K", help="for --intraday")
     parser.add_argument(
-        "--keep", type=Path, help="keep study/, cluster/ and result/ in a new folder"
+        "--keep", type=new_folder, help="keep study/, cluster/ and result/ in a new folder"
     )
     parser.add_argument("--json", action="store_true", help="print one JSON object")
-    arguments = parser.parse_args()
-    if arguments.keep and arguments.keep.exists():
-        parser.error(f"--keep: {arguments.keep} exists, and the cluster must be fresh")
-    if arguments.study and given(arguments, GENERATE_OPTIONS):
-        parser.error("--study cannot be combined with the options for generating one")
-    return arguments
 
 
 def add_shared_options(parser: argparse.ArgumentParser) -> None:
-    """Those that are passed on to `tieline generate` and `tieline up`."""
+    """Those that choose the study, the cluster and the second checker."""
+    parser.add_argument("--study", type=Path, help="use this study instead of generating one")
+    add_checker_option(parser)
     for name in GENERATE_OPTIONS:
         parser.add_argument(f"--{name}", help="as for `tieline generate`")
     for name in UP_OPTIONS:
         parser.add_argument(f"--{name}", help="as for `tieline up`")
     parser.add_argument("--solve-floor", action="append", default=[], metavar="[AREA=]SECONDS")
+
+
+def new_folder(path: str) -> Path:
+    if Path(path).exists():
+        raise argparse.ArgumentTypeError(f"{path} exists, and the cluster must be fresh")
+    return Path(path)
+
+
+def study_of(arguments: argparse.Namespace, folder: Path) -> Path:
+    """The study that was named, or else one that is generated in the folder."""
+    options = given(arguments, GENERATE_OPTIONS)
+    if arguments.study and options:
+        print("--study cannot be combined with the options for generating one", file=sys.stderr)
+        sys.exit(BAD_INPUT)
+    if not arguments.study:
+        tieline("generate", folder / "study", *options)
+    return Path(arguments.study or folder / "study")
 
 
 def add_checker_option(parser: argparse.ArgumentParser) -> None:
@@ -155,11 +165,16 @@ class Checks:
         self.faults += [f"{result}: {fault}" for fault in found]
         return cast(float | None, verdict["cost"])
 
+    def report(self) -> int:
+        """Prints what was found, and returns the exit status."""
+        print(json.dumps({"checked": self.count, "checker": self.checker, "faults": self.faults}))
+        return INVALID if self.faults else 0
 
-def logged_jobs(cluster: Path) -> Iterator[Job]:
+
+def logged_jobs(cluster: Path, nodes: str = "*") -> Iterator[Job]:
     """Those that the workers have handed in."""
-    for log in cluster.glob("nodes/*/node.log"):
-        for line in log.read_text().splitlines():
+    for log in cluster.glob(f"nodes/{nodes}/node.log"):
+        for line in log.read_text().split("\n")[:-1]:  # the last may be half written
             if '"fate":"done"' in line:
                 job = json.loads(line)
                 end_s = datetime.fromisoformat(job["time"]).timestamp()
@@ -220,10 +235,7 @@ def measure_intraday(
 
 
 def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
-    study, cluster, result = arguments.study, folder / "cluster", folder / "result"
-    if study is None:
-        study = folder / "study"
-        tieline("generate", study, *given(arguments, GENERATE_OPTIONS))
+    study, cluster, result = study_of(arguments, folder), folder / "cluster", folder / "result"
     checks = Checks(study, arguments.checker)
     with running(study, cluster, *up_options(arguments)):
         options = "--dir", cluster, "--deadline", arguments.deadline, "--json"
@@ -269,8 +281,7 @@ def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
     }
 
 
-def main() -> int:
-    arguments = parse_arguments()
+def main(arguments: argparse.Namespace) -> int:
     with workspace(arguments.keep) as folder:
         figures = measure(arguments, folder)
     if arguments.json:
@@ -285,4 +296,5 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    add_options(own_parser := argparse.ArgumentParser(description=__doc__))
+    sys.exit(main(own_parser.parse_args()))

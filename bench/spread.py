@@ -7,7 +7,6 @@ import argparse
 import itertools
 import json
 import subprocess
-import sys
 import time
 from contextlib import suppress
 from dataclasses import asdict, dataclass
@@ -43,11 +42,8 @@ class Node:
 
     def get(self, root: Path, path: str) -> str:
         """Asks its monitor, or raises OSError."""
-        token = (party_folder(root, self.area) / "monitor.token").read_text()
-        url = f"http://{self.host}:{self.port}{path}"
-        request = Request(url, headers={"Authorization": f"Bearer {token}"})
-        with _DIRECT.open(request, timeout=PATIENCE_S) as response:
-            return str(response.read().decode())
+        token_file = party_folder(root, self.area) / "monitor.token"
+        return ask_monitor(f"http://{self.host}:{self.port}{path}", token_file)
 
     def metrics(self, root: Path) -> dict[str, float]:
         """Each summed over its labels. There are none if the node does not answer."""
@@ -59,6 +55,12 @@ class Node:
                 for sample in family.samples:
                     sums[sample.name] = sums.get(sample.name, 0) + sample.value
         return sums
+
+
+def ask_monitor(url: str, token_file: Path) -> str:
+    request = Request(url, headers={"Authorization": f"Bearer {token_file.read_text().strip()}"})
+    with _DIRECT.open(request, timeout=PATIENCE_S) as response:
+        return str(response.read().decode())
 
 
 def party_folder(root: Path, area: str | None) -> Path:
@@ -166,8 +168,7 @@ def kill(root: Path, node: Node) -> None:
             process.kill()
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_options(parser: argparse.ArgumentParser) -> None:
     commands, added = parser.add_subparsers(required=True), {}
     for command in (lay_out, start, stop, kill_leaders):
         own = commands.add_parser(command.__name__.replace("_", "-"), help=command.__doc__)
@@ -184,9 +185,12 @@ def main() -> None:
     add("--solve-floor", action="append", default=[], metavar="[AREA=]SECONDS")
     added[kill_leaders]("groups", nargs="+", help="`coordinator`, or an area")
     added[kill_leaders]("--round", type=int, default=10)
-    arguments = parser.parse_args()
-    sys.exit(arguments.command(arguments))
+
+
+def main(arguments: argparse.Namespace) -> None:
+    arguments.command(arguments)
 
 
 if __name__ == "__main__":
-    main()
+    add_options(own_parser := argparse.ArgumentParser(description=__doc__))
+    main(own_parser.parse_args())

@@ -1,1 +1,1 @@
-"""Days of operation on a compressed clock, with every answer checked: `python -m bench.days`."""
+"""Days of operation on a compressed clock, with every answer checked. See ../README.md."""

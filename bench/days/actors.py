@@ -20,6 +20,7 @@ from tieline.study.grid_file import parse_grid
 from tieline.v1.coordinator_pb2 import Run
 
 from bench.days.world import DAY, HORIZON, WHAT_IF, World, encoded
+from bench.failover import leader_of
 
 # Longer than an election takes, so that a paused leader wakes up to a successor.
 PAUSE_S = 3.0
@@ -96,10 +97,8 @@ class Actors:
         if role == "worker":
             nodes = [n for n in self.cluster.nodes if n.area == area and n.role == "worker"]
         else:
-            with (Gateway if group else Coordinator)(self.cluster.endpoint(group)) as client:
-                leader = client.status().leader
-            replicas = self.cluster.replicas(group)
-            nodes = [node for node in replicas if (node.name == leader) == (role == "leader")]
+            leader, replicas = leader_of(self.cluster, group), self.cluster.replicas(group)
+            nodes = [node for node in replicas if (node == leader) == (role == "leader")]
         node = nodes[random.integers(len(nodes))]
         harms = ["killed", "paused", "killed" if role == "worker" else "wiped"]
         return node, role, "paused" if is_spared(node) else str(random.choice(harms))

@@ -4,13 +4,13 @@ import json
 import re
 from contextlib import suppress
 from pathlib import Path
-from urllib.request import ProxyHandler, Request, build_opener
 
 import psutil
 from tieline.cluster import Cluster, processes
 from tieline.cluster.layout import Node
 
 from bench.days.actors import is_spared
+from bench.spread import ask_monitor
 
 
 def footprint_mb(cluster: Cluster) -> dict[str, float]:
@@ -35,16 +35,9 @@ def footprint_mb(cluster: Cluster) -> dict[str, float]:
 
 
 def _store_in_use(node: Node) -> int:
-    token = (
-        node.folder / json.loads(node.config.read_bytes())["monitor"]["token_file"]
-    ).read_text()
-    request = Request(
-        f"http://{node.monitor}/metrics", headers={"Authorization": f"Bearer {token.strip()}"}
-    )
-    with build_opener(ProxyHandler({})).open(request, timeout=5) as reply:
-        return int(
-            float(re.findall(rb"\netcd_mvcc_db_total_size_in_use_in_bytes (.*)", reply.read())[0])
-        )
+    token_file = node.folder / json.loads(node.config.read_bytes())["monitor"]["token_file"]
+    metrics = ask_monitor(f"http://{node.monitor}/metrics", token_file)
+    return int(float(re.findall(r"\netcd_mvcc_db_total_size_in_use_in_bytes (.*)", metrics)[0]))
 
 
 def _size(folder: Path) -> int:

@@ -129,7 +129,7 @@ class Case:
 
     def _write(self, home: Path) -> None:
         if self.name == "own-solver":
-            from bench.pypsa_run.mixed_study import MixedStudy
+            from tests.catalogue.mixed_study import MixedStudy
 
             MixedStudy(home, self.settings, count=1)
         elif self.name == "catalogue":
@@ -149,8 +149,7 @@ def study_key(folder: Path) -> str:
 @cache
 def _sources_digest() -> str:
     folders = Path(generate.__file__).parent, REPOSITORY / "tests/catalogue"
-    sources = [*REPOSITORY.glob("bench/**/mixed_study.py")]
-    sources += (path for folder in folders for path in sorted(folder.rglob("*.py")))
+    sources = (path for folder in folders for path in sorted(folder.rglob("*.py")))
     return _digest(b"".join(map(Path.read_bytes, sources)))
 
 

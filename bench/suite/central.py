@@ -41,7 +41,7 @@ def solve(case: Case, setting: Setting) -> list[Finding]:
     folder, limit_s = case.folder(), setting.processor_limit_s
     study = load_study(folder)
     if study.own_solvers:
-        from bench.pypsa_run.mixed_study import MixedStudy
+        from tests.catalogue.mixed_study import MixedStudy
 
         with TemporaryDirectory(prefix="tieline-suite-") as scratch:
             solved = MixedStudy(Path(scratch), case.settings, 1).central(time_limit_s=limit_s)

@@ -5,6 +5,8 @@ import json
 import subprocess
 import sys
 import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -12,9 +14,17 @@ from tempfile import TemporaryDirectory
 
 import numpy as np
 from tieline.area.audit import audit
-from tieline.study import Result, Study, load_study, write_result
+from tieline.study import Result, Study, load_study, read_result, write_result
 
-from bench.main_job import add_checker_option, objections
+from bench.main_job import (
+    REFUSED,
+    add_checker_option,
+    logged_jobs,
+    objections,
+    running,
+    tieline,
+    workspace,
+)
 from bench.rehearsal import REPOSITORY, Rehearsal, Setting, build_negotiator, rehearse
 from bench.suite import report
 from bench.suite.cases import (
@@ -39,19 +49,24 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--without", action="append", default=[], metavar="NAME", help=use)
     use = f"give a run up after this much processor time; by default {PROCESSOR_LIMITS_S}"
     parser.add_argument("--processor-limit", type=float, metavar="SECONDS", help=use)
+    parser.add_argument("--cluster", action="store_true", help="on real clusters, one at a time")
+    parser.add_argument("--workers", type=int, default=6, help="in each area of such a cluster")
     parser.add_argument("--out", type=Path, metavar="JSON", help="save every run's figures")
 
 
 def main(arguments: argparse.Namespace) -> int:
+    if arguments.cluster and arguments.without:
+        sys.exit("--without works only in rehearsal")
     runs, started = [], time.monotonic()
     describe = "git", "describe", "--always", "--dirty"
     commit = subprocess.run(describe, cwd=REPOSITORY, capture_output=True, text=True).stdout.strip()
-    with TemporaryDirectory(prefix="tieline-suite-") as scratch:
+    with workspace() as scratch:
         limit_s = arguments.processor_limit or PROCESSOR_LIMITS_S[arguments.size]
-        negotiator, without = build_negotiator(Path(scratch)), tuple(arguments.without)
-        setting = Setting(negotiator, without=without, processor_limit_s=limit_s)
-        work = partial(play, setting=setting, checker=arguments.checker)
-        for run in in_parallel(work, chosen_cases(arguments), arguments.jobs):
+        setting = Setting(build_negotiator(scratch), processor_limit_s=limit_s)
+        work, cases = partial(play, setting=setting, arguments=arguments), chosen_cases(arguments)
+        # A cluster's times are real, so it has the machine to itself.
+        one_by_one = (run for case in cases for run in work(case))
+        for run in one_by_one if arguments.cluster else in_parallel(work, cases, arguments.jobs):
             runs.append(run)
             print(report.describe(run), file=sys.stderr)
             if arguments.out:  # after each run, so that an interrupted suite leaves its figures
@@ -61,7 +76,7 @@ def main(arguments: argparse.Namespace) -> int:
     return report.show({commit: runs})
 
 
-def play(case: Case, setting: Setting, checker: str | None) -> list[Run]:
+def play(case: Case, setting: Setting, arguments: argparse.Namespace) -> list[Run]:
     """Make the case's runs in turn, until one is refused."""
     folder, runs = case.folder(), []
     floors_s = case.floors_s(load_study(folder))
@@ -69,26 +84,65 @@ def play(case: Case, setting: Setting, checker: str | None) -> list[Run]:
         setting,
         deadline_s=case.kind.deadline_s,
         floor=lambda area, _: max(floors_s.get(area, floors_s[""]), LEAST_CALL_S),
+        without=tuple(arguments.without),
     )
-    for step in case.steps:
-        study = load_study(folder, step.scenario)
-        setting = replace(setting, from_period=step.from_period)
-        played = rehearse(study, setting)
-        runs.append(run := _figures(case, step, played, floors_s))
-        if not played.result:
-            break
-        base = setting.base.result if setting.base else None
-        verdict = audit(study, played.result, step.from_period, base)
-        run["cost"], run["faults"] = verdict.cost, [str(v) for v in verdict.violations[:3]]
-        if checker and not study.own_solvers:
-            with TemporaryDirectory(prefix="tieline-suite-") as result:
-                write_result(Path(result), played.result)
-                run["faults"] += objections(checker, folder, Path(result), step.scenario)
-        if base:
-            run["moved_mwh"] = _moved_mwh(study, base, played.result)
-            run["fresh"] = _fresh_solve(study, setting)
-        setting = replace(setting, base=played)
+    cluster = _on_cluster(folder, floors_s, arguments.workers)
+    with cluster if arguments.cluster else nullcontext(rehearse) as run_once:
+        for step in case.steps:
+            study = load_study(folder, step.scenario)
+            setting = replace(setting, from_period=step.from_period)
+            played = run_once(study, setting)
+            runs.append(_figures(case, step, played, floors_s))
+            if not played.result:
+                break
+            runs[-1] |= _checked(folder, study, setting, played.result, arguments.checker)
+            setting = replace(setting, base=played)
     return runs
+
+
+@contextmanager
+def _on_cluster(
+    folder: Path, floors_s: dict[str, float], workers: int
+) -> Iterator[Callable[[Study, Setting], Rehearsal]]:
+    """A fresh replicated cluster, whose runs are reported in the form that a rehearsal's are."""
+
+    def run_once(study: Study, setting: Setting) -> Rehearsal:
+        words = "run", "--dir", cluster, "--deadline", setting.deadline_s, "--out", out, "--json"
+        when = "--scenario", study.scenario, "--from-period", setting.from_period
+        run = json.loads(tieline(*words, *when, may_end_with=REFUSED))
+        return Rehearsal(
+            result=None if run["reason"] else read_result(out),
+            warm_start=None,
+            processor_seconds=sum(j.solving_s for j in logged_jobs(cluster) if j.run == run["run"]),
+            history=[],
+            **{name: run[name] for name in ("reason", "gap_bound", "seconds", "rounds", "solves")},
+        )
+
+    floors = (f"--solve-floor={area}{'=' * bool(area)}{s}" for area, s in floors_s.items())
+    with workspace() as scratch:
+        cluster, out = scratch / "cluster", scratch / "result"
+        with running(folder, cluster, f"--workers={workers}", *floors):
+            yield run_once
+
+
+def _checked(
+    folder: Path, study: Study, setting: Setting, result: Result, checker: str | None
+) -> Run:
+    base = setting.base.result if setting.base else None
+    verdict = audit(study, result, setting.from_period, base)
+    faults = [str(violation) for violation in verdict.violations[:3]]
+    if checker and not study.own_solvers:
+        with TemporaryDirectory(prefix="tieline-suite-") as out:
+            write_result(Path(out), result)
+            faults += objections(checker, folder, Path(out), study.scenario)
+    figures = {"cost": verdict.cost, "faults": faults}
+    if not base:
+        return figures
+    moved_mw = sum(
+        np.abs(np.subtract(mw, base.flows_mw[t])).sum() for t, mw in result.flows_mw.items()
+    )
+    moved_mwh = moved_mw * study.grid.period_minutes / 60
+    return figures | {"moved_mwh": moved_mwh, "fresh": _fresh_solve(study, setting)}
 
 
 def _figures(case: Case, step: Step, played: Rehearsal, floors_s: dict[str, float]) -> Run:
@@ -109,11 +163,6 @@ def _figures(case: Case, step: Step, played: Rehearsal, floors_s: dict[str, floa
         "cost": None,  # of the periods that the run could change
         "faults": [],
     }
-
-
-def _moved_mwh(study: Study, before: Result, after: Result) -> float:
-    moves_mw = (np.subtract(mw, before.flows_mw[tie]) for tie, mw in after.flows_mw.items())
-    return float(sum(np.abs(mw).sum() for mw in moves_mw)) * study.grid.period_minutes / 60
 
 
 def _fresh_solve(study: Study, setting: Setting) -> dict[str, float]:

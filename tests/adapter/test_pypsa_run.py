@@ -10,8 +10,8 @@ from tieline.generate import Networks, Settings
 from tests.cluster.rig import NORTH
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
-from bench.pypsa_run.comparison import WHAT_IF, compare
-from bench.pypsa_run.mixed_study import MixedStudy
+from bench.own_solver import WHAT_IF, compare
+from tests.catalogue.mixed_study import MixedStudy
 
 
 def test_a_day_of_runs_matches_pypsas_central_solve(tmp_path: Path) -> None:

@@ -4,14 +4,13 @@ from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-import highspy
 import numpy as np
 
 from tieline.arrays import Bools, Floats, Ints
 from tieline.solvers.builder import Builder
 from tieline.solvers.money import money_unit, typical_price
 from tieline.solvers.plain.fleet import Fleet
-from tieline.solvers.plain.search import Commitment, Effort, load_milp, search
+from tieline.solvers.plain.search import Commitment, Effort, search
 from tieline.solvers.plain.switching import Switching
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.program import Program
@@ -70,11 +69,6 @@ class JointModel:
         """Search for the cheapest whole commitment, or raise InfeasibleError."""
         self._switching.fix(self._program, fixings)
         return search(self._program, self._switching, effort, start)
-
-    def as_milp(self, effort: Effort) -> tuple[highspy.Highs, float]:
-        """Return the whole problem in a HiGHS that has not run, and the unit of its money."""
-        self._switching.fix(self._program, self.nothing_fixed())
-        return load_milp(self._program, self._switching, effort), self._program.money_unit
 
     def _read(self, area: str, values: Floats) -> AreaDispatch:
         system, fleet = self._systems[area], self._fleets[area]

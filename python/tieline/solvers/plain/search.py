@@ -46,7 +46,7 @@ def search(
         objective = program.solve().objective
         return Commitment(np.zeros(on.shape, bool), objective, objective)
 
-    highs = load_milp(program, switching, effort)
+    highs = _load_milp(program, switching, effort)
     if start is not None:
         _suggest(highs, program, on, start)
 
@@ -54,7 +54,7 @@ def search(
     return _read(highs, on, program.money_unit)
 
 
-def load_milp(program: Program, switching: Switching, effort: Effort) -> highspy.Highs:
+def _load_milp(program: Program, switching: Switching, effort: Effort) -> highspy.Highs:
     """Return a HiGHS that holds a copy of `program` in which the switching is whole."""
     highs = load_highs(program.highs.getLp(), effort.threads)
     highs.setOptionValue("time_limit", max(float(effort.time_limit_s), 0.0))

@@ -1,9 +1,8 @@
-"""Days of operation on a compressed clock, with every answer checked. See ../README.md."""
+"""Days of operation on a compressed clock, with every answer checked."""
 
 import argparse
 import json
 import math
-import sys
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -16,14 +15,18 @@ from typing import Any
 
 import numpy as np
 from tieline import generate
+from tieline.area.build import build_problem
+from tieline.area.inputs import AreaInputs
 from tieline.cli.options import generator_range
 from tieline.client import Coordinator
 from tieline.cluster import Cluster, Settings, founding, lifecycle
+from tieline.solvers.plain.joint import JointModel
+from tieline.solvers.plain.search import Effort
 from tieline.study.documents import write_json
 from tieline.v1.coordinator_pb2 import Run, Slot, Timetable
+from tieline.v1.worker_pb2 import GetInputsResponse
 
 from bench.days.actors import Actors
-from bench.days.central import best_known_cost
 from bench.days.judge import Judge
 from bench.days.observer import Observer, Record
 from bench.days.world import DAY, World
@@ -31,11 +34,11 @@ from bench.main_job import add_checker_option, workspace
 
 SLOTS_A_PERIOD = 2
 VERSIONS_IN_STORE = 20  # so that most versions have been archived when they are read again
+CENTRAL_LIMIT_S = 60
 TOO_DEAR = 0.005  # more than the central schedule, with small areas
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--runs", type=int, default=300)
     parser.add_argument("--slot", type=int, default=8, help="seconds that stand for 30 minutes")
     parser.add_argument("--areas", type=int, default=3)
@@ -45,7 +48,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--central", type=int, default=0, help="price so many runs centrally")
     add_checker_option(parser)
     parser.add_argument("--keep", type=Path, help="keep the cluster and each miss in a new folder")
-    return parser.parse_args()
 
 
 @contextmanager
@@ -123,6 +125,12 @@ def spread(values: list[float]) -> dict[str, float]:
     }
 
 
+def best_known_cost(inputs: list[GetInputsResponse]) -> float:
+    """Of the periods that the run could change. Infinite if no schedule was found in time."""
+    model = JointModel({m.area: build_problem(AreaInputs.from_message(m)) for m in inputs})
+    return model.commit(model.nothing_fixed(), Effort(CENTRAL_LIMIT_S, gap=2e-4)).objective
+
+
 def excess_costs(record: Record, count: int) -> dict[int, float]:
     """Over the best known central schedule, for the versions whose proven gaps are widest."""
     widest = sorted(record.runs, key=lambda v: -record.runs[v].gap_bound / record.costs[v])[:count]
@@ -164,8 +172,7 @@ def report_of(record: Record, actors: Actors, excess: dict[int, float]) -> dict[
     }
 
 
-def main() -> None:
-    arguments = parse_arguments()
+def main(arguments: argparse.Namespace) -> bool:
     with workspace(arguments.keep) as folder:
         if arguments.keep:
             arguments.keep.mkdir(parents=True)
@@ -173,8 +180,4 @@ def main() -> None:
     excess = excess_costs(record, arguments.central)
     report = report_of(record, actors, excess)
     print(json.dumps(report, indent=1))
-    sys.exit(bool(report["misses"] or record.broken or max(excess.values(), default=0) > TOO_DEAR))
-
-
-if __name__ == "__main__":
-    main()
+    return bool(report["misses"] or record.broken or max(excess.values(), default=0) > TOO_DEAR)

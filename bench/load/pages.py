@@ -1,12 +1,11 @@
-"""Times the main job with and without many control-room pages open. See README.md."""
+"""Stand-ins for many open control-room pages."""
 
-import argparse
 import asyncio
-import json
 import multiprocessing
 import statistics
-import sys
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from multiprocessing.connection import Connection
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -14,17 +13,6 @@ from urllib.parse import urlsplit
 from tieline.client import Access, ControlRoom
 from tieline.cluster import Cluster
 from tieline.v1.control_room_pb2 import GetHealthResponse
-
-from bench.main_job import (
-    Checks,
-    add_checker_option,
-    coordinator_processor_s,
-    running,
-    tieline,
-    workspace,
-)
-
-SETTLING_S = 3.0
 
 
 async def poll(link: str, procedure: str, delay_s: float, waits_s: list[float]) -> None:
@@ -82,49 +70,15 @@ def links_to_leader(cluster: Path) -> list[str]:
     return links
 
 
-def trial(checks: Checks, pages: int) -> dict[str, float]:
-    """One cold run on a fresh cluster."""
-    context = multiprocessing.get_context("spawn")
+@contextmanager
+def browsing(cluster: Path, pages: int) -> Iterator[dict[str, float]]:
+    """Keeps the pages open in a process of their own. Afterwards the figures have their waits."""
+    context, figures = multiprocessing.get_context("spawn"), dict[str, float]()
     ours, theirs = context.Pipe()
-    with workspace() as folder:
-        cluster, result = folder / "cluster", folder / "result"
-        with running(checks.study, cluster):
-            arguments = links_to_leader(cluster), pages, theirs
-            context.Process(target=browse, args=arguments, daemon=True).start()
-            theirs.close()
-            time.sleep(SETTLING_S)
-            started, used_s = time.monotonic(), coordinator_processor_s(cluster)
-            run = json.loads(tieline("run", "--dir", cluster, "--deadline", "900s", "--json"))
-            cores = (coordinator_processor_s(cluster) - used_s) / (time.monotonic() - started)
-            ours.send("stop")
-            waits_s = sorted(ours.recv()) or [0.0]
-            tieline("schedule", "--dir", cluster, "--out", result)
-        checks.cost(result)
-    return {
-        "pages": pages,
-        "seconds": run["seconds"],
-        "rounds": run["rounds"],
-        "coordinator_cores": round(cores, 2),
-        "median_wait_ms": round(1000 * statistics.median(waits_s)),
-        "worst_wait_ms": round(1000 * waits_s[-1]),
-    }
-
-
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--generators", default="300:800", help="as for `tieline generate`")
-    parser.add_argument("--pages", type=int, nargs="+", default=[0, 50, 500])
-    parser.add_argument("--repeats", type=int, default=3)
-    add_checker_option(parser)
-    arguments = parser.parse_args()
-    with workspace() as folder:
-        checks = Checks(folder / "study", arguments.checker)
-        tieline("generate", checks.study, "--generators", arguments.generators)
-        for pages in arguments.pages * arguments.repeats:
-            print(json.dumps(trial(checks, pages)), flush=True)
-    print(json.dumps({"checked": checks.count, "checker": checks.checker, "faults": checks.faults}))
-    return 1 if checks.faults else 0
-
-
-if __name__ == "__main__":
-    sys.exit(main())
+    arguments = links_to_leader(cluster), pages, theirs
+    context.Process(target=browse, args=arguments, daemon=True).start()
+    theirs.close()
+    yield figures
+    ours.send("stop")
+    waits_ms = [round(1000 * wait_s) for wait_s in ours.recv()] or [0]
+    figures |= {"median_wait_ms": statistics.median(waits_ms), "worst_wait_ms": max(waits_ms)}

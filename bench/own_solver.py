@@ -1,17 +1,19 @@
 """A day's runs with PyPSA areas on a real cluster, each against one central solve by PyPSA."""
 
+import argparse
 import json
-import subprocess
+import logging
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from tieline import cluster
 from tieline.area.audit import audit
-from tieline.cluster import lifecycle, processes
+from tieline.cli.options import generator_range
+from tieline.generate import Settings
 from tieline.study import Result, load_study, read_result
 
-from bench.pypsa_run.mixed_study import Central, MixedStudy
+from bench.main_job import running, tieline, workspace
+from tests.catalogue.mixed_study import Central, MixedStudy
 
 INTRADAY, WHAT_IF = "wind-forecast", "cold-snap"
 
@@ -44,12 +46,11 @@ def compare(study: MixedStudy, scratch: Path, replicas: int) -> Iterator[Compari
         "what-if": (WHAT_IF, 0),
         "intraday": (INTRADAY, study.settings.event_period),
     }
-    with lifecycle.running(folder, cluster.Settings(str(study.folder), replicas)):
+    with running(study.folder, folder, f"--replicas={replicas}"):
         for kind, (scenario, start) in runs.items():
             words = ["run", "--dir", folder, "--deadline", 900, "--json", "--out", scratch / kind]
             words += ["--scenario", scenario, "--from-period", start]
-            command = [processes.program("tieline"), *words, *["--what-if"] * (kind == "what-if")]
-            run = json.loads(subprocess.check_output(list(map(str, command))))
+            run = json.loads(tieline(*words, *["--what-if"] * (kind == "what-if")))
             result = read_result(scratch / kind)
             verdict = audit(
                 load_study(study.folder, scenario), result, start, base if start else None
@@ -65,3 +66,27 @@ def compare(study: MixedStudy, scratch: Path, replicas: int) -> Iterator[Compari
                 study.central(scenario, start, base),
             )
             base = base or result
+
+
+def add_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--pypsa", type=int, default=1, help="how many areas are PyPSA networks")
+    for name, default in {"areas": 3, "periods": 24, "seed": 1, "replicas": 3}.items():
+        parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--generators", type=generator_range, default="10:20")
+    parser.add_argument("--money-scale", type=float, default=1)
+
+
+def main(arguments: argparse.Namespace) -> int:
+    logging.disable(logging.WARNING)
+    names = "areas", "generators", "periods", "seed", "money_scale"
+    settings, sound = Settings(**{name: getattr(arguments, name) for name in names}), True
+    with workspace() as scratch:
+        study = MixedStudy(scratch, settings, arguments.pypsa)
+        for run in compare(study, scratch, arguments.replicas):
+            best, sound = run.central.cost, sound and run.valid and run.honest
+            print(
+                f"{run.kind:<10}{run.seconds:6.1f} s{run.rounds:5} rounds  valid {run.valid}  "
+                f"cost {run.cost / best - 1:+.3%}  gap_bound {run.gap_bound / best:.3%}  "
+                f"honest {run.honest}  central {best:.2f} (gap {1 - run.central.bound / best:.3%})"
+            )
+    return 0 if sound else 1

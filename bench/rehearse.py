@@ -1,4 +1,4 @@
-"""Rehearses a run on a simulated clock, and prints its figures. See ../README.md."""
+"""Rehearses a run on a simulated clock, and prints its figures."""
 
 import argparse
 import sys
@@ -14,29 +14,16 @@ from bench.main_job import INVALID, REFUSED, add_checker_option, objections
 from bench.rehearsal import Floor, Rehearsal, Setting, build_negotiator, rehearse
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python -m bench.rehearse", description=__doc__)
+def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("study", type=Path)
     parser.add_argument("--scenario", default="")
     parser.add_argument("--solver", default="default")
     parser.add_argument("--deadline", type=float, default=900, metavar="SECONDS")
-    parser.add_argument(
-        "--solve-floor",
-        action="append",
-        default=[],
-        metavar="[AREA=]SECONDS",
-        help="the least time that a call takes, in one area or in all the others",
-    )
-    parser.add_argument(
-        "--slow-from",
-        type=float,
-        default=0,
-        metavar="SECONDS",
-        help="when the floors of the named areas begin to apply",
-    )
+    parser.add_argument("--solve-floor", action="append", default=[], metavar="[AREA=]SECONDS")
+    use = "when the floors of the named areas begin to apply"
+    parser.add_argument("--slow-from", type=float, default=0, metavar="SECONDS", help=use)
     parser.add_argument("--plot", type=Path, metavar="PNG")
     add_checker_option(parser)
-    return parser.parse_args()
 
 
 def make_floor(floors_s: dict[str, float], slow_from_s: float) -> Floor:
@@ -61,10 +48,9 @@ def report(study: Study, run: Rehearsal, objected: list[str]) -> int:
     return 0 if valid else INVALID
 
 
-def main() -> int:
-    arguments = parse_arguments()
+def main(arguments: argparse.Namespace) -> int:
     if arguments.plot:
-        from bench.rehearse.convergence import plot  # before the run, in case matplotlib is missing
+        from bench.convergence import plot  # before the run, in case matplotlib is missing
     try:
         study = load_study(arguments.study, arguments.scenario)
         floors_s = solve_floors(arguments.solve_floor)
@@ -84,7 +70,3 @@ def main() -> int:
     if arguments.plot:
         plot(run.history, named, arguments.plot)
     return report(study, run, objected)
-
-
-if __name__ == "__main__":
-    sys.exit(main())

@@ -1,1 +1,0 @@
-"""One rehearsal, with its figures and a plot: `python -m bench.rehearse`."""

@@ -1,1 +1,0 @@
-"""Deadline runs beside what-ifs, readers and a flood: `python -m bench.what_ifs`."""
