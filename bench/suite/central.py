@@ -1,11 +1,13 @@
 """Reference figures from solves that see every area, which go into best_known.json."""
 
 import argparse
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from tieline.area.audit import audit
+from tieline.area.inputs import AreaInputs
 from tieline.central import solve_central
 from tieline.generate import Day
 from tieline.generate.files import ROTA
@@ -15,13 +17,14 @@ from bench.rehearsal import Setting, build_negotiator, rehearse
 from bench.suite import best_known
 from bench.suite.best_known import Finding
 from bench.suite.cases import Case, add_case_options, chosen_cases, in_parallel, study_key
+from bench.suite.command import PROCESSOR_LIMITS_S
 
 GAP = 2e-4
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
     add_case_options(parser)
-    parser.add_argument("--time-limit", type=float, default=60, metavar="SECONDS")
+    parser.add_argument("--time-limit", type=float, default=60, help="0 for no central search")
 
 
 def main(arguments: argparse.Namespace) -> int:
@@ -29,32 +32,46 @@ def main(arguments: argparse.Namespace) -> int:
     solvable = (case for case in chosen_cases(arguments) if case.kind.day is not Day.SHORTAGE)
     cases = {(case.kind.day, case.kind.units, case.seed): case for case in solvable}
     with TemporaryDirectory(prefix="tieline-suite-") as scratch:
-        setting = Setting(build_negotiator(Path(scratch)), processor_limit_s=arguments.time_limit)
-        work = partial(solve, setting=setting)
+        limit_s = PROCESSOR_LIMITS_S[arguments.size]
+        setting = Setting(build_negotiator(Path(scratch)), processor_limit_s=limit_s)
+        work = partial(solve, setting=setting, search_s=arguments.time_limit)
         for finding in in_parallel(work, [*cases.values()], arguments.jobs):
             best_known.record([finding])
     return 0
 
 
-def solve(case: Case, setting: Setting) -> list[Finding]:
+def solve(case: Case, setting: Setting, search_s: float) -> list[Finding]:
     """Search from the method's own schedule, since a large study may yield none in the time."""
-    folder, limit_s = case.folder(), setting.processor_limit_s
-    study = load_study(folder)
+    study = load_study(folder := case.folder())
     if study.own_solvers:
         from tests.catalogue.mixed_study import MixedStudy
 
         with TemporaryDirectory(prefix="tieline-suite-") as scratch:
-            solved = MixedStudy(Path(scratch), case.settings, 1).central(time_limit_s=limit_s)
+            solved = MixedStudy(Path(scratch), case.settings, 1).central(time_limit_s=search_s)
         costs = [solved.cost]
         bound: float | None = solved.bound
     else:
-        scenario = ROTA if case.kind.day is Day.RIVAL_STATIONS else ""
-        start = rehearse(load_study(folder, scenario), setting).result
-        central = solve_central(study, limit_s, GAP, start=start)
+        start = rehearse(_made_easier(folder, case.kind.day), setting).result
+        central = solve_central(study, search_s, GAP, start=start)
         costs, bound = _valid_costs(study, start, central.result), central.bound
     known = ({"cost": min(costs)} if costs else {}) | ({} if bound is None else {"bound": bound})
     print(case.kind.day, case.settings.generators, case.seed, known, flush=True)
     return [(study_key(folder), known)]
+
+
+def _made_easier(folder: Path, day: Day) -> Study:
+    """The study with some choices made by hand. Its schedules still fit the study itself."""
+    study = load_study(folder, ROTA if day is Day.RIVAL_STATIONS else "")
+    if day is not Day.OPEN_BORDERS:
+        return study
+    files = (AreaInputs.from_study(study, area).file for area in study.areas)
+    most_mw, ties = max(file.demand.max() for file in files) / 2, {}
+    for name, tie in study.grid.ties.items():
+        limits = {
+            key: getattr(tie, key).clip(max=most_mw) for key in ("limit_mw", "reverse_limit_mw")
+        }
+        ties[name] = tie.model_copy(update=limits)
+    return replace(study, grid=study.grid.model_copy(update={"ties": ties}))
 
 
 def _valid_costs(study: Study, *results: Result | None) -> list[float]:
