@@ -48,7 +48,14 @@ func (l *Leader) sayAhead(agenda *pb.Instruction) {
 	l.Send(&pb.Report{Epoch: agenda.Epoch, Sequence: agenda.Sequence, Body: &pb.Report_Receipt{Receipt: &pb.Receipt{Ahead: true}}})
 }
 
-// noteLostVersion holds for one epoch. A coordinator that has been restored begins a later one.
+// foundVersion ends a false alarm.
+func (l *Leader) foundVersion() {
+	l.lostVersion = nil
+	l.Log.Info("the coordinator has this area's latest version after all")
+}
+
+// noteLostVersion holds until the coordinator shows the version, or for one epoch. A coordinator that
+// has been restored begins a later one.
 func (l *Leader) noteLostVersion(epoch uint64, err error) {
 	if epoch == l.epoch && l.lostVersion == nil {
 		l.lostVersion = err

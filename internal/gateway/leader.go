@@ -166,7 +166,11 @@ func (l *Leader) follow(instruction *pb.Instruction) {
 	if agenda == nil {
 		return
 	}
+	ahead := l.lostVersion != nil
 	l.following.Start(l.Host, followInterval, func(ctx context.Context) func() {
+		if ahead && l.Area.SharesHistory(ctx) {
+			return l.foundVersion
+		}
 		err := l.Area.Follow(ctx, agenda)
 		if errors.Is(err, publish.ErrAhead) {
 			return func() { l.noteLostVersion(epoch, err) }

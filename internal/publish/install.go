@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/store"
@@ -29,6 +31,19 @@ func (a Area) Follow(ctx context.Context, agenda *pb.Agenda) error {
 		_, err = a.catchUp(ctx, s)
 	}
 	return err
+}
+
+// SharesHistory reports whether the coordinator can show the area's latest version. To have reached
+// the same number is not enough, since a coordinator that was founded anew counts from 1 again.
+func (a Area) SharesHistory(ctx context.Context) bool {
+	var installed uint64
+	var own *pb.Version
+	if store.Read(ctx, a.Store, store.Count(installedKey, &installed)) != nil ||
+		store.Read(ctx, a.Store, store.One(versionKey(installed), &own)) != nil || own == nil {
+		return false
+	}
+	decisions, err := a.Inquire(ctx, &pb.Inquiry{InstalledVersion: installed - 1})
+	return err == nil && len(decisions.Versions) > 0 && proto.Equal(decisions.Versions[0].Key, own.Key)
 }
 
 // catchUp installs every version committed before the call, and returns the last reply.

@@ -57,7 +57,7 @@ func (r *Replica) repair(ctx context.Context, e *etcd) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
-	survey, _ := r.peers.survey(ctx, r.peers.others(), nil)
+	survey, _ := r.peers.survey(ctx, reportPath, r.peers.others(), nil)
 	voters := 0
 	for _, report := range survey {
 		if report.State == rejoin.Voting || report.State == rejoin.Leading {

@@ -90,6 +90,13 @@ func (r *Replica) etcdConfig() etcdconfig.ServerConfig {
 
 func (e *etcd) leads() bool { return e.server.Leader() == e.server.MemberID() }
 
+// cancelWhenDeposed polls, since etcd announces a new leader but not the lack of one.
+func (e *etcd) cancelWhenDeposed(ctx context.Context, cancel context.CancelFunc) {
+	defer cancel()
+	for e.leads() && sleep(ctx, heartbeat) {
+	}
+}
+
 // commitNothing passes an entry through the log that changes no key, and that
 // etcd accepts even when it is over its quota.
 func (e *etcd) commitNothing(ctx context.Context) error {

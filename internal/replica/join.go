@@ -50,8 +50,9 @@ func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*et
 	}
 	r.inspectAgain()
 	own := *r.held.Load()
-	survey, failedCalls := r.peers.survey(ctx, evidence.Others, rejoin.Survey.HasLeader)
-	evidence.Self, evidence.Override = r.reportHeld(own), r.override.Load()
+	evidence.Self, evidence.Stop = r.reportHeld(own), r.dir.RecordedStop()
+	survey, failedCalls := r.survey(ctx, *evidence)
+	evidence.Override = r.override.Load()
 	evidence.Previous, evidence.Latest = evidence.Latest, survey
 	plan, err := rejoin.Decide(*evidence)
 	if err != nil {
@@ -80,6 +81,19 @@ func mismatchAmong(failedCalls []error) error {
 	}
 	slices.Sort(mismatches) // So that the same reason is logged only once.
 	return errors.New(strings.Join(mismatches, "; "))
+}
+
+// survey gives the others only a moment more once the witnesses have vouched for the disk, since a
+// dead machine refuses no call, and the group may be waiting.
+func (r *Replica) survey(ctx context.Context, evidence rejoin.Evidence) (rejoin.Survey, []error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return r.peers.survey(ctx, r.signed(reportPath), evidence.Others, func(survey rejoin.Survey) bool {
+		if evidence.Vouched(survey) {
+			time.AfterFunc(longestPause, cancel)
+		}
+		return survey.HasLeader()
+	})
 }
 
 func (r *Replica) inspectDisk() error {

@@ -27,7 +27,7 @@ func Found(node *config.Node) error {
 func Backup(ctx context.Context, node *config.Node, w io.Writer) (rejoin.Report, error) {
 	group := newPeers(node)
 	var source rejoin.Report
-	survey, failedCalls := group.survey(ctx, group.all(), rejoin.Survey.HasLeader)
+	survey, failedCalls := group.survey(ctx, reportPath, group.all(), rejoin.Survey.HasLeader)
 	for _, report := range survey {
 		if source.State != rejoin.Leading && (report.State == rejoin.Leading || report.Last.Compare(source.Last) > 0) {
 			source = report
@@ -61,7 +61,7 @@ func Restore(node *config.Node, backup io.Reader) error {
 // silent ones, and returns who was told. It holds until each has joined.
 func Override(ctx context.Context, node *config.Node) ([]string, error) {
 	group := newPeers(node)
-	survey, _ := group.survey(ctx, group.all(), rejoin.Survey.HasLeader)
+	survey, _ := group.survey(ctx, reportPath, group.all(), rejoin.Survey.HasLeader)
 	var waiting []string
 	for _, member := range group.all() {
 		switch survey[member].State {

@@ -40,13 +40,13 @@ func (p peers) others() []string {
 
 // survey asks members for their reports, and stops early if it is given a test
 // of having enough. It also returns why the silent ones gave none.
-func (p peers) survey(ctx context.Context, members []string, enough func(rejoin.Survey) bool) (rejoin.Survey, []error) {
+func (p peers) survey(ctx context.Context, path string, members []string, enough func(rejoin.Survey) bool) (rejoin.Survey, []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	reports, failures := make(chan rejoin.Report, len(members)), make(chan error, len(members))
 	for _, member := range members {
 		go func() {
-			if report, err := p.report(ctx, member); err != nil {
+			if report, err := p.report(ctx, member, path); err != nil {
 				failures <- err
 			} else {
 				reports <- report
@@ -67,8 +67,8 @@ func (p peers) survey(ctx context.Context, members []string, enough func(rejoin.
 	return survey, failed
 }
 
-func (p peers) report(ctx context.Context, member string) (report rejoin.Report, err error) {
-	body, err := p.post(ctx, member, reportPath)
+func (p peers) report(ctx context.Context, member, path string) (report rejoin.Report, err error) {
+	body, err := p.post(ctx, member, path)
 	if err != nil {
 		return report, err
 	}

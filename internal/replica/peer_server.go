@@ -25,6 +25,7 @@ const (
 	transferPath = "/tieline/transfer"
 	overridePath = "/tieline/override"
 	damagedPath  = "/tieline/damaged"
+	stoppedPath  = "/tieline/stopped"
 	trustPath    = "/tieline/trust"
 	positionPath = "/tieline/position"
 	clockPath    = "/tieline/clock"
@@ -45,6 +46,7 @@ func (r *Replica) servePeers() error {
 	mux.Handle("POST "+overridePath, fallible(r.serveOverride))
 	mux.Handle("POST "+trustPath, fallible(r.serveTrust))
 	mux.Handle("POST "+positionPath, fallible(r.servePosition))
+	mux.Handle("POST "+stoppedPath, fallible(r.serveStopped))
 	mux.Handle("POST "+damagedPath, fallible(r.serveDamaged))
 	mux.Handle("POST "+rafthttp.RaftSnapshotPrefix, fallible(r.serveSnapshot))
 	mux.Handle("POST "+clockPath, fallible(r.serveClock))
@@ -104,20 +106,24 @@ func (r *Replica) serveReport(w http.ResponseWriter, request *http.Request) erro
 	if e == nil {
 		return errStarting
 	}
-	state := rejoin.Voting
+	state, vouchesFor := rejoin.Voting, r.vouch(request)
 	if e.leads() {
 		ctx, cancel := context.WithTimeout(request.Context(), 2*electionTimeout)
 		defer cancel()
-		if e.commitNothing(ctx) != nil || !e.leads() {
-			return errors.New("leading without a majority")
+		go e.cancelWhenDeposed(ctx, cancel)
+		if committed := e.commitNothing(ctx) == nil; e.leads() {
+			if state = rejoin.Leading; !committed {
+				return errors.New("leading without a majority")
+			}
 		}
-		state = rejoin.Leading
 	}
 	log, err := r.readLiveLog()
 	if err != nil {
 		return err
 	}
-	return json.NewEncoder(w).Encode(r.report(state, log))
+	report := r.report(state, log)
+	report.VouchesFor = vouchesFor
+	return json.NewEncoder(w).Encode(report)
 }
 
 func (r *Replica) reportHeld(held disk.Image) rejoin.Report {

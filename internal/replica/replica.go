@@ -18,6 +18,7 @@ import (
 	"tieline/internal/placement"
 	"tieline/internal/probe"
 	"tieline/internal/replica/disk"
+	"tieline/internal/replica/rejoin"
 	"tieline/internal/store"
 )
 
@@ -41,6 +42,7 @@ type Replica struct {
 	files    sync.RWMutex
 	etcd     atomic.Pointer[etcd]
 	override atomic.Bool
+	witness  witness
 	damage   atomic.Pointer[error]
 	heeded   atomic.Int64 // the revision of the stored trust file that a read last took up
 	calls    sync.RWMutex // keeps etcd from stopping under a read or write
@@ -76,6 +78,7 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 		clockPeers: newClockPeers(node),
 		caughtUp:   make(chan struct{}),
 		done:       make(chan struct{}),
+		witness:    witness{stops: rejoin.Witness{}},
 		settings: settings{
 			quotaBytes:     8 << 30,
 			upkeepInterval: 10 * time.Second,
@@ -158,15 +161,20 @@ func (r *Replica) awaitEtcd(ctx context.Context) *etcd {
 
 // Close stops the replica. A leader first hands over to another member.
 func (r *Replica) Close() {
+	othersCanGoOn := r.othersCanGoOn() // while the probes still run
 	r.close()
 	<-r.done
 	r.calls.Lock()
 	defer r.calls.Unlock()
-	if e := r.etcd.Load(); e != nil {
-		e.stop()
+	e := r.etcd.Load()
+	if e != nil {
+		r.stopEtcd(e, othersCanGoOn)
 	}
 	_ = r.peerServer.Close()
 	r.clockPeers.route.transport.CloseIdleConnections()
+	if e != nil {
+		r.recordStop(e)
+	}
 	if r.dir != nil {
 		_ = r.dir.Close()
 	}

@@ -27,6 +27,8 @@ type group struct {
 	downUntil time.Duration
 	// deafUntil and muteUntil are when an area's links from and to the coordinator come back.
 	deafUntil, muteUntil time.Duration
+	// Until misledUntil, the area is told that there is no version.
+	misledUntil time.Duration
 
 	// files outlives a restore, as what the operators have loaded.
 	files disk

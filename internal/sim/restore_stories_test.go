@@ -143,6 +143,22 @@ func TestGroupsAreRestoredTogether(t *testing.T) {
 	})
 }
 
+// No replica should ever give such an answer. If one does, the harm must end with it.
+func TestAnAreaThatIsOnceToldAnOldVersionDoesNotStayAhead(t *testing.T) {
+	s := newStory(t, 1)
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+	s.runFor(time.Second)
+	s.north.misledUntil = s.now + 5*time.Second
+	north := s.north.leader().gateway
+	north.Receive(&pb.Instruction{Epoch: s.coordinator.leader().epoch, Body: &pb.Instruction_Agenda{Agenda: &pb.Agenda{}}})
+	s.runFor(3 * time.Second)
+	if north.Ahead() == nil {
+		t.Fatal("north was not misled")
+	}
+	s.runFor(10 * time.Second)
+	s.wantCommitted(s.submit(intraday(time.Minute)), 2)
+}
+
 func TestACoordinatorThatIsFoundedAnewIsToldThatTheAreasAreAhead(t *testing.T) {
 	for name, failovers := range map[string]int{"in a later epoch": 0, "in the same epoch": 1, "in an earlier epoch": 3} {
 		t.Run(name, func(t *testing.T) {

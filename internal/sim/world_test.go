@@ -294,6 +294,9 @@ func (w *world) inquirer(g *group) func(context.Context, *pb.Inquiry) (*pb.Decis
 		}
 		decisions, err := w.ledger().Decisions(ctx, g.area, inquiry)
 		w.promises.told(g.area, decisions)
+		if w.now < g.misledUntil {
+			decisions = &pb.Decisions{}
+		}
 		w.sleep(w.latency())
 		return decisions, err
 	}

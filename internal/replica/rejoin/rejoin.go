@@ -6,7 +6,8 @@
 // cannot tell. So no start trusts its own disk: each recovers those promises
 // from the group, much as in Viewstamped Replication (Liskov and Cowling 2012,
 // section 4.3). This is safe while the members that have lost state and not yet
-// rejoined are a minority. journal/rejoining.md has the argument.
+// rejoined are a minority. Only after an orderly stop can others vouch for a disk.
+// journal/rejoining.md has the argument.
 package rejoin
 
 import (
@@ -50,6 +51,8 @@ type Report struct {
 	Generation uint64
 	Term       uint64
 	Last       Position
+	// VouchesFor is the asker's earlier life that stopped in order, if any: see Witness.
+	VouchesFor string `json:",omitempty"`
 }
 
 // Survey holds the reports of the other members that answered, by name.
@@ -66,6 +69,8 @@ type Evidence struct {
 	Others []string // the rest of the group
 	// Both surveys began after this member started, and Latest after Previous ended.
 	Previous, Latest Survey
+	// Stop is the disk's record of an orderly stop, if it has one.
+	Stop *Stop
 	// Override is an operator's word that the silent members are gone for good,
 	// and that no disk among the others is old.
 	Override bool
@@ -98,6 +103,11 @@ func Decide(e Evidence) (Plan, error) {
 	// it acknowledged, and outdates every candidate that it may have voted for.
 	if i := slices.IndexFunc(heard, func(r Report) bool { return r.State == Leading }); i >= 0 {
 		return follow(heard[i], heard), nil
+	}
+
+	// A member whose disk is the latest has forgotten nothing.
+	if len(silent) > 0 && e.Vouched(e.Latest) {
+		return follow(e.Self, heard), nil
 	}
 
 	// Otherwise any one silent member may be the only other to know of a write

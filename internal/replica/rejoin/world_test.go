@@ -32,7 +32,7 @@ const (
 	keepOwnTerm  shortcut = "keeping the term of its own log"
 )
 
-type tally struct{ commits, elections, badDisks, viaLeader, viaEveryone int }
+type tally struct{ commits, elections, badDisks, viaLeader, viaEveryone, viaWitnesses int }
 
 func (t *tally) add(other tally) {
 	t.commits += other.commits
@@ -40,12 +40,14 @@ func (t *tally) add(other tally) {
 	t.badDisks += other.badDisks
 	t.viaLeader += other.viaLeader
 	t.viaEveryone += other.viaEveryone
+	t.viaWitnesses += other.viaWitnesses
 }
 
 // disk is replaced, never changed, so any earlier one can come back. nil is blank.
 type disk struct {
 	term, vote uint64
 	entries    []*raftpb.Entry // from index 2
+	stop       *rejoin.Stop
 }
 
 func (d *disk) last() rejoin.Position {
@@ -62,6 +64,8 @@ type member struct {
 	history []*disk
 	bad     bool // has lost state and not yet rejoined
 	life    int
+	stops   []*disk // as it left them at its orderly stops
+	witness rejoin.Witness
 
 	// While it waits:
 	evidence rejoin.Evidence
@@ -80,11 +84,13 @@ func (m *member) leads() bool {
 
 type world struct {
 	*rand.Rand
-	cut      shortcut
-	members  []*member
-	inFlight []*raftpb.Message
-	stalled  [6][6]bool // by sender's and receiver's ID
-	amnesia  float64    // the chance that a member forgets what it has just saved
+	cut       shortcut
+	members   []*member
+	inFlight  []*raftpb.Message
+	stalled   [6][6]bool // by sender's and receiver's ID
+	amnesia   float64    // the chance that a member forgets what it has just saved
+	orderly   bool       // whether members also stop in order
+	lateNotes []func()
 	tally
 
 	committed map[uint64]*raftpb.Entry
@@ -121,6 +127,11 @@ func (w *world) run() (err error) {
 	} {
 		steps = append(steps, slices.Repeat([]func(*member){kind.step}, kind.least+w.IntN(kind.most-kind.least+1))...)
 	}
+	if w.orderly {
+		for _, step := range []func(*member){w.stopInOrder, w.swapForAStop, w.noteLate} {
+			steps = append(steps, slices.Repeat([]func(*member){step}, 1+w.IntN(6))...)
+		}
+	}
 	for range 3000 {
 		steps[w.IntN(len(steps))](w.anyone())
 	}
@@ -141,10 +152,14 @@ func (w *world) heal() error {
 			return nil
 		}
 		if m.leads() && w.IntN(20) == 0 { // as a leader does that hears from no majority
-			w.step(m, &raftpb.Message{Type: new(raftpb.MsgAppResp), From: new(m.id%3 + 1), Term: new(m.disk.term + 1), Reject: new(true)})
+			w.stepDown(m)
 		}
 	}
 	return fmt.Errorf("a member never rejoined")
+}
+
+func (w *world) stepDown(m *member) {
+	w.step(m, &raftpb.Message{Type: new(raftpb.MsgAppResp), From: new(m.id%3 + 1), Term: new(m.disk.term + 1), Reject: new(true)})
 }
 
 func (w *world) anyone() *member { return w.members[w.IntN(len(w.members))] }
@@ -235,7 +250,7 @@ func (w *world) settle(m *member) {
 }
 
 func (m *member) save(d *disk) {
-	if m.disk == nil || d.term != m.disk.term || d.vote != m.disk.vote || d.last() != m.disk.last() {
+	if m.disk == nil || d.term != m.disk.term || d.vote != m.disk.vote || d.last() != m.disk.last() || m.disk.stop != nil {
 		m.disk, m.history = d, append(m.history, d)
 	}
 }
@@ -287,6 +302,7 @@ func (w *world) putBack(m *member, old *disk) {
 
 func (w *world) restart(m *member) {
 	m.life++
+	m.witness = rejoin.Witness{}
 	m.node, m.evidence = nil, rejoin.Evidence{Override: w.cut == askMajority}
 	for _, other := range w.members {
 		if other != m {
@@ -322,6 +338,7 @@ func (w *world) ask(m, other *member) bool {
 	if w.stalled[m.id][other.id] || w.stalled[other.id][m.id] {
 		return w.IntN(4) == 0
 	}
+	vouchesFor := w.vouch(other, m)
 	if other.leads() && w.cut != skipCommit {
 		barrier, begun := m.barriers[other]
 		if !begun {
@@ -333,7 +350,9 @@ func (w *world) ask(m, other *member) bool {
 			return w.IntN(8) == 0
 		}
 	}
-	m.evidence.Latest[other.name()] = report(other)
+	reply := report(other)
+	reply.VouchesFor = vouchesFor
+	m.evidence.Latest[other.name()] = reply
 	return true
 }
 
@@ -357,7 +376,10 @@ func (w *world) decide(m *member) {
 	if w.cut == askOnce {
 		m.evidence.Previous = m.evidence.Latest
 	}
-	plan, err := rejoin.Decide(m.evidence)
+	if m.disk != nil {
+		m.evidence.Stop = m.disk.stop
+	}
+	plan, err := rejoin.Decide(w.bend(m.evidence))
 	i := slices.IndexFunc(w.members, func(other *member) bool { return other.name() == plan.Source })
 	if err != nil || w.members[i].disk == nil || w.members[i].disk.last().Compare(plan.Last) < 0 {
 		w.beginSurvey(m)
@@ -373,6 +395,8 @@ func (w *world) decide(m *member) {
 	}
 	if m.evidence.Latest[plan.Source].State == rejoin.Leading {
 		w.viaLeader++
+	} else if len(m.evidence.Latest) < len(m.evidence.Others) {
+		w.viaWitnesses++
 	} else {
 		w.viaEveryone++
 	}
