@@ -26,6 +26,7 @@ func (n *Node) check() error {
 		n.Monitor.check(),
 		n.Page.check(n.Area),
 		n.Archive.check(),
+		n.Store.check(),
 	)
 }
 

@@ -26,6 +26,7 @@ type Node struct {
 	TLS     TLS           `json:"tls"`
 	Monitor *Monitor      `json:"monitor,omitempty"`
 	Limits  Limits        `json:"limits,omitzero"`
+	Store   Store         `json:"store,omitzero"`
 	Page    *Page         `json:"page,omitempty"`
 	Archive *Archive      `json:"archive,omitempty"`
 

@@ -31,7 +31,7 @@ func (s *Service) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.Ge
 	}
 	asker := identity.FromContext(ctx).Area
 	for _, area := range health.Areas {
-		area.CertificateExpiring = warnsOfExpiry(area.Name, views)
+		gatherWarnings(area, views)
 		if area.Name == asker {
 			hearGateways(area, views)
 		} else {
@@ -66,10 +66,16 @@ func hearGateways(area *pb.GetHealthResponse_Area, views []*pb.GetHealthResponse
 	}
 }
 
-// warnsOfExpiry reports whether the area has told any replica that a certificate is about to expire.
-func warnsOfExpiry(area string, views []*pb.GetHealthResponse) bool {
-	warns := func(seen *pb.GetHealthResponse_Area) bool { return seen.Name == area && seen.CertificateExpiring }
-	return slices.ContainsFunc(views, func(view *pb.GetHealthResponse) bool { return slices.ContainsFunc(view.GetAreas(), warns) })
+// gatherWarnings sets those that the area has given to any replica of the coordinator.
+func gatherWarnings(area *pb.GetHealthResponse_Area, views []*pb.GetHealthResponse) {
+	for _, view := range views {
+		for _, seen := range view.GetAreas() {
+			if seen.Name == area.Name {
+				area.CertificateExpiring = area.CertificateExpiring || seen.CertificateExpiring
+				area.StoreFilling, area.StoreFull = area.StoreFilling || seen.StoreFilling, area.StoreFull || seen.StoreFull
+			}
+		}
+	}
 }
 
 // pages lists where the replicas that answer serve the page, this one first.
@@ -105,7 +111,7 @@ func (s *Service) views(ctx context.Context, members []identity.Member, own *pb.
 func (s *Service) ownView() *pb.GetHealthResponse {
 	epoch, areas := s.Attendance()
 	self := &pb.GetHealthResponse_Replica{Name: s.Node.Name, State: pb.GetHealthResponse_Replica_STATE_FOLLOWING}
-	self.Expiry = presence.Expiries(s.Node.Credentials)[0]
+	self.Expiry, self.Store = presence.Expiries(s.Node.Credentials)[0], s.StoreHealth()
 	if s.Node.Page != nil {
 		self.PageUrl = s.Node.Page.URL
 	}

@@ -56,6 +56,7 @@ func redact(area string, response proto.Message) {
 			})
 		case *pb.GetHealthResponse_Area:
 			m.CertificateExpiring = m.CertificateExpiring && !isOther(m.Name)
+			m.StoreFilling = m.StoreFilling && !isOther(m.Name)
 			// That an area is down is public. While it is up, this would show when it answers.
 			if isOther(m.Name) && m.State == pb.GetHealthResponse_Area_STATE_ATTENDING {
 				m.LastHeard = nil

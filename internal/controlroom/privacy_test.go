@@ -35,11 +35,11 @@ func TestAnAreaSeesOnlyItsOwnEntries(t *testing.T) {
 func TestThatAnAreaIsDownStaysPublic(t *testing.T) {
 	up := &pb.GetHealthResponse_Area{Name: "south", State: pb.GetHealthResponse_Area_STATE_ATTENDING, LastHeard: timestamppb.Now()}
 	down := &pb.GetHealthResponse_Area{Name: "west", State: pb.GetHealthResponse_Area_STATE_ABSENT, LastHeard: timestamppb.Now()}
-	down.CertificateExpiring = true
+	down.CertificateExpiring, down.StoreFilling = true, true
 	failed := &pb.Run{Refusal: pb.Run_REFUSAL_AREA_FAILED, Reason: "the solver of west keeps failing"}
 	redact("north", &pb.GetHealthResponse{Areas: []*pb.GetHealthResponse_Area{up, down}})
 	redact("north", failed)
-	if up.LastHeard != nil || down.LastHeard == nil || down.CertificateExpiring || !strings.Contains(failed.Reason, "west") {
+	if up.LastHeard != nil || down.LastHeard == nil || down.CertificateExpiring || down.StoreFilling || !strings.Contains(failed.Reason, "west") {
 		t.Errorf("got %v, %v and %v", up, down, failed)
 	}
 }

@@ -38,8 +38,9 @@ type Replica struct {
 	Ledger publish.Ledger
 	Desk   Desk
 	// Ready returns nil once the replica has caught up with its group.
-	Ready func() error
-	Clock *clock.Watch
+	Ready       func() error
+	Clock       *clock.Watch
+	StoreHealth func() *pb.StoreHealth
 	// Attendance returns the replica's epoch if it leads, and what it can see of each area.
 	Attendance func() (epoch uint64, areas []*pb.GetHealthResponse_Area)
 }

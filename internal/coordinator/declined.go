@@ -22,6 +22,8 @@ func declineReason(area string, brief *pb.Brief, decline *pb.Decline) string {
 		return fmt.Sprintf("%s has not accepted %s between these areas: %s, or the run must do without the tie", area, tie, load)
 	case pb.Decline_CAUSE_WIDER_LIMIT:
 		return fmt.Sprintf("%s has not accepted so wide a limit on %s: %s, or the limit must be narrowed", area, tie, load)
+	case pb.Decline_CAUSE_STORE_FULL:
+		return "the store of " + area + " is full: its operator must raise store.quota_mib, or archive more versions"
 	case pb.Decline_CAUSE_WHAT_IF_CAP:
 		return area + " answers no more what-ifs for now: try later, or ask its operator to raise its cap with `tieline what-ifs`"
 	}

@@ -14,6 +14,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/input"
 	"tieline/internal/publish"
+	"tieline/internal/store"
 	"tieline/internal/timetable"
 )
 
@@ -130,6 +131,10 @@ func (d Desk) FollowTimetable(ctx context.Context) (followed Followed, err error
 		}
 	}
 	recorded, err := d.Ledger.Follow(ctx, read, slots, work)
+	if errors.Is(err, store.ErrFull) {
+		last.State, last.Reason, last.Run = pb.Slot_STATE_MISSED, err.Error(), ""
+		recorded, err = d.Ledger.Follow(ctx, read, slots, nil)
+	}
 	if recorded {
 		followed = Followed{Slots: slots, Next: timetable.From(read.Timetable).Next(last.Opens.AsTime()).Opens.AsTime()}
 	}

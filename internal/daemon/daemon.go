@@ -51,7 +51,7 @@ func Serve(ctx context.Context, node *config.Node, method coordinator.Method, lo
 		s = gatewayserver.NewService(node, r, log)
 	}
 	if node.Monitor != nil {
-		probes, err := serveMonitor(node, s)
+		probes, err := serveMonitor(node, r, s)
 		if err != nil {
 			return err
 		}

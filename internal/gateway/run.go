@@ -112,12 +112,19 @@ func (l *Leader) respond(r *run, order *pb.Instruction, reply *pb.Report) {
 
 func (l *Leader) join(r *run) {
 	instruction, brief := r.order, r.order.GetOrder().Brief
+	decline := func(cause pb.Decline_Cause) func() {
+		return func() {
+			l.respond(r, instruction, &pb.Report{Body: &pb.Report_Decline{Decline: &pb.Decline{Cause: cause}}})
+		}
+	}
 	l.errand(r, func(ctx context.Context) (func(), error) {
 		if unconfirmed, err := l.cannotPublish(ctx, brief); err != nil || unconfirmed {
-			decline := &pb.Report_Decline{Decline: &pb.Decline{Cause: pb.Decline_CAUSE_FILES_UNCONFIRMED}}
-			return func() { l.respond(r, instruction, &pb.Report{Body: decline}) }, err
+			return decline(pb.Decline_CAUSE_FILES_UNCONFIRMED), err
 		}
 		results, err := joinRun(ctx, l.Area.Store, brief)
+		if errors.Is(err, store.ErrFull) {
+			return decline(pb.Decline_CAUSE_STORE_FULL), nil
+		}
 		return func() { r.joined, r.inputsKey, r.results = true, publish.InputsKey(brief), results }, err
 	})
 }

@@ -59,6 +59,7 @@ func joinRun(ctx context.Context, s store.Store, brief *pb.Brief) ([]*records.Re
 		return results, err
 	}
 	change := publish.JoinAs(brief)
+	change.NewWork = true
 	if joined {
 		change = store.Change{If: []store.Condition{member}}
 	}

@@ -52,7 +52,7 @@ type Ledger struct {
 // Accept stores a new run and returns it, or returns the run that already has its key.
 func (l Ledger) Accept(ctx context.Context, work *Work) (*pb.Run, error) {
 	run := work.Run
-	change := store.Change{If: []store.Condition{store.Absent(runPrefix + run.Id)}, Put: opening(work)}
+	change := store.Change{If: []store.Condition{store.Absent(runPrefix + run.Id)}, Put: opening(work), NewWork: true}
 	if key := run.Request.Key; key != "" {
 		change.If = append(change.If, store.Absent(keyPrefix+key))
 		change.Put = append(change.Put, store.Entry{Key: keyPrefix + key, Value: []byte(run.Id)})

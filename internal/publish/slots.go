@@ -69,7 +69,7 @@ func (l Ledger) Follow(ctx context.Context, read *records.Timetable, slots []*pb
 		change.Put = append(change.Put, slotEntry(slot))
 	}
 	if work != nil {
-		change.Put = append(change.Put, opening(work)...)
+		change.Put, change.NewWork = append(change.Put, opening(work)...), true
 	}
 	return l.Store.Write(ctx, change)
 }

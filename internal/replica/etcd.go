@@ -37,8 +37,8 @@ type etcd struct {
 }
 
 // startEtcd does not use etcd's package embed, which starts a member before it can be guarded.
-func (r *Replica) startEtcd() (*etcd, error) {
-	server, err := etcdserver.NewServer(r.etcdConfig())
+func (r *Replica) startEtcd(databaseBytes int64) (*etcd, error) {
+	server, err := etcdserver.NewServer(r.etcdConfig(databaseBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +59,7 @@ func (r *Replica) startEtcd() (*etcd, error) {
 	}, nil
 }
 
-func (r *Replica) etcdConfig() etcdconfig.ServerConfig {
+func (r *Replica) etcdConfig(databaseBytes int64) etcdconfig.ServerConfig {
 	logger := etcdLogger(r.log, r.fail)
 	c := etcdconfig.ServerConfig{
 		Name: r.node.Name, DataDir: r.node.DataDir, Logger: logger,
@@ -77,7 +77,7 @@ func (r *Replica) etcdConfig() etcdconfig.ServerConfig {
 	c.PeerTLSInfo = transport.TLSInfo{ServerName: "nobody.invalid"} // etcd's own dialler must never succeed: see routeEtcd
 	c.TickMs, c.ElectionTicks = uint(heartbeat.Milliseconds()), int(electionTimeout/heartbeat)
 
-	c.QuotaBackendBytes = r.settings.quotaBytes
+	c.QuotaBackendBytes = r.settings.limitFor(databaseBytes)
 	c.MaxRequestBytes = store.MaxChangeBytes
 	c.MaxTxnOps = 1 << 16
 	// Entries here are kilobytes to megabytes, so far fewer than etcd's

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -77,6 +78,14 @@ func (g *group) stop(members ...*member) {
 			m.Replica = nil
 			m.term.Store(nil)
 		}
+	}
+}
+
+// crash stops members so that their disks have no record of an orderly stop.
+func (g *group) crash(members ...*member) {
+	g.stop(members...)
+	for _, m := range members {
+		wipe(g.t, filepath.Join(m.DataDir, "member/orderly-stop"))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -148,6 +149,10 @@ func (r *Replica) obtain(ctx context.Context, plan rejoin.Plan, image disk.Image
 func (r *Replica) installAndStart(image disk.Image) (*etcd, error) {
 	r.files.Lock()
 	defer r.files.Unlock()
+	database, err := os.Stat(image.Database)
+	if err != nil {
+		return nil, r.wait(err)
+	}
 	if err := r.dir.Install(image); errors.Is(err, disk.ErrInterrupted) {
 		r.fail(err)
 	} else if err != nil {
@@ -156,7 +161,7 @@ func (r *Replica) installAndStart(image disk.Image) (*etcd, error) {
 	// From here etcd may change the disk at any time, so the held image would be
 	// a false report. The replica is silent until etcd can speak for it.
 	r.held.Store(nil)
-	e, err := r.startEtcd()
+	e, err := r.startEtcd(database.Size())
 	if err != nil {
 		r.fail(err)
 	}

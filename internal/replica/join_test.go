@@ -113,7 +113,7 @@ func TestAMajorityRestartsAroundAMemberThatStayedUp(t *testing.T) {
 	g := startGroup(t, 3)
 	g.put("version", "1")
 	_, _, followers := g.roles()
-	g.stop(followers...)
+	g.crash(followers...)
 	g.start(followers[0])
 	g.awaitWaiting(followers[0], "nor does "+followers[1].Name+",")
 	g.start(followers[1])

@@ -43,6 +43,7 @@ type Replica struct {
 	etcd     atomic.Pointer[etcd]
 	override atomic.Bool
 	witness  witness
+	usage    atomic.Pointer[store.Usage]
 	damage   atomic.Pointer[error]
 	heeded   atomic.Int64 // the revision of the stored trust file that a read last took up
 	calls    sync.RWMutex // keeps etcd from stopping under a read or write
@@ -80,7 +81,7 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 		done:       make(chan struct{}),
 		witness:    witness{stops: rejoin.Witness{}},
 		settings: settings{
-			quotaBytes:     8 << 30,
+			quotaBytes:     node.Store.QuotaBytes(),
 			upkeepInterval: 10 * time.Second,
 			slackBytes:     64 << 20,
 			wallClock:      time.Now,
@@ -115,8 +116,9 @@ func (r *Replica) run(ctx context.Context) {
 	_ = r.wait(errors.New("catching up, which needs a majority of the group"))
 	select {
 	case <-e.server.ReadyNotify(): // a write of its own has been committed, and applied here
-		_ = r.node.Offer(r.storedTrust(ctx)) // before it answers. keepTrust reports a failure.
+		_ = r.node.Offer(r.readOwnCopy(ctx, trustKey)) // before it answers. keepTrust reports a failure.
 		r.log.Info("caught up with the group")
+		r.measure(ctx, e)
 		close(r.caughtUp)
 		r.keepUp(ctx, e)
 	case <-e.server.StopNotify():

@@ -79,6 +79,16 @@ func readSpan(ctx context.Context, snapshot mvcc.ReadView, span store.Span) ([]s
 	return entries, nil
 }
 
+// readOwnCopy reads a value from this member's own copy of the store, which needs no majority.
+func (r *Replica) readOwnCopy(ctx context.Context, key string) []byte {
+	snapshot := r.etcd.Load().server.KV().Read(mvcc.SharedBufReadTxMode, traceutil.TODO())
+	defer snapshot.End()
+	if found, _ := readSpan(ctx, snapshot, store.Key(key)); len(found) > 0 {
+		return found[0].Value
+	}
+	return nil
+}
+
 // Write implements store.Store. It works at any member and compares no epoch.
 func (r *Replica) Write(ctx context.Context, change store.Change) (bool, error) {
 	return r.write(ctx, nil, change)
@@ -86,6 +96,9 @@ func (r *Replica) Write(ctx context.Context, change store.Change) (bool, error) 
 
 // write returns store.ErrDeposed unless the fence holds.
 func (r *Replica) write(ctx context.Context, fence []store.Condition, change store.Change) (bool, error) {
+	if change.NewWork && r.Usage().Full() {
+		return false, r.errFull()
+	}
 	var response *clientv3.TxnResponse
 	err := r.call(ctx, func(ctx context.Context, e *etcd) (err error) {
 		ctx, cancel := e.whileLeaderStays(ctx)
@@ -148,7 +161,7 @@ func (r *Replica) call(ctx context.Context, use func(context.Context, *etcd) err
 	defer context.AfterFunc(r.closed, cancel)()
 	switch err := use(ctx, r.etcd.Load()); {
 	case errors.Is(err, rpctypes.ErrNoSpace):
-		return store.ErrFull
+		return r.errFull()
 	case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
 		return store.ErrTooLarge
 	case err == nil, errors.Is(err, rpctypes.ErrDuplicateKey), errors.Is(err, rpctypes.ErrEmptyKey):

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"tieline/internal/identity"
@@ -33,7 +32,7 @@ func (r *Replica) keepTrust(ctx context.Context) {
 	for {
 		err := r.node.Reload()
 		if r.Ready() == nil {
-			if shared := r.shareTrust(ctx, r.storedTrust(ctx)); shared != errTrustRaced && ctx.Err() == nil {
+			if shared := r.shareTrust(ctx, r.readOwnCopy(ctx, trustKey)); shared != errTrustRaced && ctx.Err() == nil {
 				err = errors.Join(err, shared)
 			}
 		}
@@ -62,16 +61,6 @@ func (n news) tell(level slog.Level, message, key string, value any) {
 		n.log.Log(context.Background(), level, message, key, value)
 	}
 	n.last[message] = text
-}
-
-// storedTrust reads this member's own copy of the store, which needs no majority.
-func (r *Replica) storedTrust(ctx context.Context) []byte {
-	snapshot := r.etcd.Load().server.KV().Read(mvcc.SharedBufReadTxMode, traceutil.TODO())
-	defer snapshot.End()
-	if found, _ := readSpan(ctx, snapshot, store.Key(trustKey)); len(found) > 0 {
-		return found[0].Value
-	}
-	return nil
 }
 
 // heedTrust takes up a snapshot's trust file before anything is read from it. A member that was cut

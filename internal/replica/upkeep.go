@@ -37,11 +37,12 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 			flushed, err = disk.Flush(ctx, e.server)
 		}
 		if tick%flushesPerUpkeep == 0 {
-			err = errors.Join(err, compact(ctx, e, earlier), r.defragment(e), r.liftAlarms(ctx, e))
+			err = errors.Join(err, compact(ctx, e, earlier), r.defragment(e), r.liftAlarms(ctx, e), r.recordGrowth(ctx, e))
 			var damage error
 			scrubbed, damage = disk.Scrub(ctx, e.server, scrubbed, scrubBytes)
 			r.noteDamage(damage)
 		}
+		r.measure(ctx, e)
 		r.repair(ctx, e)
 		if err != nil && ctx.Err() == nil {
 			r.log.Warn("upkeep failed", "cause", err)
@@ -67,13 +68,13 @@ func compact(ctx context.Context, e *etcd, revision int64) error {
 // leader. So the leader just reuses its free pages, unless writes have stopped anyway.
 func (r *Replica) defragment(e *etcd) error {
 	database := e.server.Backend()
-	if database.Size() <= r.settings.slackBytes {
+	if database.Size() <= r.settings.slackBytes && !r.Usage().Filling() {
 		return nil
 	}
 	database.ForceCommit() // pages count as free only at a later commit, which an idle store never makes
 	size, used := database.Size(), database.SizeInUse()
 	wasteful := size-used > max(used, r.settings.slackBytes) && !e.leads()
-	curesAlarm := len(e.server.Alarms()) > 0 && !r.hasRoom(size) && r.hasRoom(used)
+	curesAlarm := len(e.server.Alarms()) > 0 && !r.hasRoom(e, size) && r.hasRoom(e, used)
 	if !wasteful && !curesAlarm {
 		return nil
 	}
@@ -81,10 +82,10 @@ func (r *Replica) defragment(e *etcd) error {
 	return e.server.Defragment()
 }
 
-// liftAlarms lets writes resume. etcd stops them when a member passes its quota,
+// liftAlarms lets writes resume. etcd stops them when a member passes its limit,
 // and leaves them stopped. A member that is still too full raises a new alarm.
 func (r *Replica) liftAlarms(ctx context.Context, e *etcd) error {
-	if !e.leads() || !r.hasRoom(e.server.Backend().Size()) {
+	if !e.leads() || !r.hasRoom(e, e.server.Backend().Size()) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -98,5 +99,3 @@ func (r *Replica) liftAlarms(ctx context.Context, e *etcd) error {
 	}
 	return nil
 }
-
-func (r *Replica) hasRoom(bytes int64) bool { return bytes < r.settings.quotaBytes/10*8 }

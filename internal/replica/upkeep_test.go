@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"tieline/internal/archive"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/publish"
 	"tieline/internal/replica"
 	"tieline/internal/store"
 )
@@ -27,6 +30,48 @@ func TestAFullStoreRefusesWritesAndRecoversWhenEmptied(t *testing.T) {
 	_, err = leader.Write(t.Context(), store.Change{Delete: []store.Span{store.Under("plan/")}})
 	must(t, err)
 	g.put("after", plan)
+}
+
+// fillWithVersions writes what committed runs would, until the store refuses one.
+func fillWithVersions(t *testing.T, s store.Store, newWork bool) {
+	var err error
+	for number := uint64(1); !errors.Is(err, store.ErrFull); number++ {
+		_, err = s.Write(t.Context(), store.Change{NewWork: newWork, Put: []store.Entry{
+			store.Record(fmt.Sprintf("version/%012d", number), &pb.Version{Number: number, Key: &pb.PlanKey{}}),
+			{Key: fmt.Sprintf("plan/%012d", number), Value: make([]byte, 128<<10)},
+			store.Counter("latest", number),
+		}})
+		if err != nil && !errors.Is(err, store.ErrFull) {
+			number--
+		}
+	}
+}
+
+// The second case is that of a store which has also used its reserve, or was filled by an earlier release.
+func TestArchivingIsAWayOutOfAFullStore(t *testing.T) {
+	for name, atQuota := range map[string]bool{"at its quota": true, "refusing every write": false} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, 3, replica.Cramped(4<<20))
+			fillWithVersions(t, g.members[0], atQuota)
+			g.stop(g.members...) // as to add an archive to their files
+			g.start(g.members...)
+			_, term, _ := g.roles()
+			run := store.Change{NewWork: true, Put: []store.Entry{{Key: "run"}}}
+			if _, err := term.Write(t.Context(), run); !errors.Is(err, store.ErrFull) {
+				t.Fatalf("a new run in a full store gave %v", err)
+			}
+
+			shelved := publish.Archive{Store: g.members[0], Shelf: archive.Folder(t.TempDir())}
+			eventually(t, func() error {
+				_, moving := shelved.MoveOne(t.Context(), 2)
+				_, err := shelved.Write(t.Context(), run)
+				return errors.Join(moving, err)
+			})
+			if plan, err := get(t, shelved, "plan/000000000001"); len(plan) != 128<<10 {
+				t.Errorf("the first plan has %d bytes: %v", len(plan), err)
+			}
+		})
+	}
 }
 
 func TestHistoryIsDroppedAndFollowersShrinkWithinOneTerm(t *testing.T) {

@@ -84,7 +84,7 @@ func withCode(err error) error {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	case errors.Is(err, publish.ErrNotFound):
 		return connect.NewError(connect.CodeNotFound, err)
-	case errors.Is(err, publish.ErrNoRoom):
+	case errors.Is(err, publish.ErrNoRoom), errors.Is(err, store.ErrFull):
 		return connect.NewError(connect.CodeResourceExhausted, err)
 	}
 	return connect.NewError(connect.CodeUnavailable, err)

@@ -48,6 +48,8 @@ type Change struct {
 	If     []Condition
 	Put    []Entry
 	Delete []Span
+	// NewWork marks a change that starts a run. A store at its quota refuses it with ErrFull.
+	NewWork bool
 }
 
 // Condition is a test of one key.

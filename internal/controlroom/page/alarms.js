@@ -2,17 +2,19 @@
 
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { isStale, latestVersion, now, state, update } from "./state.js";
-import { clock, duration, moment, runKind, sentence, slotKind } from "./words.js";
+import { fullStores } from "./stores.js";
+import { clock, duration, few, moment, runKind, sentence, slotKind } from "./words.js";
 
 /** A setback that a later version has made good is news for one shift. */
 const NEWS_MS = 12 * 3_600_000;
 
-export const alarms = () => html`${staleness()} ${restored()} ${setback()}`;
+export const alarms = () => html`${staleness()} ${restored()} ${fullStore()} ${setback()}`;
 
 /** For the title of a tab that is not in front. */
 export function alarmWord() {
   if (isStale(state.overviewAt)) return "STALE";
   if (state.overview?.filesUnconfirmed) return "RESTORED";
+  if (fullStores().length) return "FULL";
   return setbacks().find((each) => !each.acknowledged)?.word;
 }
 
@@ -37,6 +39,16 @@ function restored() {
     <b class="word">RESTORED</b>
     <div><strong>The coordinator was restored from a backup, and publishes nothing.</strong>
       <p>It waits for a dispatcher to load or confirm its files again.</p></div>
+  </div>`;
+}
+
+function fullStore() {
+  const full = fullStores();
+  if (!full.length) return nothing;
+  return html`<div class="alarm standing" role="alert">
+    <b class="word">FULL</b>
+    <div><strong>The store of ${few(full, 2)} is full, and no run can start.</strong>
+      <p>Its administrator must raise the quota, or archive more versions.</p></div>
   </div>`;
 }
 

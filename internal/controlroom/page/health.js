@@ -2,6 +2,7 @@
 
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { isStale, now, state } from "./state.js";
+import { fullStores, storeWarnings } from "./stores.js";
 import { count, duration, enumWord, few } from "./words.js";
 
 const isSound = ({ state }) => /^STATE_(LEADING|FOLLOWING|ATTENDING)$/.test(state);
@@ -30,7 +31,8 @@ export function whyAway(names) {
 const unheard = (area) =>
   (area.gateways ?? []).filter(({ heard }) => !heard).map(({ name }) => name);
 const isWeak = (area) =>
-  Boolean(area.relayedBy || area.certificateExpiring) || unheard(area).length > 0;
+  Boolean(area.relayedBy || area.certificateExpiring || area.storeFilling) ||
+  unheard(area).length > 0;
 
 /** A sentence for each certificate or authority that has less than a month left. */
 function expiryWarnings() {
@@ -42,6 +44,8 @@ function expiryWarnings() {
   const warned = areas.filter((area) => area.certificateExpiring);
   return [...new Set(near.map(ofReplica)), ...warned.map(ofArea)];
 }
+
+const warnings = () => [...expiryWarnings(), ...storeWarnings()];
 
 /** How grave things are, and why in a few words. */
 export function healthSummary() {
@@ -55,12 +59,14 @@ export function healthSummary() {
   if (!epoch && disputed.length) return { level: "bad", text: clocks };
   if (!epoch) return { level: "bad", text: "The coordinator has no leader" };
   if (away.length) return { level: "bad", text: `${few(away, 1)} ${whyAway(away)}` };
+  const full = fullStores();
+  if (full.length) return { level: "bad", text: `The store of ${few(full, 1)} is full` };
   if (disputed.length) return { level: "weak", text: clocks };
   if (down.length) return { level: "weak", text: `${few(down, 2)} down` };
   if (silent.length) return { level: "weak", text: `${few(silent, 2)} not heard from` };
   if (relayed.length) return { level: "weak", text: `${few(relayed, 1)} reached through a relay` };
-  const [expiry] = expiryWarnings();
-  if (expiry) return { level: "weak", text: expiry };
+  const [warning] = warnings();
+  if (warning) return { level: "weak", text: warning };
   return { level: "good", text: `Coordinator and ${count(areas.length, "area")} in touch` };
 }
 
@@ -80,7 +86,7 @@ export function health() {
       ${knownAreas()
         .filter((area) => area.relayedBy)
         .map(relayView)}
-      ${(known ? expiryWarnings() : []).map((warning) => html`<p class="weak">${warning}</p>`)}
+      ${(known ? warnings() : []).map((warning) => html`<p class="weak">${warning}</p>`)}
       <ul class=${terse ? "dots" : "areas"}>${areas.map((area) => areaView(area, known, terse))}</ul>
     </div>
   </section>`;
@@ -108,7 +114,8 @@ const relayView = ({ name, relayedBy }) =>
 
 function areaView(area, known, terse) {
   const sound = isWeak(area) ? "weak" : "good";
-  const level = known && area.state ? (isSound(area) ? sound : "bad") : "unknown";
+  const level =
+    known && area.state ? (isSound(area) && !area.storeFull ? sound : "bad") : "unknown";
   const hint = level === "good" ? `${area.name}: led by ${area.replica}` : area.name;
   return html`<li class="light ${level}" title=${hint}>${terse ? nothing : area.name}</li>`;
 }

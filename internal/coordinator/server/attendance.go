@@ -31,9 +31,7 @@ func (s *session) hear(gateway identity.Identity, report *pb.Report) {
 // attendance returns this replica's epoch if it leads, and what it can see of each area.
 func (b *border) attendance() (epoch uint64, areas []*pb.GetHealthResponse_Area) {
 	for _, name := range b.node.Credentials.Areas() {
-		areas = append(areas, &pb.GetHealthResponse_Area{
-			Name: name, Gateways: b.gatewayReplicas.describe(name), CertificateExpiring: b.gatewayReplicas.warnOfExpiry(name),
-		})
+		areas = append(areas, b.gatewayReplicas.addWarnings(&pb.GetHealthResponse_Area{Name: name, Gateways: b.gatewayReplicas.describe(name)}))
 	}
 	b.ifLeading(func(s *session) {
 		epoch = s.epoch

@@ -16,9 +16,11 @@ const longestProbeSilence = 3 * time.Second
 type gatewayReplicas struct {
 	credentials *identity.Credentials
 	heard       sync.Map // from identity.Identity to time.Time
-	// warned has the time at which each area last said that a certificate is about to expire.
+	// warned has the time at which each warning was last given.
 	warned sync.Map
 }
+
+type warning struct{ area, about string }
 
 // members lists the replicas on an area's card. Only these are remembered, which bounds the memory.
 func (g *gatewayReplicas) members(area string) []identity.Member {
@@ -29,8 +31,10 @@ func (g *gatewayReplicas) members(area string) []identity.Member {
 }
 
 func (g *gatewayReplicas) hear(caller identity.Identity, probe *pb.LocateRequest) {
-	if probe.CertificateExpiring {
-		g.warned.Store(caller.Area, time.Now())
+	for about, given := range map[string]bool{"expiry": probe.CertificateExpiring, "filling": probe.StoreFilling, "full": probe.StoreFull} {
+		if given {
+			g.warned.Store(warning{caller.Area, about}, time.Now())
+		}
 	}
 	if slices.ContainsFunc(g.members(caller.Area), func(m identity.Member) bool { return m.Name == caller.Name }) {
 		g.heard.Store(caller, time.Now())
@@ -46,7 +50,12 @@ func (g *gatewayReplicas) describe(area string) (replicas []*pb.GetHealthRespons
 	return replicas
 }
 
-func (g *gatewayReplicas) warnOfExpiry(area string) bool {
-	at, warned := g.warned.Load(area)
-	return warned && time.Since(at.(time.Time)) < longestProbeSilence
+// addWarnings sets those that any of the area's replicas has given lately.
+func (g *gatewayReplicas) addWarnings(area *pb.GetHealthResponse_Area) *pb.GetHealthResponse_Area {
+	lately := func(about string) bool {
+		at, warned := g.warned.Load(warning{area.Name, about})
+		return warned && time.Since(at.(time.Time)) < longestProbeSilence
+	}
+	area.CertificateExpiring, area.StoreFilling, area.StoreFull = lately("expiry"), lately("filling"), lately("full")
+	return area
 }

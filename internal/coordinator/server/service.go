@@ -101,6 +101,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 	r.RequireToLead(s.clock.Unconfirmed)
 	s.room = controlroom.NewService(controlroom.Replica{
 		Node: node, Ledger: ledger, Desk: s.desk, Ready: r.Ready, Clock: s.clock, Attendance: s.border.attendance,
+		StoreHealth: func() *pb.StoreHealth { return presence.StoreHealth(r) },
 	})
 	return s
 }
@@ -231,5 +232,6 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 		Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, AttendingAreas: names,
 		Links: presence.Links(s.replica), FilesUnconfirmed: unconfirmed, Expiries: presence.Expiries(s.node.Credentials),
 		Mismatches: s.border.gatewayMismatches(),
+		Store:      presence.StoreHealth(s.replica),
 	}, err
 }

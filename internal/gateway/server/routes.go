@@ -10,6 +10,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/identity"
 	"tieline/internal/placement"
+	"tieline/internal/replica"
 )
 
 // probePause is how often a gateway's replica probes each of the coordinator's, and a lone worker.
@@ -17,16 +18,19 @@ const probePause = 500 * time.Millisecond
 
 // probe measures the routes to the coordinator's leader until the context ends. A follower does so
 // too, or nobody would know whether it is better placed than its leader.
-func (g *coordinatorGroup) probe(ctx context.Context, ready func() error) {
+func (g *coordinatorGroup) probe(ctx context.Context, own *replica.Replica) {
 	var probing sync.WaitGroup
-	for i, replica := range g.replicas {
+	for i, coordinator := range g.replicas {
 		probing.Go(func() {
 			g.links.Keep(ctx, strconv.Itoa(i), func(ctx context.Context) (*pb.LeaderDistance, error) {
-				if err := ready(); err != nil {
+				if err := own.Ready(); err != nil {
 					return nil, err // The coordinator must not take it for a working replica.
 				}
 				expiring := slices.ContainsFunc(g.credentials.Expiries(), identity.Expiry.IsNear)
-				distance, err := replica.Locate(ctx, &pb.LocateRequest{CertificateExpiring: expiring})
+				usage := own.Usage()
+				distance, err := coordinator.Locate(ctx, &pb.LocateRequest{
+					CertificateExpiring: expiring, StoreFilling: usage.Filling(), StoreFull: usage.Full(),
+				})
 				g.noteMismatch(i, err)
 				return distance, err
 			})

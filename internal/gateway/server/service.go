@@ -86,7 +86,7 @@ func (s *Service) Handler() http.Handler {
 func (s *Service) Run(ctx context.Context) {
 	var probing sync.WaitGroup
 	defer probing.Wait()
-	probing.Go(func() { s.office.coordinator.probe(ctx, s.replica.Ready) })
+	probing.Go(func() { s.office.coordinator.probe(ctx, s.replica) })
 	s.replica.Lead(ctx, s.office.lead)
 }
 
@@ -133,5 +133,6 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 		Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, Workers: names,
 		Links: presence.Links(s.replica), FilesUnconfirmed: unconfirmed, Expiries: presence.Expiries(s.node.Credentials),
 		Mismatches: s.office.mismatchTexts(),
+		Store:      presence.StoreHealth(s.replica),
 	}, err
 }

@@ -1,16 +1,16 @@
 """How every node is, as far as the asker can see."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from tieline.cli import expiries
+from tieline.cli import expiries, stores
 from tieline.client import Access, ControlRoom, Endpoint, Gateway, UnavailableError
 from tieline.cluster import Cluster, processes
 from tieline.cluster.survey import awaits_confirmation, survey
 from tieline.v1.control_room_pb2 import GetHealthResponse
-from tieline.v1.coordinator_pb2 import GetStatusResponse
+from tieline.v1.coordinator_pb2 import GetStatusResponse, StoreHealth
 from tieline.v1.trust_pb2 import Expiry
 
 _PATIENCE_S = 5.0
@@ -24,6 +24,7 @@ _REPLICA_STATES = {
     _Replica.STATE_FOLLOWING: "ready",
     _Replica.STATE_JOINING: "catching up",
 }
+_NOT_VOTING = (_Replica.STATE_JOINING, _Replica.STATE_UNREACHABLE)
 _AREA_STATES = {
     _Area.STATE_ATTENDING: "leader",
     _Area.STATE_SILENT: "silent",
@@ -73,6 +74,18 @@ class Health:
     def warn_of_expiries(self, reported: Iterable[Expiry]) -> None:
         self.warnings += expiries.warnings(reported)
 
+    def review_group(
+        self, area: str | None, members: Collection[str], ready: Mapping[str, StoreHealth]
+    ) -> None:
+        """Takes the stores of the replicas that are ready, and goes by the fullest."""
+        group = area or "the coordinator"
+        self.warnings += [*stores.restarts(group, members, ready), *stores.damage(ready)]
+        fullest = max(ready.values(), key=lambda s: (s.full, s.filling), default=StoreHealth())
+        if fullest.full:
+            self.obstacles.append(stores.full(group, fullest))
+        elif fullest.filling:
+            self.warnings.append(stores.filling(group, fullest))
+
     def verdict(self) -> str:
         if self.obstacles:
             return "\n".join(self.warnings + self.obstacles)
@@ -93,6 +106,10 @@ def of_local(cluster: Cluster) -> Health:
         pid = seen.pids.get(node.name)
         health.add(node.name, node.role, node.area, state, pid=pid, address=node.api)
     health.warn_of_mismatches(mismatch.text for mismatch in seen.mismatches())
+    for area in [None, *cluster.areas]:
+        members = [node.name for node in cluster.replicas(area)]
+        ready = {name: seen.statuses[name].store for name in members if name in seen.statuses}
+        health.review_group(area, members, ready)
     coordinator = seen.group(None)
     health.warn_of_links(seen.statuses.values(), coordinator=coordinator is not None)
     health.warn_of_expiries(each for status in seen.statuses.values() for each in status.expiries)
@@ -125,6 +142,8 @@ def _add_coordinators_view(health: Health, seen: GetHealthResponse, access: Acce
         address = access.endpoint().addresses.get(replica.name)
         health.add(replica.name, "coordinator", None, state, address=address)
     health.warn_of_expiries(replica.expiry for replica in seen.replicas)
+    voting = {r.name: r.store for r in seen.replicas if r.state not in _NOT_VOTING}
+    health.review_group(None, [replica.name for replica in seen.replicas], voting)
     if not seen.epoch:
         health.obstacles.append("the coordinator has no leader")
         return
@@ -134,6 +153,10 @@ def _add_coordinators_view(health: Health, seen: GetHealthResponse, access: Acce
             health.add(area.replica or area.name, "gateway", area.name, state)
             if area.certificate_expiring:
                 health.warnings.append(f"a certificate of {area.name} expires within 30 days")
+            if area.store_full:
+                health.obstacles.append(stores.full(area.name))
+            elif area.store_filling:
+                health.warnings.append(stores.filling(area.name))
         if area.mismatch:
             health.obstacles.append(area.mismatch)
         elif area.state == _Area.STATE_NO_WORKER:
@@ -160,6 +183,7 @@ def _add_own_area(health: Health, area: str, endpoint: Endpoint, *, coordinator:
     health.warn_of_links(ready, coordinator=coordinator)
     health.warn_of_expiries(each for status in ready for each in status.expiries)
     health.warn_of_mismatches(text for status in ready for text in status.mismatches)
+    health.review_group(area, replies, {status.node: status.store for status in ready})
     group = max(ready, key=lambda status: status.epoch, default=GetStatusResponse())
     for name, reply in replies.items():
         state = reply if isinstance(reply, str) else "leader" if name == group.leader else "ready"

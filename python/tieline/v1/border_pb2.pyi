@@ -904,6 +904,8 @@ class Decline(_message.Message):
         """The area answers no what-ifs, or has answered as many as its cap allows."""
         CAUSE_FILES_UNCONFIRMED: Decline._Cause.ValueType  # 7
         """The run would publish, but the area was restored from a backup and its files await confirmation."""
+        CAUSE_STORE_FULL: Decline._Cause.ValueType  # 10
+        """The area's store has reached its quota."""
 
     class Cause(_Cause, metaclass=_CauseEnumTypeWrapper): ...
     CAUSE_UNSPECIFIED: Decline.Cause.ValueType  # 0
@@ -920,6 +922,8 @@ class Decline(_message.Message):
     """The area answers no what-ifs, or has answered as many as its cap allows."""
     CAUSE_FILES_UNCONFIRMED: Decline.Cause.ValueType  # 7
     """The run would publish, but the area was restored from a backup and its files await confirmation."""
+    CAUSE_STORE_FULL: Decline.Cause.ValueType  # 10
+    """The area's store has reached its quota."""
 
     CAUSE_FIELD_NUMBER: _builtins.int
     TIE_FIELD_NUMBER: _builtins.int
@@ -1004,18 +1008,27 @@ class LocateRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     CERTIFICATE_EXPIRING_FIELD_NUMBER: _builtins.int
+    STORE_FILLING_FIELD_NUMBER: _builtins.int
+    STORE_FULL_FIELD_NUMBER: _builtins.int
     certificate_expiring: _builtins.bool
     """The certificate of this replica or of one of its workers, or the area's authority, expires within
     30 days. It never says whose, or when.
     """
+    store_filling: _builtins.bool
+    """The area's store needs room within months, or has reached its quota. The operator chooses the quota,
+    and neither it nor the size is ever sent.
+    """
+    store_full: _builtins.bool
     def __init__(
         self,
         *,
         certificate_expiring: _builtins.bool = ...,
+        store_filling: _builtins.bool = ...,
+        store_full: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate_expiring", b"certificate_expiring"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate_expiring", b"certificate_expiring", "store_filling", b"store_filling", "store_full", b"store_full"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

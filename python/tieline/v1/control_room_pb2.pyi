@@ -304,6 +304,7 @@ class GetHealthResponse(_message.Message):
         PAGE_URL_FIELD_NUMBER: _builtins.int
         TROUBLE_FIELD_NUMBER: _builtins.int
         EXPIRY_FIELD_NUMBER: _builtins.int
+        STORE_FIELD_NUMBER: _builtins.int
         name: _builtins.str
         state: Global___GetHealthResponse.Replica.State.ValueType
         page_url: _builtins.str
@@ -312,6 +313,8 @@ class GetHealthResponse(_message.Message):
         """The replica's own words about its state, if it has any."""
         @_builtins.property
         def expiry(self) -> _trust_pb2.Expiry: ...
+        @_builtins.property
+        def store(self) -> _coordinator_pb2.StoreHealth: ...
         def __init__(
             self,
             *,
@@ -320,10 +323,11 @@ class GetHealthResponse(_message.Message):
             page_url: _builtins.str = ...,
             trouble: _builtins.str = ...,
             expiry: _trust_pb2.Expiry | None = ...,
+            store: _coordinator_pb2.StoreHealth | None = ...,
         ) -> None: ...
-        _HasFieldArgType: _TypeAlias = _typing.Literal["expiry", b"expiry"]  # noqa: Y015
+        _HasFieldArgType: _TypeAlias = _typing.Literal["expiry", b"expiry", "store", b"store"]  # noqa: Y015
         def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["expiry", b"expiry", "name", b"name", "page_url", b"page_url", "state", b"state", "trouble", b"trouble"]  # noqa: Y015
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["expiry", b"expiry", "name", b"name", "page_url", b"page_url", "state", b"state", "store", b"store", "trouble", b"trouble"]  # noqa: Y015
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -397,6 +401,8 @@ class GetHealthResponse(_message.Message):
         GATEWAYS_FIELD_NUMBER: _builtins.int
         CERTIFICATE_EXPIRING_FIELD_NUMBER: _builtins.int
         MISMATCH_FIELD_NUMBER: _builtins.int
+        STORE_FILLING_FIELD_NUMBER: _builtins.int
+        STORE_FULL_FIELD_NUMBER: _builtins.int
         name: _builtins.str
         state: Global___GetHealthResponse.Area.State.ValueType
         replica: _builtins.str
@@ -407,6 +413,10 @@ class GetHealthResponse(_message.Message):
         """A certificate of one of its nodes, or its authority, expires within 30 days. Other areas are not shown this."""
         mismatch: _builtins.str
         """Who must upgrade, if that is why the area is absent or has no worker."""
+        store_filling: _builtins.bool
+        """Its store needs room within months. Other areas are not shown this."""
+        store_full: _builtins.bool
+        """Its store is full, so it joins no run."""
         @_builtins.property
         def last_heard(self) -> _timestamp_pb2.Timestamp: ...
         @_builtins.property
@@ -424,10 +434,12 @@ class GetHealthResponse(_message.Message):
             gateways: _abc.Iterable[Global___GetHealthResponse.Area.Gateway] | None = ...,
             certificate_expiring: _builtins.bool = ...,
             mismatch: _builtins.str = ...,
+            store_filling: _builtins.bool = ...,
+            store_full: _builtins.bool = ...,
         ) -> None: ...
         _HasFieldArgType: _TypeAlias = _typing.Literal["last_heard", b"last_heard"]  # noqa: Y015
         def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate_expiring", b"certificate_expiring", "gateways", b"gateways", "last_heard", b"last_heard", "mismatch", b"mismatch", "name", b"name", "relayed_by", b"relayed_by", "replica", b"replica", "state", b"state"]  # noqa: Y015
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate_expiring", b"certificate_expiring", "gateways", b"gateways", "last_heard", b"last_heard", "mismatch", b"mismatch", "name", b"name", "relayed_by", b"relayed_by", "replica", b"replica", "state", b"state", "store_filling", b"store_filling", "store_full", b"store_full"]  # noqa: Y015
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1306,6 +1306,7 @@ class GetStatusResponse(_message.Message):
     LINKS_FIELD_NUMBER: _builtins.int
     EXPIRIES_FIELD_NUMBER: _builtins.int
     MISMATCHES_FIELD_NUMBER: _builtins.int
+    STORE_FIELD_NUMBER: _builtins.int
     node: _builtins.str
     leader: _builtins.str
     """The replica that leads this group, and its epoch."""
@@ -1330,6 +1331,8 @@ class GetStatusResponse(_message.Message):
     def mismatches(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """Who must upgrade, if this replica is turning gateways or workers away for their protocol, or is turned away."""
 
+    @_builtins.property
+    def store(self) -> Global___StoreHealth: ...
     def __init__(
         self,
         *,
@@ -1342,11 +1345,54 @@ class GetStatusResponse(_message.Message):
         links: _abc.Iterable[Global___GetStatusResponse.Link] | None = ...,
         expiries: _abc.Iterable[_trust_pb2.Expiry] | None = ...,
         mismatches: _abc.Iterable[_builtins.str] | None = ...,
+        store: Global___StoreHealth | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["store", b"store"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["attending_areas", b"attending_areas", "epoch", b"epoch", "expiries", b"expiries", "files_unconfirmed", b"files_unconfirmed", "leader", b"leader", "links", b"links", "mismatches", b"mismatches", "node", b"node", "workers", b"workers"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attending_areas", b"attending_areas", "epoch", b"epoch", "expiries", b"expiries", "files_unconfirmed", b"files_unconfirmed", "leader", b"leader", "links", b"links", "mismatches", b"mismatches", "node", b"node", "store", b"store", "workers", b"workers"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___GetStatusResponse: _TypeAlias = GetStatusResponse  # noqa: Y015
+
+@_typing.final
+class StoreHealth(_message.Message):
+    """StoreHealth describes one replica's copy of its group's store."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    USED_BYTES_FIELD_NUMBER: _builtins.int
+    QUOTA_BYTES_FIELD_NUMBER: _builtins.int
+    DAYS_LEFT_FIELD_NUMBER: _builtins.int
+    FILLING_FIELD_NUMBER: _builtins.int
+    FULL_FIELD_NUMBER: _builtins.int
+    DAMAGE_FIELD_NUMBER: _builtins.int
+    used_bytes: _builtins.int
+    quota_bytes: _builtins.int
+    days_left: _builtins.float
+    """At the usual growth of the last week. It is not set if the store does not grow, or is under three days old."""
+    filling: _builtins.bool
+    """It has used 70% of its quota, or will reach it within 120 days."""
+    full: _builtins.bool
+    """It has reached its quota, and no run can start."""
+    damage: _builtins.str
+    """Damage that the replica has found in its files, and has not been able to repair yet."""
+    def __init__(
+        self,
+        *,
+        used_bytes: _builtins.int = ...,
+        quota_bytes: _builtins.int = ...,
+        days_left: _builtins.float | None = ...,
+        filling: _builtins.bool = ...,
+        full: _builtins.bool = ...,
+        damage: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_days_left", b"_days_left", "days_left", b"days_left"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_days_left", b"_days_left", "damage", b"damage", "days_left", b"days_left", "filling", b"filling", "full", b"full", "quota_bytes", b"quota_bytes", "used_bytes", b"used_bytes"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    _WhichOneofReturnType__days_left: _TypeAlias = _typing.Literal["days_left"]  # noqa: Y015
+    _WhichOneofArgType__days_left: _TypeAlias = _typing.Literal["_days_left", b"_days_left"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__days_left) -> _WhichOneofReturnType__days_left | None: ...
+
+Global___StoreHealth: _TypeAlias = StoreHealth  # noqa: Y015

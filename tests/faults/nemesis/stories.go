@@ -29,6 +29,8 @@ var stories = []story{
 	{"bad-blackout", (*Nemesis).badBlackout},
 	{"no-workers", (*Nemesis).noWorkers},
 	{"full-group", (*Nemesis).fullGroup},
+	{"flipped-bits", (*Nemesis).flippedBits},
+	{"orderly-restart", (*Nemesis).orderlyRestart},
 }
 
 func choose(plan Plan) (chosen []story, err error) {

@@ -92,11 +92,16 @@ func (c *Cluster) running(nodes []*Node) []*process {
 }
 
 // Kill sends SIGKILL to the nodes at once, and returns when they are gone.
-func (c *Cluster) Kill(nodes ...*Node) {
+func (c *Cluster) Kill(nodes ...*Node) { c.end(nodes, syscall.SIGKILL) }
+
+// Stop is Kill with SIGTERM, which lets a node stop in order.
+func (c *Cluster) Stop(nodes ...*Node) { c.end(nodes, syscall.SIGTERM) }
+
+func (c *Cluster) end(nodes []*Node, signal syscall.Signal) {
 	running := c.running(nodes)
 	for _, p := range running {
 		p.killed.Store(true)
-		p.Kill()
+		p.Signal(signal)
 	}
 	for _, p := range running {
 		<-p.gone

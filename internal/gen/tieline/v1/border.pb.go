@@ -219,19 +219,22 @@ const (
 	Decline_CAUSE_WHAT_IF_CAP Decline_Cause = 6
 	// The run would publish, but the area was restored from a backup and its files await confirmation.
 	Decline_CAUSE_FILES_UNCONFIRMED Decline_Cause = 7
+	// The area's store has reached its quota.
+	Decline_CAUSE_STORE_FULL Decline_Cause = 10
 )
 
 // Enum value maps for Decline_Cause.
 var (
 	Decline_Cause_name = map[int32]string{
-		0: "CAUSE_UNSPECIFIED",
-		1: "CAUSE_NOTHING_ACCEPTED",
-		2: "CAUSE_MALFORMED",
-		3: "CAUSE_OTHER_PERIODS",
-		4: "CAUSE_UNKNOWN_TIE",
-		5: "CAUSE_WIDER_LIMIT",
-		6: "CAUSE_WHAT_IF_CAP",
-		7: "CAUSE_FILES_UNCONFIRMED",
+		0:  "CAUSE_UNSPECIFIED",
+		1:  "CAUSE_NOTHING_ACCEPTED",
+		2:  "CAUSE_MALFORMED",
+		3:  "CAUSE_OTHER_PERIODS",
+		4:  "CAUSE_UNKNOWN_TIE",
+		5:  "CAUSE_WIDER_LIMIT",
+		6:  "CAUSE_WHAT_IF_CAP",
+		7:  "CAUSE_FILES_UNCONFIRMED",
+		10: "CAUSE_STORE_FULL",
 	}
 	Decline_Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":       0,
@@ -242,6 +245,7 @@ var (
 		"CAUSE_WIDER_LIMIT":       5,
 		"CAUSE_WHAT_IF_CAP":       6,
 		"CAUSE_FILES_UNCONFIRMED": 7,
+		"CAUSE_STORE_FULL":        10,
 	}
 )
 
@@ -2218,8 +2222,12 @@ type LocateRequest struct {
 	// The certificate of this replica or of one of its workers, or the area's authority, expires within
 	// 30 days. It never says whose, or when.
 	CertificateExpiring bool `protobuf:"varint,1,opt,name=certificate_expiring,json=certificateExpiring,proto3" json:"certificate_expiring,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The area's store needs room within months, or has reached its quota. The operator chooses the quota,
+	// and neither it nor the size is ever sent.
+	StoreFilling  bool `protobuf:"varint,2,opt,name=store_filling,json=storeFilling,proto3" json:"store_filling,omitempty"`
+	StoreFull     bool `protobuf:"varint,3,opt,name=store_full,json=storeFull,proto3" json:"store_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LocateRequest) Reset() {
@@ -2255,6 +2263,20 @@ func (*LocateRequest) Descriptor() ([]byte, []int) {
 func (x *LocateRequest) GetCertificateExpiring() bool {
 	if x != nil {
 		return x.CertificateExpiring
+	}
+	return false
+}
+
+func (x *LocateRequest) GetStoreFilling() bool {
+	if x != nil {
+		return x.StoreFilling
+	}
+	return false
+}
+
+func (x *LocateRequest) GetStoreFull() bool {
+	if x != nil {
+		return x.StoreFull
 	}
 	return false
 }
@@ -2916,10 +2938,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04vote\x18\x05 \x01(\x0e2\x10.tieline.v1.VoteH\x00R\x04vote\x12>\n" +
 	"\frecollection\x18\x06 \x01(\v2\x18.tieline.v1.RecollectionH\x00R\frecollection\x12/\n" +
 	"\adecline\x18\f \x01(\v2\x13.tieline.v1.DeclineH\x00R\adeclineB\x06\n" +
-	"\x04body\"\x99\x02\n" +
+	"\x04body\"\xaf\x02\n" +
 	"\aDecline\x12/\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x19.tieline.v1.Decline.CauseR\x05cause\x12\x10\n" +
-	"\x03tie\x18\x02 \x01(\rR\x03tie\"\xca\x01\n" +
+	"\x03tie\x18\x02 \x01(\rR\x03tie\"\xe0\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CAUSE_NOTHING_ACCEPTED\x10\x01\x12\x13\n" +
@@ -2928,7 +2950,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x11CAUSE_UNKNOWN_TIE\x10\x04\x12\x15\n" +
 	"\x11CAUSE_WIDER_LIMIT\x10\x05\x12\x15\n" +
 	"\x11CAUSE_WHAT_IF_CAP\x10\x06\x12\x1b\n" +
-	"\x17CAUSE_FILES_UNCONFIRMED\x10\a\"\x94\x02\n" +
+	"\x17CAUSE_FILES_UNCONFIRMED\x10\a\x12\x14\n" +
+	"\x10CAUSE_STORE_FULL\x10\n" +
+	"\"\x94\x02\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
@@ -2939,9 +2963,12 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aUpgrade\x12\x17\n" +
 	"\x13UPGRADE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fUPGRADE_WORKERS\x10\x01\x12\x13\n" +
-	"\x0fUPGRADE_GATEWAY\x10\x02\"B\n" +
+	"\x0fUPGRADE_GATEWAY\x10\x02\"\x86\x01\n" +
 	"\rLocateRequest\x121\n" +
-	"\x14certificate_expiring\x18\x01 \x01(\bR\x13certificateExpiring\"\\\n" +
+	"\x14certificate_expiring\x18\x01 \x01(\bR\x13certificateExpiring\x12#\n" +
+	"\rstore_filling\x18\x02 \x01(\bR\fstoreFilling\x12\x1d\n" +
+	"\n" +
+	"store_full\x18\x03 \x01(\bR\tstoreFull\"\\\n" +
 	"\x0eLeaderDistance\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x19\n" +
 	"\busual_ms\x18\x02 \x01(\rR\ausualMs\x12\x19\n" +

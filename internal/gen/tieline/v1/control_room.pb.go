@@ -828,8 +828,9 @@ type GetHealthResponse_Replica struct {
 	// Where it serves the page, if it does.
 	PageUrl string `protobuf:"bytes,3,opt,name=page_url,json=pageUrl,proto3" json:"page_url,omitempty"`
 	// The replica's own words about its state, if it has any.
-	Trouble       string  `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	Expiry        *Expiry `protobuf:"bytes,20,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Trouble       string       `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Expiry        *Expiry      `protobuf:"bytes,20,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Store         *StoreHealth `protobuf:"bytes,30,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -899,6 +900,13 @@ func (x *GetHealthResponse_Replica) GetExpiry() *Expiry {
 	return nil
 }
 
+func (x *GetHealthResponse_Replica) GetStore() *StoreHealth {
+	if x != nil {
+		return x.Store
+	}
+	return nil
+}
+
 // Area is a gateway's group, as far as the coordinator can see it.
 type GetHealthResponse_Area struct {
 	state protoimpl.MessageState       `protogen:"open.v1"`
@@ -914,7 +922,11 @@ type GetHealthResponse_Area struct {
 	// A certificate of one of its nodes, or its authority, expires within 30 days. Other areas are not shown this.
 	CertificateExpiring bool `protobuf:"varint,20,opt,name=certificate_expiring,json=certificateExpiring,proto3" json:"certificate_expiring,omitempty"`
 	// Who must upgrade, if that is why the area is absent or has no worker.
-	Mismatch      string `protobuf:"bytes,10,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	Mismatch string `protobuf:"bytes,10,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	// Its store needs room within months. Other areas are not shown this.
+	StoreFilling bool `protobuf:"varint,30,opt,name=store_filling,json=storeFilling,proto3" json:"store_filling,omitempty"`
+	// Its store is full, so it joins no run.
+	StoreFull     bool `protobuf:"varint,31,opt,name=store_full,json=storeFull,proto3" json:"store_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1005,6 +1017,20 @@ func (x *GetHealthResponse_Area) GetMismatch() string {
 	return ""
 }
 
+func (x *GetHealthResponse_Area) GetStoreFilling() bool {
+	if x != nil {
+		return x.StoreFilling
+	}
+	return false
+}
+
+func (x *GetHealthResponse_Area) GetStoreFull() bool {
+	if x != nil {
+		return x.StoreFull
+	}
+	return false
+}
+
 // Gateway is one of the area's replicas.
 type GetHealthResponse_Area_Gateway struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1093,25 +1119,26 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12)\n" +
 	"\x06prices\x18\x04 \x03(\v2\x11.tieline.v1.PriceR\x06prices\"\x12\n" +
-	"\x10GetHealthRequest\"\xc5\b\n" +
+	"\x10GetHealthRequest\"\xb8\t\n" +
 	"\x11GetHealthResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12A\n" +
 	"\breplicas\x18\x03 \x03(\v2%.tieline.v1.GetHealthResponse.ReplicaR\breplicas\x128\n" +
-	"\x05areas\x18\x04 \x03(\v2\".tieline.v1.GetHealthResponse.AreaR\x05areas\x1a\xce\x02\n" +
+	"\x05areas\x18\x04 \x03(\v2\".tieline.v1.GetHealthResponse.AreaR\x05areas\x1a\xfd\x02\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12A\n" +
 	"\x05state\x18\x02 \x01(\x0e2+.tieline.v1.GetHealthResponse.Replica.StateR\x05state\x12\x19\n" +
 	"\bpage_url\x18\x03 \x01(\tR\apageUrl\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12*\n" +
-	"\x06expiry\x18\x14 \x01(\v2\x12.tieline.v1.ExpiryR\x06expiry\"\x8a\x01\n" +
+	"\x06expiry\x18\x14 \x01(\v2\x12.tieline.v1.ExpiryR\x06expiry\x12-\n" +
+	"\x05store\x18\x1e \x01(\v2\x17.tieline.v1.StoreHealthR\x05store\"\x8a\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_LEADING\x10\x01\x12\x13\n" +
 	"\x0fSTATE_FOLLOWING\x10\x02\x12\x11\n" +
 	"\rSTATE_JOINING\x10\x03\x12\x15\n" +
 	"\x11STATE_UNREACHABLE\x10\x04\x12\x18\n" +
-	"\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\xb7\x04\n" +
+	"\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\xfb\x04\n" +
 	"\x04Area\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\x05state\x18\x02 \x01(\x0e2(.tieline.v1.GetHealthResponse.Area.StateR\x05state\x12\x18\n" +
@@ -1123,7 +1150,10 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\bgateways\x18\x06 \x03(\v2*.tieline.v1.GetHealthResponse.Area.GatewayR\bgateways\x121\n" +
 	"\x14certificate_expiring\x18\x14 \x01(\bR\x13certificateExpiring\x12\x1a\n" +
 	"\bmismatch\x18\n" +
-	" \x01(\tR\bmismatch\x1a3\n" +
+	" \x01(\tR\bmismatch\x12#\n" +
+	"\rstore_filling\x18\x1e \x01(\bR\fstoreFilling\x12\x1d\n" +
+	"\n" +
+	"store_full\x18\x1f \x01(\bR\tstoreFull\x1a3\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\"\x9a\x01\n" +
@@ -1188,6 +1218,7 @@ var file_tieline_v1_control_room_proto_goTypes = []any{
 	(*Flow)(nil),                           // 20: tieline.v1.Flow
 	(*durationpb.Duration)(nil),            // 21: google.protobuf.Duration
 	(*Expiry)(nil),                         // 22: tieline.v1.Expiry
+	(*StoreHealth)(nil),                    // 23: tieline.v1.StoreHealth
 }
 var file_tieline_v1_control_room_proto_depIdxs = []int32{
 	16, // 0: tieline.v1.GetOverviewResponse.now:type_name -> google.protobuf.Timestamp
@@ -1207,24 +1238,25 @@ var file_tieline_v1_control_room_proto_depIdxs = []int32{
 	16, // 14: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
 	0,  // 15: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
 	22, // 16: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
-	1,  // 17: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
-	16, // 18: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
-	15, // 19: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
-	3,  // 20: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
-	5,  // 21: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
-	7,  // 22: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
-	9,  // 23: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
-	11, // 24: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
-	4,  // 25: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
-	6,  // 26: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
-	8,  // 27: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
-	10, // 28: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
-	12, // 29: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
-	25, // [25:30] is the sub-list for method output_type
-	20, // [20:25] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	23, // 17: tieline.v1.GetHealthResponse.Replica.store:type_name -> tieline.v1.StoreHealth
+	1,  // 18: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
+	16, // 19: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
+	15, // 20: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
+	3,  // 21: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
+	5,  // 22: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
+	7,  // 23: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
+	9,  // 24: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
+	11, // 25: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
+	4,  // 26: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
+	6,  // 27: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
+	8,  // 28: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
+	10, // 29: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
+	12, // 30: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
+	26, // [26:31] is the sub-list for method output_type
+	21, // [21:26] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_control_room_proto_init() }

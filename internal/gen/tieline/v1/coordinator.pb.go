@@ -2531,7 +2531,8 @@ type GetStatusResponse struct {
 	// This replica's own, and those of the workers connected to it.
 	Expiries []*Expiry `protobuf:"bytes,20,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	// Who must upgrade, if this replica is turning gateways or workers away for their protocol, or is turned away.
-	Mismatches    []string `protobuf:"bytes,25,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
+	Mismatches    []string     `protobuf:"bytes,25,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
+	Store         *StoreHealth `protobuf:"bytes,30,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2629,6 +2630,102 @@ func (x *GetStatusResponse) GetMismatches() []string {
 	return nil
 }
 
+func (x *GetStatusResponse) GetStore() *StoreHealth {
+	if x != nil {
+		return x.Store
+	}
+	return nil
+}
+
+// StoreHealth describes one replica's copy of its group's store.
+type StoreHealth struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	UsedBytes  uint64                 `protobuf:"varint,1,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	QuotaBytes uint64                 `protobuf:"varint,2,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	// At the usual growth of the last week. It is not set if the store does not grow, or is under three days old.
+	DaysLeft *float64 `protobuf:"fixed64,3,opt,name=days_left,json=daysLeft,proto3,oneof" json:"days_left,omitempty"`
+	// It has used 70% of its quota, or will reach it within 120 days.
+	Filling bool `protobuf:"varint,4,opt,name=filling,proto3" json:"filling,omitempty"`
+	// It has reached its quota, and no run can start.
+	Full bool `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"`
+	// Damage that the replica has found in its files, and has not been able to repair yet.
+	Damage        string `protobuf:"bytes,6,opt,name=damage,proto3" json:"damage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreHealth) Reset() {
+	*x = StoreHealth{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreHealth) ProtoMessage() {}
+
+func (x *StoreHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreHealth.ProtoReflect.Descriptor instead.
+func (*StoreHealth) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *StoreHealth) GetUsedBytes() uint64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *StoreHealth) GetQuotaBytes() uint64 {
+	if x != nil {
+		return x.QuotaBytes
+	}
+	return 0
+}
+
+func (x *StoreHealth) GetDaysLeft() float64 {
+	if x != nil && x.DaysLeft != nil {
+		return *x.DaysLeft
+	}
+	return 0
+}
+
+func (x *StoreHealth) GetFilling() bool {
+	if x != nil {
+		return x.Filling
+	}
+	return false
+}
+
+func (x *StoreHealth) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+func (x *StoreHealth) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
 // Sample is where a run stood when a round ended.
 type Progress_Sample struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2659,7 +2756,7 @@ type Progress_Sample struct {
 
 func (x *Progress_Sample) Reset() {
 	*x = Progress_Sample{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2768,7 @@ func (x *Progress_Sample) String() string {
 func (*Progress_Sample) ProtoMessage() {}
 
 func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2881,7 @@ type GetStatusResponse_Link struct {
 
 func (x *GetStatusResponse_Link) Reset() {
 	*x = GetStatusResponse_Link{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2893,7 @@ func (x *GetStatusResponse_Link) String() string {
 func (*GetStatusResponse_Link) ProtoMessage() {}
 
 func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3133,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x12$\n" +
 	"\x04next\x18\x02 \x01(\v2\x10.tieline.v1.SlotR\x04next\x12&\n" +
 	"\x05slots\x18\x03 \x03(\v2\x10.tieline.v1.SlotR\x05slots\"\x12\n" +
-	"\x10GetStatusRequest\"\x9d\x03\n" +
+	"\x10GetStatusRequest\"\xcc\x03\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -3049,11 +3146,23 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\bexpiries\x18\x14 \x03(\v2\x12.tieline.v1.ExpiryR\bexpiries\x12\x1e\n" +
 	"\n" +
 	"mismatches\x18\x19 \x03(\tR\n" +
-	"mismatches\x1aL\n" +
+	"mismatches\x12-\n" +
+	"\x05store\x18\x1e \x01(\v2\x17.tieline.v1.StoreHealthR\x05store\x1aL\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\bR\x03cut\x12\"\n" +
-	"\rround_trip_ms\x18\x03 \x01(\x01R\vroundTripMs2\xc4\t\n" +
+	"\rround_trip_ms\x18\x03 \x01(\x01R\vroundTripMs\"\xc3\x01\n" +
+	"\vStoreHealth\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x01 \x01(\x04R\tusedBytes\x12\x1f\n" +
+	"\vquota_bytes\x18\x02 \x01(\x04R\n" +
+	"quotaBytes\x12 \n" +
+	"\tdays_left\x18\x03 \x01(\x01H\x00R\bdaysLeft\x88\x01\x01\x12\x18\n" +
+	"\afilling\x18\x04 \x01(\bR\afilling\x12\x12\n" +
+	"\x04full\x18\x05 \x01(\bR\x04full\x12\x16\n" +
+	"\x06damage\x18\x06 \x01(\tR\x06damageB\f\n" +
+	"\n" +
+	"_days_left2\xc4\t\n" +
 	"\x12CoordinatorService\x12E\n" +
 	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12Q\n" +
 	"\fLoadScenario\x12\x1f.tieline.v1.LoadScenarioRequest\x1a .tieline.v1.LoadScenarioResponse\x12W\n" +
@@ -3087,7 +3196,7 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Progress_Stage)(0),              // 0: tieline.v1.Progress.Stage
 	(Run_Outcome)(0),                 // 1: tieline.v1.Run.Outcome
@@ -3133,56 +3242,57 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(*GetTimetableResponse)(nil),     // 41: tieline.v1.GetTimetableResponse
 	(*GetStatusRequest)(nil),         // 42: tieline.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 43: tieline.v1.GetStatusResponse
-	nil,                              // 44: tieline.v1.Progress.SolvesEntry
-	(*Progress_Sample)(nil),          // 45: tieline.v1.Progress.Sample
-	(*GetStatusResponse_Link)(nil),   // 46: tieline.v1.GetStatusResponse.Link
-	(*Tie)(nil),                      // 47: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil),    // 48: google.protobuf.Timestamp
-	(*Flow)(nil),                     // 49: tieline.v1.Flow
-	(*durationpb.Duration)(nil),      // 50: google.protobuf.Duration
-	(*Expiry)(nil),                   // 51: tieline.v1.Expiry
+	(*StoreHealth)(nil),              // 44: tieline.v1.StoreHealth
+	nil,                              // 45: tieline.v1.Progress.SolvesEntry
+	(*Progress_Sample)(nil),          // 46: tieline.v1.Progress.Sample
+	(*GetStatusResponse_Link)(nil),   // 47: tieline.v1.GetStatusResponse.Link
+	(*Tie)(nil),                      // 48: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),    // 49: google.protobuf.Timestamp
+	(*Flow)(nil),                     // 50: tieline.v1.Flow
+	(*durationpb.Duration)(nil),      // 51: google.protobuf.Duration
+	(*Expiry)(nil),                   // 52: tieline.v1.Expiry
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	47, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	48, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	48, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	49, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
 	6,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
-	48, // 3: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
-	48, // 4: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	49, // 3: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	49, // 4: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
 	8,  // 5: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
-	47, // 6: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	49, // 7: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	48, // 8: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	48, // 6: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	50, // 7: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	49, // 8: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
 	0,  // 9: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	44, // 10: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	45, // 11: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	45, // 10: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	46, // 11: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
 	28, // 12: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	48, // 13: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	48, // 14: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	48, // 15: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	49, // 13: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	49, // 14: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	49, // 15: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
 	10, // 16: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
 	1,  // 17: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
 	2,  // 18: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	49, // 19: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	48, // 20: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	50, // 19: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	49, // 20: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
 	13, // 21: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
-	50, // 22: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	50, // 23: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	50, // 24: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	50, // 25: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	51, // 22: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	51, // 23: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	51, // 24: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	51, // 25: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
 	3,  // 26: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	48, // 27: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	48, // 28: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	49, // 27: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	49, // 28: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
 	4,  // 29: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
 	5,  // 30: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
 	7,  // 31: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
 	6,  // 32: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
 	6,  // 33: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
 	6,  // 34: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	48, // 35: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	50, // 36: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	48, // 37: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	49, // 35: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	51, // 36: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	49, // 37: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
 	11, // 38: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	50, // 39: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	51, // 39: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
 	11, // 40: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
 	11, // 41: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
 	11, // 42: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
@@ -3191,44 +3301,45 @@ var file_tieline_v1_coordinator_proto_depIdxs = []int32{
 	12, // 45: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
 	13, // 46: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
 	13, // 47: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	46, // 48: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	51, // 49: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	0,  // 50: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	14, // 51: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	16, // 52: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	18, // 53: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	20, // 54: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	22, // 55: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	24, // 56: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	26, // 57: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	28, // 58: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	30, // 59: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	32, // 60: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	34, // 61: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	36, // 62: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	38, // 63: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	40, // 64: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	42, // 65: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	15, // 66: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	17, // 67: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	19, // 68: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	21, // 69: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	23, // 70: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	25, // 71: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	27, // 72: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	29, // 73: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	31, // 74: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	33, // 75: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	35, // 76: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	37, // 77: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	39, // 78: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	41, // 79: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	43, // 80: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	66, // [66:81] is the sub-list for method output_type
-	51, // [51:66] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	47, // 48: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	52, // 49: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	44, // 50: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	0,  // 51: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	14, // 52: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	16, // 53: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	18, // 54: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	20, // 55: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	22, // 56: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	24, // 57: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	26, // 58: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	28, // 59: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	30, // 60: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	32, // 61: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	34, // 62: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	36, // 63: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	38, // 64: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	40, // 65: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	42, // 66: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	15, // 67: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	17, // 68: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	19, // 69: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	21, // 70: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	23, // 71: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	25, // 72: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	27, // 73: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	29, // 74: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	31, // 75: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	33, // 76: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	35, // 77: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	37, // 78: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	39, // 79: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	41, // 80: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	43, // 81: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	67, // [67:82] is the sub-list for method output_type
+	52, // [52:67] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -3238,14 +3349,15 @@ func file_tieline_v1_coordinator_proto_init() {
 	}
 	file_tieline_v1_border_proto_init()
 	file_tieline_v1_trust_proto_init()
-	file_tieline_v1_coordinator_proto_msgTypes[40].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[39].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
