@@ -23,7 +23,7 @@ from tieline.arrays import Floats
 from tieline.generate import Day, Settings, generate
 from tieline.solvers.problem import AreaProblem
 from tieline.study import Study, load_study
-from tieline.v1.border_pb2 import Answer, Task
+from tieline.v1.border_pb2 import Answer, BoundTask, PriceTask, QuoteTask, Task, Terms
 from tieline.v1.worker_pb2 import GetInputsResponse, Job
 
 from bench.rehearsal import Setting, build_negotiator, rehearse
@@ -124,9 +124,9 @@ def outage_in_first_answer(study: Study, area: str, problem: AreaProblem) -> str
     since, until = problem.periods // 2, 3 * problem.periods // 4
     patch = json.dumps({"outages": {unit.name: {"from": since, "until": until}}}).encode()
     shape = len(problem.ties), problem.periods
+    opening = Job(task=Task(quote=QuoteTask(targets_mw=np.zeros(shape).ravel())))
     before, after = (
-        Responder(_inputs(study, area, each)).answer(Job(task=_opening_task(shape))).answer
-        for each in (b"", patch)
+        Responder(_inputs(study, area, each)).answer(opening).answer for each in (b"", patch)
     )
     fall_mw = np.subtract(before.exports_mw, after.exports_mw).reshape(shape).sum(0)
     rise = np.subtract(before.multipliers, after.multipliers).reshape(shape).mean(0)
@@ -162,7 +162,8 @@ class Questioner:
     def residual_share(self) -> float:
         """Asks what the area would save if imports were free, as a share of its cost alone."""
         self._ask(_price_task(self._zeros, self._zeros - self._price, self._zeros + self._price))
-        return self._ask(_bound_task(self._zeros)).residual / State.from_bytes(self._state).cost
+        answer = self._ask(Task(bound=BoundTask(multipliers=self._zeros.ravel())))
+        return answer.residual / State.from_bytes(self._state).cost
 
     def periods_below(self, high_mw: Floats) -> int:
         """At a price far above any unit's, an area that exports less than it may has no more."""
@@ -185,19 +186,11 @@ def _inputs(study: Study, area: str, patch: bytes = b"") -> GetInputsResponse:
     return GetInputsResponse(area=area, brief=study.brief(area), area_json=file, patch_json=patch)
 
 
-def _opening_task(shape: tuple[int, int]) -> Task:
-    return Task(kind=Task.KIND_PRICE, targets_mw=np.zeros(shape).ravel())
-
-
 def _price_task(targets_mw: Floats, multipliers: Floats, tie_weights: Floats) -> Task:
-    return Task(
-        kind=Task.KIND_PRICE,
+    terms = Terms(
         targets_mw=targets_mw.ravel(),
         multipliers=multipliers.ravel(),
         tie_weights=tie_weights.ravel(),
         net_weights=tie_weights[0],
     )
-
-
-def _bound_task(multipliers: Floats) -> Task:
-    return Task(kind=Task.KIND_BOUND, multipliers=multipliers.ravel())
+    return Task(price=PriceTask(terms=terms))

@@ -120,7 +120,7 @@ class Tasks:
 
 
 def round_up(residual: float) -> float:
-    """Round up to two digits, which keeps the gap bound valid and hides the exact costs."""
+    """Round up to two digits, which keeps the gap bound valid and blurs the exact costs."""
     return float(Context(2, ROUND_CEILING).create_decimal(max(residual, 0.0)))
 
 
