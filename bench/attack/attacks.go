@@ -29,8 +29,8 @@ const (
 type attack func(*cluster, replica) (try func(ctx context.Context, attacker int) error)
 
 var attacks = map[string]attack{
-	"inquire": inquire, "attend": attend, "logins": logins, "idle": idle,
-	"reports": reports, "reads": reads, "handshakes": handshakes,
+	"inquire": inquire, "attend": attend, "logins": logins, "idle": silentAfter(""),
+	"reports": reports, "reads": reads, "handshakes": handshakes, "stalled": silentAfter("\x16"),
 }
 
 // run returns the number of tries, once the context has ended.
@@ -135,12 +135,17 @@ func reads(c *cluster, r replica) func(context.Context, int) error {
 	}
 }
 
-// idle says nothing, and connects again when it is dropped. Of every ten attackers, one goes to
-// each of the peer, page and monitor ports, and the rest to the API's.
-func idle(_ *cluster, r replica) func(context.Context, int) error {
-	ports := append(slices.Repeat([]string{r.Listen.API}, 7), r.Listen.Peer, r.Page.Listen, r.Monitor.Listen)
-	return func(ctx context.Context, attacker int) error {
-		return onConnection(ctx, ports[attacker%len(ports)], func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) })
+// silentAfter says no more than the start of a hello, and connects again when it is dropped. Of every
+// ten attackers, one goes to each of the peer, page and monitor ports, and the rest to the API's.
+func silentAfter(start string) attack {
+	return func(_ *cluster, r replica) func(context.Context, int) error {
+		ports := append(slices.Repeat([]string{r.Listen.API}, 7), r.Listen.Peer, r.Page.Listen, r.Monitor.Listen)
+		return func(ctx context.Context, attacker int) error {
+			return onConnection(ctx, ports[attacker%len(ports)], func(conn net.Conn) {
+				_, _ = io.WriteString(conn, start)
+				_, _ = io.Copy(io.Discard, conn)
+			})
+		}
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 
 var (
 	dir         = flag.String("dir", "", "the folder of a running local cluster")
-	only        = flag.String("attacks", "inquire,attend,logins,idle", "any of these, and reports, reads, handshakes")
+	only        = flag.String("attacks", "inquire,attend,logins,idle", "any of these, and reports, reads, handshakes, stalled")
 	count       = flag.Int("count", 1000, "calls or connections at once, at each replica of the coordinator")
 	repeats     = flag.Int("repeats", 3, "runs alone before each attack, and as many under it")
 	lead        = flag.Duration("lead", 5*time.Second, "how long an attack lasts before the first run")

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -162,5 +163,19 @@ func TestBytesAreBoundedBeforeTheHandshakeAndPacedAfterIt(t *testing.T) {
 			t.Errorf("ten seconds' bytes took %v", took)
 		}
 		time.Sleep(time.Second) // for the server to pay for its last read
+	})
+}
+
+func TestAPortIsNotToldOfACallerUntilItSpeaks(t *testing.T) {
+	port, err := Bind("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer port.Close()
+	socket, _ := port.(*net.TCPListener).SyscallConn()
+	_ = socket.Control(func(file uintptr) {
+		if seconds, _ := syscall.GetsockoptInt(int(file), syscall.IPPROTO_TCP, syscall.TCP_DEFER_ACCEPT); seconds < silenceSeconds {
+			t.Errorf("the kernel keeps a silent caller for %d s", seconds)
+		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 
 	"tieline/internal/config"
+	"tieline/internal/connlimit"
 	"tieline/internal/coordinator"
 	coordinatorserver "tieline/internal/coordinator/server"
 	gatewayserver "tieline/internal/gateway/server"
@@ -26,7 +27,7 @@ type service interface {
 
 // Serve runs a replica until the context ends. A gateway has no use for the method.
 func Serve(ctx context.Context, node *config.Node, method coordinator.Method, log *slog.Logger, options ...replica.Option) error {
-	listener, err := net.Listen("tcp", node.Listen.API)
+	listener, err := connlimit.Bind(node.Listen.API)
 	if err != nil {
 		return err
 	}

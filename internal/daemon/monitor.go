@@ -3,7 +3,6 @@ package daemon
 import (
 	"fmt"
 	"io"
-	"net"
 
 	"tieline/internal/config"
 	"tieline/internal/connlimit"
@@ -17,7 +16,7 @@ const mostProbes, probesPerSecond = 32, 200
 
 // serveMonitor serves probes and metrics until it is closed.
 func serveMonitor(node *config.Node, r *replica.Replica, subject monitor.Subject) (io.Closer, error) {
-	listener, err := net.Listen("tcp", node.Monitor.Listen)
+	listener, err := connlimit.Bind(node.Monitor.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("monitor.listen: %w", err)
 	}

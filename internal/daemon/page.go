@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 
 	"tieline/internal/config"
@@ -21,7 +20,7 @@ func servePage(node *config.Node, page http.Handler, log *slog.Logger) (io.Close
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", node.Page.Listen)
+	listener, err := connlimit.Bind(node.Page.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("page.listen: %w", err)
 	}

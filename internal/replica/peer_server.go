@@ -5,14 +5,15 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 
+	"tieline/internal/connlimit"
 	"tieline/internal/identity"
 	"tieline/internal/release"
 	"tieline/internal/replica/disk"
@@ -35,8 +36,7 @@ var errStarting = errors.New("starting")
 
 // servePeers opens the peer port, which answers before etcd runs.
 func (r *Replica) servePeers() error {
-	// etcd's streams rely on a write to a dead peer timing out.
-	listener, err := transport.NewTimeoutListener(r.node.Listen.Peer, "http", nil, 0, rafthttp.ConnWriteTimeout)
+	listener, err := connlimit.Bind(r.node.Listen.Peer)
 	if err != nil {
 		return err
 	}
@@ -58,8 +58,25 @@ func (r *Replica) servePeers() error {
 		IdleTimeout:       5 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(r.log.Handler(), slog.LevelDebug),
 	}
-	go r.peerServer.Serve(r.node.Credentials.PeerListener(listener))
+	go r.peerServer.Serve(r.node.Credentials.PeerListener(writeTimeouts{listener}))
 	return nil
+}
+
+// writeTimeouts makes a write to a dead peer time out, which etcd's streams rely on.
+type writeTimeouts struct{ net.Listener }
+
+func (l writeTimeouts) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return writeTimeoutConn{conn}, err
+}
+
+type writeTimeoutConn struct{ net.Conn }
+
+func (c writeTimeoutConn) Write(p []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(rafthttp.ConnWriteTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(p)
 }
 
 // ofOurProtocol turns away a member whose build cannot work with this one.

@@ -115,7 +115,9 @@ func limitPartners(next http.Handler) http.Handler {
 			if !partner.refusals.Allow() {
 				time.Sleep(refusalDelay) // A caller who could cut this short by cancelling, would.
 			}
-			refuse(w, r, "partner", err, arrived)
+			if r.Context().Err() == nil { // A gateway hangs up on two replicas as soon as the third has answered.
+				refuse(w, r, "partner", err, arrived)
+			}
 		}
 	})
 }

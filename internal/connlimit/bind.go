@@ -1,0 +1,25 @@
+package connlimit
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"syscall"
+)
+
+// silenceSeconds is how long the kernel keeps a connection that has sent nothing to itself.
+const silenceSeconds = 3
+
+// Bind opens a TCP port whose callers speak first. A silent caller that connects again whenever it
+// is dropped then costs one file in every few seconds, and not all the time of a processor.
+func Bind(address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		var optionErr error
+		err := socket.Control(func(file uintptr) {
+			optionErr = syscall.SetsockoptInt(int(file), syscall.IPPROTO_TCP, syscall.TCP_DEFER_ACCEPT, silenceSeconds)
+		})
+		return cmp.Or(err, optionErr)
+	}}
+	config.SetMultipathTCP(false) // Older kernels refuse the option on such a socket.
+	return config.Listen(context.Background(), "tcp", address)
+}
