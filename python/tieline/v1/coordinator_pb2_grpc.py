@@ -117,7 +117,7 @@ class CoordinatorServiceServicer:
     """
 
     def LoadGrid(self, request, context):
-        """LoadGrid stores grid.json. A run keeps the grid that it started with.
+        """LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

@@ -34,7 +34,7 @@ class CoordinatorServiceStub:
     @_typing.overload
     def __new__(cls, channel: _aio.Channel) -> CoordinatorServiceAsyncStub: ...
     LoadGrid: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.LoadGridRequest, _coordinator_pb2.LoadGridResponse]
-    """LoadGrid stores grid.json. A run keeps the grid that it started with."""
+    """LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it."""
     LoadScenario: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.LoadScenarioRequest, _coordinator_pb2.LoadScenarioResponse]
     """LoadScenario makes a scenario known. Each of its runs applies the patch to the grid then in force."""
     DeleteScenario: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.DeleteScenarioRequest, _coordinator_pb2.DeleteScenarioResponse]
@@ -71,7 +71,7 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
 
     def __init__(self, channel: _aio.Channel) -> None: ...
     LoadGrid: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.LoadGridRequest, _coordinator_pb2.LoadGridResponse]  # type: ignore[assignment]
-    """LoadGrid stores grid.json. A run keeps the grid that it started with."""
+    """LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it."""
     LoadScenario: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.LoadScenarioRequest, _coordinator_pb2.LoadScenarioResponse]  # type: ignore[assignment]
     """LoadScenario makes a scenario known. Each of its runs applies the patch to the grid then in force."""
     DeleteScenario: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.DeleteScenarioRequest, _coordinator_pb2.DeleteScenarioResponse]  # type: ignore[assignment]
@@ -111,7 +111,7 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _coordinator_pb2.LoadGridRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.LoadGridResponse, _abc.Awaitable[_coordinator_pb2.LoadGridResponse]]:
-        """LoadGrid stores grid.json. A run keeps the grid that it started with."""
+        """LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it."""
 
     @_abc_1.abstractmethod
     def LoadScenario(

@@ -104,7 +104,8 @@ class GatewayServiceServicer:
     """
 
     def LoadArea(self, request, context):
-        """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with.
+        """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with,
+        unless another version overtakes it.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

@@ -36,7 +36,9 @@ class GatewayServiceStub:
     @_typing.overload
     def __new__(cls, channel: _aio.Channel) -> GatewayServiceAsyncStub: ...
     LoadArea: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.LoadAreaRequest, _gateway_pb2.LoadAreaResponse]
-    """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with."""
+    """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with,
+    unless another version overtakes it.
+    """
     GetArea: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetAreaRequest, _gateway_pb2.GetAreaResponse]
     """GetArea reads the area's file as it was last loaded."""
     ListScenarios: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]
@@ -68,7 +70,9 @@ class GatewayServiceAsyncStub(GatewayServiceStub):
 
     def __init__(self, channel: _aio.Channel) -> None: ...
     LoadArea: _aio.UnaryUnaryMultiCallable[_gateway_pb2.LoadAreaRequest, _gateway_pb2.LoadAreaResponse]  # type: ignore[assignment]
-    """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with."""
+    """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with,
+    unless another version overtakes it.
+    """
     GetArea: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetAreaRequest, _gateway_pb2.GetAreaResponse]  # type: ignore[assignment]
     """GetArea reads the area's file as it was last loaded."""
     ListScenarios: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]  # type: ignore[assignment]
@@ -103,7 +107,9 @@ class GatewayServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _gateway_pb2.LoadAreaRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_gateway_pb2.LoadAreaResponse, _abc.Awaitable[_gateway_pb2.LoadAreaResponse]]:
-        """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with."""
+        """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with,
+        unless another version overtakes it.
+        """
 
     @_abc_1.abstractmethod
     def GetArea(

@@ -84,7 +84,7 @@ const (
 
 // CoordinatorServiceClient is a client for the tieline.v1.CoordinatorService service.
 type CoordinatorServiceClient interface {
-	// LoadGrid stores grid.json. A run keeps the grid that it started with.
+	// LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it.
 	LoadGrid(context.Context, *v1.LoadGridRequest) (*v1.LoadGridResponse, error)
 	// LoadScenario makes a scenario known. Each of its runs applies the patch to the grid then in force.
 	LoadScenario(context.Context, *v1.LoadScenarioRequest) (*v1.LoadScenarioResponse, error)
@@ -375,7 +375,7 @@ func (c *coordinatorServiceClient) GetStatus(ctx context.Context, req *v1.GetSta
 
 // CoordinatorServiceHandler is an implementation of the tieline.v1.CoordinatorService service.
 type CoordinatorServiceHandler interface {
-	// LoadGrid stores grid.json. A run keeps the grid that it started with.
+	// LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it.
 	LoadGrid(context.Context, *v1.LoadGridRequest) (*v1.LoadGridResponse, error)
 	// LoadScenario makes a scenario known. Each of its runs applies the patch to the grid then in force.
 	LoadScenario(context.Context, *v1.LoadScenarioRequest) (*v1.LoadScenarioResponse, error)
