@@ -4,7 +4,8 @@ isort:skip_file
 Everything that crosses an area's border, in either direction.
 
 Only numbers, identifiers and enumerations appear here. There is no free text and there are no
-bytes, because a solver's error message can leak a model. No cost or objective value is sent.
+bytes, because a solver's error message can leak a model. No cost or objective value is sent,
+although much can be inferred from what is: see docs/guarantees.md.
 """
 
 from collections import abc as _abc
