@@ -43,6 +43,10 @@ func redact(area string, response proto.Message) {
 			// The area that answers first and least, or last, is the one with no schedule or a hard one.
 			m.WaitingFor = slices.DeleteFunc(m.WaitingFor, isOther)
 			maps.DeleteFunc(m.Solves, func(name string, _ uint32) bool { return isOther(name) })
+		case *pb.Progress_Sample:
+			if isOther(m.WaitedFor) {
+				m.WaitedFor = ""
+			}
 		case *pb.Run:
 			redactReason(area, m)
 		case *pb.Slot:

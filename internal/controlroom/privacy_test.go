@@ -1,10 +1,12 @@
 package controlroom
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"tieline/internal/coordinator"
@@ -29,6 +31,38 @@ func TestAnAreaSeesOnlyItsOwnEntries(t *testing.T) {
 	}
 	if late.Progress.Solves["north"] != 3 || len(late.Progress.WaitingFor) != 1 || !strings.Contains(late.Reason, "north") {
 		t.Errorf("the north is not told of itself: %v", late)
+	}
+}
+
+// A field that is added to Progress or its trace fails here until somebody has decided who may see it.
+func TestEveryTextInProgressIsRedactedOrKnownToNameNoArea(t *testing.T) {
+	public := []protoreflect.Name{"task"}
+	progress := &pb.Progress{}
+	fillTexts(progress.ProtoReflect(), "south", public)
+	redact("north", progress)
+	if text := prototext.Format(progress); strings.Contains(text, "south") || len(progress.History) != 1 {
+		t.Errorf("the north is told of the south: %s", text)
+	}
+}
+
+// fillTexts puts a text in every field that can hold one, at any depth, except those that are named.
+func fillTexts(message protoreflect.Message, text string, except []protoreflect.Name) {
+	value, fields := protoreflect.ValueOfString(text), message.Descriptor().Fields()
+	for i := range fields.Len() {
+		switch field := fields.Get(i); {
+		case slices.Contains(except, field.Name()):
+		case field.IsMap():
+			entries := message.Mutable(field).Map()
+			entries.Set(value.MapKey(), entries.NewValue())
+		case field.Message() != nil && field.IsList():
+			fillTexts(message.Mutable(field).List().AppendMutable().Message(), text, except)
+		case field.Message() != nil:
+			fillTexts(message.Mutable(field).Message(), text, except)
+		case field.Kind() == protoreflect.StringKind && field.IsList():
+			message.Mutable(field).List().Append(value)
+		case field.Kind() == protoreflect.StringKind:
+			message.Set(field, value)
+		}
 	}
 }
 
