@@ -9,11 +9,11 @@ import (
 // refuseForMismatch refuses a run at once if an area that it waits for cannot work with this build.
 // Waiting for the deadline would hide the reason, and an upgrade takes longer than a run.
 func (l *Leader) refuseForMismatch(r *run) {
-	if l.Mismatch == nil || r.refusal != nil || r.sealed || r.unsettled() {
+	if l.Mismatch == nil || r.refusal != nil {
 		return
 	}
 	var areas, reasons []string
-	for _, area := range r.grid.GetAreas() {
+	for _, area := range r.grid.Areas {
 		if err := l.Mismatch(area); err != nil && r.orders[area] != nil {
 			areas, reasons = append(areas, area), append(reasons, err.Error())
 		}

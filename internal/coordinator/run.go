@@ -171,7 +171,6 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 }
 
 func (l *Leader) tick(r *run) {
-	l.refuseForMismatch(r)
 	if isWhatIf(r) {
 		l.tickWhatIf(r)
 		return
@@ -234,6 +233,7 @@ func (l *Leader) advance(r *run) {
 	}
 	if r.refusal == nil && !r.sealed && !r.queued && !l.awaitsGrid(r) {
 		l.askAreas(r)
+		l.refuseForMismatch(r)
 	}
 	if r.refusal == nil && !l.timeOfDay().Before(r.Deadline.AsTime()) {
 		r.refuse(pb.Run_REFUSAL_DEADLINE, missedDeadline(r.progress))

@@ -51,6 +51,8 @@ func (t trustService) ExchangeTrust(ctx context.Context, request *pb.ExchangeTru
 		}
 		if err := t.replica.ShareTrust(ctx); err != nil {
 			response.Trouble = err.Error()
+		} else if unfit := t.replica.Unfit(); unfit != nil { // Its group could not do without another replica.
+			response.Trouble = unfit.Error()
 		}
 	}
 	trust := t.node.Credentials.Trust()

@@ -42,14 +42,15 @@ func (p Policy) Guard(area string, mismatches *Mismatches, next http.Handler) ht
 	next = throttle(next)
 	return identity.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := identity.FromContext(r.Context())
-		if !caller.Is(p[r.URL.Path]...) || area != "" && caller.Area != area {
-			denied := connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s may not make this call", caller))
-			_ = errorWriter.Write(w, r, denied) // The caller has gone if this fails.
-			return
-		}
+		// This comes first, because a later protocol may have calls that the policy does not list.
 		if err := release.Check(r, caller.Title(), groupTitle(area)); err != nil {
 			mismatches.note(caller, err)
 			_ = errorWriter.Write(w, r, mismatchError(caller, r, err))
+			return
+		}
+		if !caller.Is(p[r.URL.Path]...) || area != "" && caller.Area != area {
+			denied := connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s may not make this call", caller))
+			_ = errorWriter.Write(w, r, denied) // The caller has gone if this fails.
 			return
 		}
 		next.ServeHTTP(w, r)

@@ -93,7 +93,9 @@ export function health() {
 }
 
 const doing = (replica) =>
-  isSound(replica) && !state.health.epoch ? "without a leader" : enumWord(replica.state);
+  isSound(replica) && !state.health.epoch
+    ? "without a leader"
+    : enumWord(replica.state).replace("_", " ");
 
 const replicaView = (replica, known) =>
   html`<li class="light ${known ? (isSound(replica) ? "good" : "weak") : "unknown"}"

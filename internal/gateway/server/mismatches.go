@@ -11,15 +11,18 @@ import (
 )
 
 // noteMismatch takes the outcome of a call to a replica of the coordinator, and logs a new mismatch.
+// Only a call that succeeds clears one.
 func (g *coordinatorGroup) noteMismatch(replica int, err error) {
-	var mismatch error
-	if refusal, ok := errors.AsType[*connect.Error](err); ok && refusal.Code() == connect.CodeFailedPrecondition {
-		mismatch = release.Recognise(refusal.Message(), g.credentials.Self.Title(), "the coordinator")
-	}
-	if mismatch == nil {
+	if err == nil {
 		g.mismatches.Delete(replica)
-	} else if _, known := g.mismatches.Swap(replica, mismatch); !known {
-		g.log.Error("a replica of the coordinator turns this gateway away", "replica", replica, "error", mismatch)
+	} else if refusal, ok := errors.AsType[*connect.Error](err); ok && refusal.Code() == connect.CodeFailedPrecondition {
+		mismatch := release.Recognise(refusal.Message(), g.credentials.Self.Title(), "the coordinator")
+		if mismatch == nil {
+			return
+		}
+		if _, known := g.mismatches.Swap(replica, mismatch); !known {
+			g.log.Error("a replica of the coordinator turns this gateway away", "replica", replica, "error", mismatch)
+		}
 	}
 }
 

@@ -35,7 +35,7 @@ type coordinatorGroup struct {
 	credentials *identity.Credentials
 	links       *probe.Links[*pb.LeaderDistance]
 	log         *slog.Logger
-	// mismatches has an error for each replica that turned the last probe away for its protocol.
+	// mismatches has an error for each replica that turns this gateway away for its protocol.
 	mismatches sync.Map
 }
 
@@ -141,6 +141,9 @@ func (u *uplink) keepRouted(ctx context.Context, receive func(*pb.Instruction)) 
 func (u *uplink) keepOpen(ctx context.Context, i int, open opener, receive func(*pb.Instruction)) {
 	for lastCode := connect.Code(0); ctx.Err() == nil; time.Sleep(redialPause) {
 		err := u.stream(ctx, i, open, receive)
+		if i < len(u.replicas) {
+			u.noteMismatch(i, err) // A coordinator of protocol 1 has no probe to turn away.
+		}
 		if heard := u.outboxes[i].Swap(nil) != nil; heard || connect.CodeOf(err) != lastCode {
 			u.log.Info("no stream to a replica of the coordinator", "replica", i, "error", err)
 		}

@@ -73,7 +73,7 @@ class Survey:
             if status := self.statuses.get(node.name):
                 found |= dict.fromkeys(status.mismatches, node.area)
             elif MUST_UPGRADE in (excuse := self.excuses.get(node.name, "")):
-                found[f"{node.name}: {excuse}"] = node.area
+                found[f"{node.area or 'the coordinator'}: {excuse}"] = node.area
         return [Obstacle(area, text) for text, area in found.items()]
 
     def obstacles(self) -> Iterator[Obstacle]:
