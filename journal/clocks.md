@@ -57,6 +57,7 @@ All on one machine that was busy with other work. The real processes were built 
 | The same with a planted bug: the decision takes the earliest reading | Caught within 800 schedules. |
 | Fault harness with the four stories of clocks | 62 faults, 12 of them wrong clocks, and 104 versions. All 20 checks passed. |
 | The same with a timetable | 55 faults, 10 of them wrong clocks, 47 versions and 54 slots, none missed. All 26 checks passed. |
+| The harness on a daemon with the planted bug that a replica trusts its own clock | Caught in the first story: runs were stamped 20 minutes late, and others refused at once. |
 | A leader 24 hours ahead, with a slot every 15 s | The next leader's term began 0.27 s after the jump. Every slot committed, and the horizon stayed. |
 | All three clocks 36 hours ahead, and then the documented way back | Version 16 rolled the horizon by two days. `--back-to 15` committed version 17 with the 25 past hours of both areas' plans unchanged, and the next slots committed. |
 
