@@ -44,7 +44,7 @@ answer and C be silent. A and C may have committed a write that A has since lost
 and nothing that A or B can see differs from the case in which they did not. So A
 waits, although its disk is almost always fine. That costs availability only while
 two of three are already out of action. `tielined override` lets a person supply
-the missing knowledge.
+the missing knowledge. After [an orderly stop](orderly-restart.md), B can now supply it.
 
 ## Checking it
 
@@ -110,7 +110,8 @@ is no leader. A census now guards that case: see [the review](review.md).
   intact, and **one passed with records missing**. The census of
   [the review](review.md) closed that gap.
 - A leader whose database is damaged where nothing reads it sends copies that are
-  refused, so another member cannot rejoin until that leader restarts. Its log says why.
+  refused, so another member cannot rejoin until that leader restarts. It now
+  [gives way and repairs itself](damage.md).
 - The new state replaces the old by a rename that a crash rolls forward. Clearing the
   folder first would let one power cut blank a majority of good disks.
 

@@ -70,11 +70,11 @@ func (r *Replica) repair(ctx context.Context, e *etcd) {
 }
 
 // complain tells a member that the state which it sent was damaged, if that is what err means.
-func (r *Replica) complain(ctx context.Context, source string, err error) {
+func (p peers) complain(ctx context.Context, source string, err error) {
 	if !errors.Is(err, disk.ErrUnusable) {
 		return
 	}
-	if body, err := r.peers.post(ctx, source, damagedPath); err == nil {
+	if body, err := p.post(ctx, source, damagedPath); err == nil {
 		_ = body.Close()
 	}
 }
@@ -98,7 +98,7 @@ func (r *Replica) serveSnapshot(w http.ResponseWriter, request *http.Request) er
 		e.raft.ServeHTTP(w, request)
 	})
 	if leader := r.group.NameOf(e.server.Lead()); leader != "" {
-		r.complain(request.Context(), leader, err)
+		r.peers.complain(request.Context(), leader, err)
 	}
 	return err
 }

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
 
+	"tieline/internal/replica"
 	"tieline/internal/replica/disk/disktest"
 )
 
@@ -116,10 +118,23 @@ func TestAMemberRejoinsThoughTheLeaderIsDamaged(t *testing.T) {
 	}
 }
 
+func TestADamagedCopyIsNotTakenForABackup(t *testing.T) {
+	group := damageable(t, "unread")
+	group[0].flip("unread", disktest.Value)
+	if _, err := replica.Backup(t.Context(), group[1].Node, io.Discard); err == nil {
+		t.Error("the backup could never be restored")
+	}
+	group[0].awaitRestart()
+	eventually(t, func() error {
+		_, err := replica.Backup(t.Context(), group[1].Node, io.Discard)
+		return err
+	})
+}
+
 func TestDamageThatNothingReadsIsRepairedOnceTheGroupCanSpareTheMember(t *testing.T) {
 	group := damageable(t, "unread", hurryVariable+"=1")
 	group[2].kill()
-	group[0].flip("unread", disktest.Value)
+	group[0].flip("unread", disktest.Framing)
 	group[0].awaitLog("this replica's disk is damaged")
 	eventually(t, func() error { return group[1].create("meanwhile", "1") })
 	group[2].start()

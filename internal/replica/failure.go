@@ -56,7 +56,8 @@ func (c etcdCore) With([]zapcore.Field) zapcore.Core { return c }
 func (c etcdCore) Sync() error                       { return nil }
 
 func (c etcdCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
-	if !c.Enabled(entry.Level) {
+	// Its limit is our quota plus a reserve, and so always above what it advises.
+	if !c.Enabled(entry.Level) || entry.Message == "quota exceeds the maximum value" {
 		return checked
 	}
 	return checked.AddCore(entry, c)

@@ -61,7 +61,7 @@ func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*et
 	}
 	image, err := r.obtain(ctx, plan, own)
 	if err != nil {
-		r.complain(ctx, plan.Source, err)
+		r.peers.complain(ctx, plan.Source, err)
 		return nil, r.wait(fmt.Errorf("copying from %s: %w", plan.Source, err))
 	}
 	r.log.Info("joining the group", "state_from", plan.Source,

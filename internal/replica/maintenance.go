@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"tieline/internal/config"
@@ -41,7 +42,8 @@ func Backup(ctx context.Context, node *config.Node, w io.Writer) (rejoin.Report,
 		return source, err
 	}
 	defer transfer.Close()
-	if _, err := disk.ReadTransfer(io.TeeReader(transfer, w), io.Discard); err != nil {
+	if err := disk.CheckTransfer(io.TeeReader(transfer, w), filepath.Dir(node.DataDir)); err != nil {
+		group.complain(ctx, source.Member, err)
 		return source, fmt.Errorf("copying from %s: %w", source.Member, err)
 	}
 	return source, nil

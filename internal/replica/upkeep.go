@@ -21,7 +21,7 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 	ticker := time.NewTicker(r.settings.upkeepInterval / flushesPerUpkeep)
 	defer ticker.Stop()
 	var flushed int64
-	var scrubbed string
+	var scrubber disk.Scrubber
 	for tick := 1; ; tick++ {
 		select {
 		case <-ctx.Done():
@@ -38,9 +38,7 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 		}
 		if tick%flushesPerUpkeep == 0 {
 			err = errors.Join(err, compact(ctx, e, earlier), r.defragment(e), r.liftAlarms(ctx, e), r.recordGrowth(ctx, e))
-			var damage error
-			scrubbed, damage = disk.Scrub(ctx, e.server, scrubbed, scrubBytes)
-			r.noteDamage(damage)
+			r.noteDamage(scrubber.Scrub(e.server.Backend(), flushed, scrubBytes))
 		}
 		r.measure(ctx, e)
 		r.repair(ctx, e)

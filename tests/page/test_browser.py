@@ -7,10 +7,12 @@ from collections.abc import Iterator
 
 import pytest
 from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
+from tieline.cluster import Cluster
 from tieline.party.party import Party
 
 from tests.cluster.rig import BASIN, PERIODS
 from tests.page.room import Room, ask, read
+from tests.privacy import nodes
 from tests.waiting import PATIENCE_S
 
 NAMES = os.environ.get("TIELINE_BROWSER"), "chromium", "chromium-browser", "google-chrome"
@@ -210,3 +212,17 @@ def test_a_certificate_that_is_about_to_expire_is_shown(room: Room, page: Page) 
     expect(region(page, "Health")).to_contain_text("The certificate of coordinator-1 expires on")
     party.enrol(folder, "coordinator", folder.name)
     expect(region(page, "Health")).not_to_contain_text("expires")
+
+
+def test_a_full_store_is_shown(room: Room, page: Page) -> None:
+    replica = Cluster.open(room.folder).node("coordinator-2")
+
+    def restart_with(quota_mib: float) -> None:
+        nodes.configure(replica, store={"quota_mib": quota_mib})
+        room.restart(replica.name)
+
+    page.goto(room.links()[0])
+    restart_with(0.01)
+    expect(page.get_by_role("alert").filter(has_text="FULL")).to_contain_text("no run can start")
+    restart_with(8192)
+    expect(page.get_by_role("alert").filter(has_text="FULL")).to_have_count(0)

@@ -73,6 +73,16 @@ func createMeta(tx *bolt.Tx, p rejoin.Position) error {
 	)
 }
 
+// dropCompaction leaves an unfinished compaction to the next one. etcd would resume it as it starts,
+// before Guard can keep a damaged page from ending the process.
+func dropCompaction(tx *bolt.Tx) error {
+	meta := tx.Bucket(schema.Meta.Name())
+	if scheduled := meta.Get(schema.ScheduledCompactKeyName); scheduled != nil {
+		return meta.Put(schema.FinishedCompactKeyName, slices.Clone(scheduled))
+	}
+	return nil
+}
+
 // checkMembers refuses another set of names: majorities of two sets need not meet.
 func checkMembers(tx *bolt.Tx, group Group) error {
 	bucket := tx.Bucket(schema.Members.Name())

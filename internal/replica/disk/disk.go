@@ -111,7 +111,7 @@ func (d *Dir) ReadLog() (Log, error) { return readLog(d.path(live, logDir)) }
 // disks. Any error but ErrInterrupted leaves the old.
 func (d *Dir) Install(image Image) error {
 	err := updateDatabase(image.Database, func(tx *bolt.Tx) error {
-		return cmp.Or(checkMembers(tx, d.group), putMembers(tx, d.group), raiseProtocol(tx))
+		return cmp.Or(checkMembers(tx, d.group), putMembers(tx, d.group), dropCompaction(tx), raiseProtocol(tx))
 	})
 	if err == nil {
 		err = d.writeDraft(image)

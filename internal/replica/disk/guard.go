@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"runtime/debug"
 
+	"go.etcd.io/etcd/pkg/v3/schedule"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
@@ -42,41 +43,47 @@ func (s guardedStore) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.Tx
 	return guardedRead{s.WatchableKV.Read(mode, trace), s.fail}
 }
 
+// Write and Compact run in etcd's own goroutines, which report a panic as a fatal error to their
+// logger. A memory fault on a damaged page would end the process instead, unless it is made a panic.
+func (s guardedStore) Write(trace *traceutil.Trace) mvcc.TxnWrite {
+	debug.SetPanicOnFault(true)
+	return s.WatchableKV.Write(trace)
+}
+
+func (s guardedStore) Compact(trace *traceutil.Trace, revision int64) (<-chan struct{}, error) {
+	debug.SetPanicOnFault(true)
+	compactor := settable(reflect.ValueOf(s.WatchableKV).Elem(), "fifoSched").Interface().(schedule.Scheduler)
+	compactor.Schedule(schedule.NewJob("survive faults", func(context.Context) { debug.SetPanicOnFault(true) }))
+	return s.WatchableKV.Compact(trace, revision)
+}
+
 type guardedRead struct {
 	mvcc.TxnRead
 	fail func(error)
 }
 
+// Range compares the records in the file with etcd's index of keys and revisions, which is in memory,
+// and each value with its checksum. Nothing depends on a record's other fields.
 func (r guardedRead) Range(ctx context.Context, key, end []byte, options mvcc.RangeOptions) (*mvcc.RangeResult, error) {
-	found, damage, err := checkedRange(ctx, r.TxnRead, key, end, options)
-	if damage != nil {
-		r.fail(damage)
-	}
-	return found, err
-}
-
-// checkedRange compares the records in the file with etcd's index of keys and revisions, which is in
-// memory, and each value with its checksum. Nothing depends on a record's other fields.
-func checkedRange(ctx context.Context, view mvcc.ReadView, key, end []byte, options mvcc.RangeOptions) (found *mvcc.RangeResult, damage, err error) {
-	defer Survive(func(cause error) { damage = cause })()
-	if found, err = view.Range(ctx, key, end, options); err != nil || options.FastKeysOnly || len(found.KVs) == 0 {
-		return found, nil, err
+	defer Survive(r.fail)()
+	found, err := r.TxnRead.Range(ctx, key, end, options)
+	if err != nil || options.FastKeysOnly || len(found.KVs) == 0 {
+		return found, err
 	}
 	options.FastKeysOnly = true
-	indexed, err := view.Range(ctx, key, end, options)
+	indexed, err := r.TxnRead.Range(ctx, key, end, options)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for i, record := range found.KVs {
-		want := indexed.KVs[i]
-		if !bytes.Equal(record.Key, want.Key) || record.ModRevision != want.ModRevision {
-			return nil, fmt.Errorf("the record of %.100q has another key or revision", want.Key), nil
+		if want := indexed.KVs[i]; !bytes.Equal(record.Key, want.Key) || record.ModRevision != want.ModRevision {
+			r.fail(fmt.Errorf("the record of %.100q has another key or revision", want.Key))
 		}
 		if _, damage := Unseal(string(record.Key), record.Value); damage != nil {
-			return nil, damage, nil
+			r.fail(damage)
 		}
 	}
-	return found, nil, nil
+	return found, nil
 }
 
 // Survive turns a panic or a memory fault into a call of fail, until the function that it returns,
@@ -89,22 +96,4 @@ func Survive(fail func(error)) func() {
 			fail(fmt.Errorf("using the database: %v", cause))
 		}
 	}
-}
-
-// Scrub reads a running member's records from a key onwards, until it has read about so many bytes.
-// It returns the key to go on from, which is empty at the end, and any damage that it has found.
-func Scrub(ctx context.Context, server *etcdserver.EtcdServer, from string, budgetBytes int) (next string, damage error) {
-	const recordsAtOnce = 64
-	for budgetBytes > 0 {
-		view := server.KV().(guardedStore).WatchableKV.Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
-		found, damage, err := checkedRange(ctx, view, []byte(from+"\x00"), []byte{}, mvcc.RangeOptions{Limit: recordsAtOnce})
-		view.End()
-		if damage != nil || err != nil || len(found.KVs) == 0 {
-			return "", damage
-		}
-		for _, record := range found.KVs {
-			from, budgetBytes = string(record.Key), budgetBytes-len(record.Key)-len(record.Value)
-		}
-	}
-	return from, nil
 }

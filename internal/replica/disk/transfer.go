@@ -28,8 +28,8 @@ func Send(w io.Writer, log Log, database io.WriterTo) error {
 	return stream.Close()
 }
 
-// ReadTransfer returns a transfer's log, and copies its database.
-func ReadTransfer(r io.Reader, database io.Writer) (Log, error) {
+// readTransfer returns a transfer's log, and copies its database.
+func readTransfer(r io.Reader, database io.Writer) (Log, error) {
 	stream, err := gzip.NewReader(r)
 	if err != nil {
 		return Log{}, err
@@ -43,13 +43,25 @@ func ReadTransfer(r io.Reader, database io.Writer) (Log, error) {
 	return log, err
 }
 
+// CheckTransfer reads a transfer, and checks its database in a temporary file in a folder.
+func CheckTransfer(r io.Reader, folder string) error {
+	file, err := os.CreateTemp(folder, "unchecked")
+	if err != nil {
+		return err
+	}
+	if _, err = readTransfer(r, file); err == nil {
+		_, err = checkDatabase(file.Name())
+	}
+	return errors.Join(err, file.Close(), os.Remove(file.Name()))
+}
+
 // Receive reads and checks a transfer, for Install.
 func (d *Dir) Receive(r io.Reader) (Image, error) {
 	file, err := os.OpenFile(d.path(incoming), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return Image{}, err
 	}
-	log, err := ReadTransfer(r, file)
+	log, err := readTransfer(r, file)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return Image{}, errors.Join(err, os.Remove(file.Name())) // which may be what filled the disk
 	}
