@@ -15,8 +15,8 @@ SHELL := bash
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
-.PHONY: install demo test simulate fuzz faults faults-day faults-pool faults-clocks planted lint format bench bench-failover proto \
-	requirements page-libraries clean go
+.PHONY: install demo test simulate fuzz faults faults-day faults-pool faults-clocks faults-partitions planted lint format bench \
+	bench-failover proto requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
@@ -56,6 +56,12 @@ faults-clocks: install ## The same with one of the coordinator's clocks wrong, o
 	tests/faults/skewed/build build/tielined-skewed
 	go run ./tests/faults run build/faults-clocks --daemon build/tielined-skewed --storm 1 --faults 150 --versions 50 \
 		--stories wrong-clock,slow-clock,jumping-clock,wrong-clock-and-death $(ARGS)
+
+faults-partitions: install ## The same with leaders that are cut off on one side, lossy or slow
+	rm -rf build/faults-partitions
+	go run ./tests/faults run build/faults-partitions --storm 0 --faults 55 --versions 50 \
+		--stories gateway-leader-from-coordinator,gateway-leader-from-workers,coordinator-leader-from-area \
+		--stories no-coordinator-reaches-all,lossy-leader,slow-leader,random-cuts $(ARGS)
 
 planted: install ## Show that the fault harness catches bugs planted in the daemon
 	tests/faults/planted/catch build/planted

@@ -23,14 +23,16 @@ const (
 	window = 3 * time.Second
 	// usualShare is the share of round trips that may be longer than the usual one. A link that
 	// loses a quarter of its packets has more than that, each of which waits 200 ms to be sent again.
-	usualShare = 0.15
-	// grace is how long a probe may be under way before that says anything about the link.
+	usualShare = 0.1
+	// grace is how long a probe may be under way before it counts against a leader.
 	grace = 500 * time.Millisecond
 
+	leaderPause   = 200 * time.Millisecond
+	followerPause = 500 * time.Millisecond
 	// A link is probed more often while its round trips are above suspect, since it takes dozens of
 	// probes to tell a loss rate.
 	suspect      = 150 * time.Millisecond
-	hurriedPause = 50 * time.Millisecond
+	hurriedPause = 20 * time.Millisecond
 )
 
 // Distance sums up a link's recent round trips in two ways. A leader is judged by Usual, and a
@@ -85,8 +87,8 @@ func (l *Link) Answered(now time.Time) {
 	l.waitingSince = time.Time{}
 }
 
-// Distance leaves out the longest round trip, and for Usual the longest two or more. A process that
-// is held up once thus changes nothing.
+// Distance leaves the longest two or more round trips out of Usual, so that a leader which is held
+// up once or twice stays. The probe that is under way counts too, since a cut link has no others.
 func (l *Link) Distance(now time.Time) Distance {
 	if len(l.trips) == 0 {
 		return Cut
@@ -100,7 +102,7 @@ func (l *Link) Distance(now time.Time) Distance {
 	wait := l.Wait(now)
 	d := Distance{
 		Usual: min(max(without(max(2, int(usualShare*float64(len(took))))), wait-grace), Unreachable),
-		Worst: max(without(1), wait-grace),
+		Worst: max(without(0), wait),
 	}
 	if wait >= CutAfter {
 		d.Worst = Unreachable
@@ -119,15 +121,28 @@ func (l *Link) Wait(now time.Time) time.Duration {
 // Links are a node's links to all the nodes of one kind, by name.
 type Links map[string]*Link
 
-// Pause is how long to wait between an answer and the next probe, given the pause of a calm network.
-func (links Links) Pause(now time.Time, calm time.Duration) time.Duration {
+// Pace is the pause between a replica's probes of links that give it no cause for alarm, given the
+// leader's distance from the same nodes. A follower hurries when its leader has cause to: with only
+// a few probes it could seem to have been spared a loss that afflicts them both.
+func Pace(leads bool, leaders Distance) time.Duration {
+	switch {
+	case leads:
+		return leaderPause
+	case leaders.Worst > suspect && !leaders.IsCut():
+		return hurriedPause
+	}
+	return followerPause
+}
+
+// Pause is how long to wait between an answer and the next probe, given the Pace.
+func (links Links) Pause(now time.Time, pace time.Duration) time.Duration {
 	alarming := func(t trip) bool { return t.took > suspect && now.Sub(t.ended) <= window }
 	for _, link := range links {
 		if slices.ContainsFunc(link.trips, alarming) {
 			return hurriedPause
 		}
 	}
-	return calm
+	return pace
 }
 
 // ToMajority is how far a replica is from a majority of its group, given its links to the others.

@@ -9,7 +9,7 @@ import (
 const (
 	// margin is the least gain that is worth a change of leader or of route.
 	margin = 100 * time.Millisecond
-	// A leader waits for leastPatience, and patienceFactor times its successor's own distances. A
+	// A leader waits for leastPatience, and patienceFactor times its successor's longest distance. A
 	// successor with poor links of its own is more likely to look better by chance.
 	leastPatience  = time.Second
 	patienceFactor = 10
@@ -34,14 +34,16 @@ type Position struct {
 func (p Position) distances() [3]Distance { return [3]Distance{p.Majority, p.Coordinator, p.Workers} }
 
 // compare sums a leader's usual distances and a candidate's worst. What neither reaches is left out.
-func compare(leader, candidate Position) (usual, worst time.Duration) {
+// It also returns for how long the candidate must be clearly better.
+func compare(leader, candidate Position) (usual, worst, patience time.Duration) {
 	theirs := candidate.distances()
 	for i, own := range leader.distances() {
 		if !own.IsCut() || !theirs[i].IsCut() {
 			usual, worst = usual+own.Usual, worst+theirs[i].Worst
+			patience = max(patience, patienceFactor*theirs[i].Worst)
 		}
 	}
-	return usual, worst
+	return usual, worst, min(leastPatience+patience, mostPatience)
 }
 
 // clearlyWorse compares what is in use, at its usual, with an alternative at its worst.
@@ -64,7 +66,7 @@ func (s *Succession) Successor(now time.Time, own Position, others map[string]Po
 	better, best := map[string]time.Time{}, time.Duration(0)
 	for _, name := range slices.Sorted(maps.Keys(others)) {
 		other := others[name]
-		usual, worst := compare(own, other)
+		usual, worst, patience := compare(own, other)
 		if other.Unfit != "" || own.Unfit == "" && !clearlyWorse(usual, worst+other.Handicap) {
 			continue
 		}
@@ -73,7 +75,7 @@ func (s *Succession) Successor(now time.Time, own Position, others map[string]Po
 			since = now
 		}
 		better[name] = since
-		due := own.Unfit != "" || now.Sub(since) >= min(leastPatience+patienceFactor*worst, mostPatience)
+		due := own.Unfit != "" || now.Sub(since) >= patience
 		if due && (successor == "" || worst < best) {
 			successor, best = name, worst
 		}

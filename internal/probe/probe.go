@@ -9,6 +9,9 @@ import (
 	"tieline/internal/placement"
 )
 
+// retryPause follows a probe that has failed.
+const retryPause = 250 * time.Millisecond
+
 // Result is what is known of one link.
 type Result[Answer any] struct {
 	Distance placement.Distance
@@ -18,16 +21,16 @@ type Result[Answer any] struct {
 
 // Links probes all the nodes of one kind. It is safe for concurrent use.
 type Links[Answer any] struct {
-	calm time.Duration
+	pace func() time.Duration
 
 	mu      sync.Mutex
 	links   placement.Links
 	answers map[string]Answer
 }
 
-// NewLinks takes the pause between the probes of a link on which nothing is amiss.
-func NewLinks[Answer any](calm time.Duration) *Links[Answer] {
-	return &Links[Answer]{calm: calm, links: placement.Links{}, answers: map[string]Answer{}}
+// NewLinks takes a function that gives their placement.Pace.
+func NewLinks[Answer any](pace func() time.Duration) *Links[Answer] {
+	return &Links[Answer]{pace: pace, links: placement.Links{}, answers: map[string]Answer{}}
 }
 
 // Keep probes one node until the context ends.
@@ -35,7 +38,7 @@ func (l *Links[Answer]) Keep(ctx context.Context, name string, ask func(context.
 	for ctx.Err() == nil {
 		l.Sent(name)
 		asking, cancel := context.WithTimeout(ctx, placement.CutAfter)
-		pause := l.calm
+		pause := retryPause
 		if answer, err := ask(asking); err == nil {
 			pause = l.Answered(name, answer)
 		}
@@ -59,6 +62,7 @@ func (l *Links[Answer]) Sent(name string) {
 
 // Answered notes an answer, and returns how long to wait before the next probe.
 func (l *Links[Answer]) Answered(name string, answer Answer) (pause time.Duration) {
+	pace := l.pace()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
@@ -66,7 +70,7 @@ func (l *Links[Answer]) Answered(name string, answer Answer) (pause time.Duratio
 		link.Answered(now)
 		l.answers[name] = answer
 	}
-	return l.links.Pause(now, l.calm)
+	return l.links.Pause(now, pace)
 }
 
 // Count returns how many nodes have been probed, and not forgotten.

@@ -16,9 +16,6 @@ import (
 	"tieline/internal/probe"
 )
 
-// peerProbePause is how often a member asks each of the others for its position.
-const peerProbePause = 250 * time.Millisecond
-
 var handovers = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "tieline_handovers_total", Help: "Times that this replica handed over, because it was unfit or another was better placed.",
 })
@@ -96,6 +93,14 @@ func (r *Replica) LeaderName() string {
 		return r.group.NameOf(e.server.Lead())
 	}
 	return ""
+}
+
+// Pace returns the placement.Pace for the links behind one distance of a position.
+func (r *Replica) Pace(distance func(placement.Position) placement.Distance) func() time.Duration {
+	return func() time.Duration {
+		leader := r.LeaderName()
+		return placement.Pace(leader == r.node.Name, distance(r.Peer(leader).Answer))
+	}
 }
 
 // LeaderUnfit returns an error if the member that holds raft's leadership says that it must not lead.

@@ -38,6 +38,8 @@ type group struct {
 
 	// leaders has the processes that believe they lead. Only the last can be right.
 	leaders []*leader
+	// site is the replica that leads, in a world with a mesh.
+	site *site
 }
 
 // leader is one term's process, and its machine.Host. It has one of the two machines once started.
@@ -46,6 +48,7 @@ type leader struct {
 	world *world
 	group *group
 	epoch uint64
+	site  *site
 	// leaps is how far the monotonic clock has jumped, as it can when a virtual machine is moved.
 	leaps time.Duration
 

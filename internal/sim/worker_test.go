@@ -68,7 +68,7 @@ func (k *worker) dial() *gateway.Leader {
 	w := k.world
 	w.sleep(w.latency())
 	if len(k.group.leaders) > 0 {
-		if l := pick(&w.scheduler, k.group.leaders...); !l.dead && !w.paused(&l.process) && l.gateway != nil {
+		if l := pick(&w.scheduler, k.group.leaders...); !l.dead && !w.paused(&l.process) && l.gateway != nil && w.mesh.call(k, l) && !l.dead {
 			return l.gateway
 		}
 	}

@@ -35,6 +35,8 @@ type world struct {
 	weather     weather
 	wrongClock  wrongClock
 	promises    promises
+	// mesh is nil unless the groups have replicas, with links of their own.
+	mesh *mesh
 
 	// operatorsTake is how long the operator of a restored group needs, at most, once it has been reconciled.
 	operatorsTake time.Duration
@@ -155,7 +157,7 @@ func (w *world) elect(g *group, delay time.Duration) {
 		}
 		g.epoch++
 		name := fmt.Sprintf("%s/%d", cmp.Or(g.area, "coordinator"), g.epoch)
-		l := &leader{process: w.newProcess(name), world: w, group: g, epoch: g.epoch}
+		l := &leader{process: w.newProcess(name), world: w, group: g, epoch: g.epoch, site: g.site}
 		g.leaders = append(g.leaders, l)
 		w.logf("%s is elected", name)
 		w.spawn(&l.process, func() { w.start(l) })
@@ -249,6 +251,10 @@ func (w *world) transmit(s step) {
 		cutUntil = area.muteUntil
 	}
 	for again := w.now >= cutUntil && !w.chance(w.weather.loss); again; again = w.chance(w.weather.duplication) {
+		if w.mesh != nil {
+			w.mesh.transmit(s)
+			continue
+		}
 		if s.report != nil {
 			w.toCoordinator(w.latency(), func(m coordinator.Machine) { m.Receive(s.area, s.report) })
 			continue
@@ -289,7 +295,7 @@ func (w *world) gateway(g *group) publish.Area {
 
 func (w *world) inquirer(g *group) func(context.Context, *pb.Inquiry) (*pb.Decisions, error) {
 	return func(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
-		if w.sleep(w.latency()); w.now < max(g.deafUntil, g.muteUntil) || w.chance(w.weather.loss) {
+		if w.sleep(w.latency()); w.now < max(g.deafUntil, g.muteUntil) || !w.mesh.reachesCoordinator(g) || w.chance(w.weather.loss) {
 			return nil, errors.New("no reply")
 		}
 		decisions, err := w.ledger().Decisions(ctx, g.area, inquiry)

@@ -42,6 +42,18 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
+func TestRunsCommitDuringPartialPartitions(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a real cluster")
+	}
+	short := trial{areas: 2, workers: 1, daemon: "tielined", Plan: nemesis.Plan{
+		Seed: 1, Stories: []string{"gateway-leader-from-coordinator", "gateway-leader-from-workers", "no-coordinator-reaches-all"},
+	}}
+	if err := short.run(t.Context(), keptOnFailure(t)); err != nil {
+		t.Error(err)
+	}
+}
+
 func keptOnFailure(t *testing.T) folder {
 	parent, err := os.MkdirTemp("", "tieline-faults-")
 	if err != nil {

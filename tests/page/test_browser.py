@@ -10,7 +10,7 @@ from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_play
 from tieline.cluster import Cluster
 from tieline.party.party import Party
 
-from tests.cluster.rig import BASIN, PERIODS
+from tests.cluster.rig import BASIN, NORTH, PERIODS
 from tests.page.room import Room, ask, read
 from tests.privacy import nodes
 from tests.waiting import PATIENCE_S
@@ -141,6 +141,28 @@ def test_a_run_is_followed_to_its_refusal(room: Room, page: Page) -> None:
     expect(alarm).to_contain_text(f"Version {kept} was kept, and {kept + 1} is now in force")
     alarm.get_by_role("button", name="Acknowledge").click()
     expect(alarm).to_have_count(0)
+
+
+def test_an_area_without_a_worker_is_not_shown_as_well(room: Room, page: Page) -> None:
+    page.goto(room.links()[0])
+    with room.paused(f"{BASIN}-worker-0"):
+        running = room.start_run("--what-if")
+        expect(page.get_by_role("status")).to_have_text(f"{BASIN} without a worker")
+        expect(region(page, "Health")).to_contain_text(f"{BASIN} has no worker")
+        expect(page.locator(".area.away")).to_have_attribute("data-area", BASIN)
+    running.wait().json()
+    expect(page.get_by_role("status")).to_have_text("Coordinator and 3 areas in touch")
+
+
+def test_only_an_areas_own_operator_sees_its_dead_replica(room: Room, page: Page) -> None:
+    dead = f"{BASIN}-gateway-1"
+    page.goto(room.links(BASIN)[0])
+    with room.paused(dead):
+        expect(page.get_by_role("status")).to_have_text(f"{dead} not heard from")
+        for other in (None, NORTH):
+            areas = read(room.links(other)[0], "GetHealth")["areas"]
+            assert [area["name"] for area in areas if "gateways" in area] == [other] * bool(other)
+    expect(page.get_by_role("status")).to_have_text("Coordinator and 3 areas in touch")
 
 
 def test_a_missed_slot_is_an_alarm(room: Room, page: Page) -> None:

@@ -10,9 +10,11 @@ from contextlib import ExitStack, closing, suppress
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
+from tieline.client import ControlRoom
 from tieline.cluster import Cluster, Node, processes
+from tieline.v1.control_room_pb2 import GetHealthResponse
 
-from tests.cluster.rig import BASIN, NORTH, Rig
+from tests.cluster.rig import BASIN, NORTH, Rig, tieline
 from tests.privacy import nodes
 from tests.waiting import PATIENCE_S, eventually
 
@@ -122,6 +124,29 @@ def test_a_worker_without_a_gateway_is_healthy_and_not_ready(rig: Rig, cluster: 
         eventually(lambda: get(worker, "/readyz")[0] == 503)
         assert get(worker, "/healthz")[0] == 200
     eventually(lambda: get(worker, "/readyz")[0] == 200)
+
+
+def test_an_area_without_a_worker_shows_in_metrics_and_status(rig: Rig, cluster: Cluster) -> None:
+    def can_answer() -> float:
+        return totals(cluster, "coordinator-0", area=NORTH)["tieline_area_can_answer"]
+
+    with rig.paused(f"{NORTH}-worker-0"):
+        eventually(lambda: not can_answer())
+        assert totals(cluster, "coordinator-0", area=NORTH)["tieline_area_attending"] == 1
+        eventually(lambda: not totals(cluster, f"{NORTH}-gateway-0", to="workers")["tieline_link_up"])
+        for keys in (cluster.folder, cluster.organisation(None), cluster.organisation(BASIN)):
+            status = tieline("status", "--dir", keys, "--json").json(4)
+            assert f"{NORTH} has no worker" in status["obstacles"]
+    eventually(can_answer)
+
+
+def test_an_area_that_is_silent_does_not_attend(rig: Rig, cluster: Cluster) -> None:
+    """Its stream stays open meanwhile, as it does when the link is cut."""
+    with rig.paused(f"{NORTH}-gateway-0"), ControlRoom(cluster.endpoint()) as room:
+        silent = GetHealthResponse.Area.STATE_SILENT
+        eventually(lambda: any(area.state == silent for area in room.health().areas))
+        assert totals(cluster, "coordinator-0", area=NORTH)["tieline_area_attending"] == 0
+    eventually(lambda: rig("status").status == 0)
 
 
 def test_a_replica_without_its_state_is_healthy_and_not_ready(cluster: Cluster) -> None:

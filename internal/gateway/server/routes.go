@@ -13,9 +13,6 @@ import (
 	"tieline/internal/replica"
 )
 
-// probePause is how often a gateway's replica probes each of the coordinator's, and a lone worker.
-const probePause = 500 * time.Millisecond
-
 // probe measures the routes to the coordinator's leader until the context ends. A follower does so
 // too, or nobody would know whether it is better placed than its leader.
 func (g *coordinatorGroup) probe(ctx context.Context, own *replica.Replica) {

@@ -61,15 +61,16 @@ type Service struct {
 
 // NewService returns a service that does nothing until its Handler is served and it is Run.
 func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Service {
-	coordinator := dialCoordinator(node, log)
+	coordinator := dialCoordinator(node, r.Pace(func(p placement.Position) placement.Distance { return p.Coordinator }), log)
+	workerLinks := probe.NewLinks[struct{}](r.Pace(func(p placement.Position) placement.Distance { return p.Workers }))
 	s := &Service{
 		node: node, replica: r,
 		area:   publish.Area{Store: archive.Behind(store.Reconciled(r), node), Inquire: coordinator.inquire},
-		office: &office{node: node, coordinator: coordinator, workerLinks: probe.NewLinks[struct{}](probePause), log: log},
+		office: &office{node: node, coordinator: coordinator, workerLinks: workerLinks, log: log},
 	}
 	r.LocateBy(func(own *placement.Position) {
 		own.Coordinator = placement.ToCoordinator(coordinator.routes())
-		own.Workers = placement.ToWorkers(s.office.workerLinks.Distances())
+		own.Workers = placement.ToWorkers(workerLinks.Distances())
 	})
 	return s
 }

@@ -39,8 +39,8 @@ type coordinatorGroup struct {
 	mismatches sync.Map
 }
 
-func dialCoordinator(node *config.Node, log *slog.Logger) *coordinatorGroup {
-	group := &coordinatorGroup{credentials: node.Credentials, links: probe.NewLinks[*pb.LeaderDistance](probePause), log: log}
+func dialCoordinator(node *config.Node, pace func() time.Duration, log *slog.Logger) *coordinatorGroup {
+	group := &coordinatorGroup{credentials: node.Credentials, links: probe.NewLinks[*pb.LeaderDistance](pace), log: log}
 	for _, client := range rpc.CoordinatorClients(node) {
 		group.replicas = append(group.replicas,
 			api.NewBorderServiceClient(client, rpc.CoordinatorURL, connect.WithReadMaxBytes(maxInstructionBytes)))

@@ -44,7 +44,7 @@ func choose(plan Plan) (chosen []story, err error) {
 	if len(plan.Stories) == 0 {
 		return known, nil
 	}
-	known = slices.Concat(known, clockStories, requestedStories)
+	known = slices.Concat(known, clockStories, partitionStories, requestedStories)
 	for _, name := range plan.Stories {
 		i := slices.IndexFunc(known, func(s story) bool { return s.name == name })
 		if i < 0 {
@@ -175,8 +175,7 @@ func (n *Nemesis) badBlackout(random *rand.Rand, _ int) error {
 // noWorkers kills all the workers of one area.
 func (n *Nemesis) noWorkers(random *rand.Rand, _ int) error {
 	area := load.Pick(random, n.cluster.Groups()[1:])
-	workers := n.cluster.Where(func(n *testbed.Node) bool { return n.IsWorker() && n.Area == area })
-	return n.outage(random, kill, workers, area)
+	return n.outage(random, kill, n.workersOf(area), area)
 }
 
 // fullGroup fills the disk of every replica in one group.

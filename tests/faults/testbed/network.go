@@ -2,6 +2,7 @@ package testbed
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -28,6 +29,9 @@ type Rule struct {
 	// Cut holds the bytes back until the rule is lifted. They then arrive late, as TCP has it.
 	Cut   bool
 	Delay time.Duration
+	// Loss is the share of packets that are lost. TCP sends one again after 200 ms, and waits twice
+	// as long each further time. All that follows waits behind it.
+	Loss float64
 }
 
 func newNetwork(holderOf func(inode uint32) *Node) *Network {
@@ -55,6 +59,9 @@ func (n *Network) link(from, to *Node) (cut bool, delay time.Duration, changed <
 	for _, rule := range n.rules {
 		if slices.Contains(rule.From, from) && slices.Contains(rule.To, to) {
 			cut, delay = cut || rule.Cut, delay+rule.Delay
+			for timeout := 200 * time.Millisecond; rand.Float64() < rule.Loss; timeout *= 2 {
+				delay += timeout
+			}
 		}
 	}
 	return cut, delay, n.changed
