@@ -6,6 +6,9 @@
 // packages replica and rejoin have their own tests of that. A leader can be killed or paused at any
 // read, write, message or glance at the clock. One seed always gives the same schedule.
 //
+// For partial partitions a world gets a mesh: three replicas in each group, which probe their links
+// and choose their leader and its routes with the production package placement.
+//
 //	go test ./internal/sim                                       10,000 schedules, and the stories
 //	make simulate                                                a million
 //	go test ./internal/sim -run TestSchedules$ -seed 4711 -v     one, with a trace

@@ -133,7 +133,9 @@ def test_an_area_without_a_worker_shows_in_metrics_and_status(rig: Rig, cluster:
     with rig.paused(f"{NORTH}-worker-0"):
         eventually(lambda: not can_answer())
         assert totals(cluster, "coordinator-0", area=NORTH)["tieline_area_attending"] == 1
-        eventually(lambda: not totals(cluster, f"{NORTH}-gateway-0", to="workers")["tieline_link_up"])
+        eventually(
+            lambda: not totals(cluster, f"{NORTH}-gateway-0", to="workers")["tieline_link_up"]
+        )
         for keys in (cluster.folder, cluster.organisation(None), cluster.organisation(BASIN)):
             status = tieline("status", "--dir", keys, "--json").json(4)
             assert f"{NORTH} has no worker" in status["obstacles"]
