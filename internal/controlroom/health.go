@@ -2,6 +2,7 @@ package controlroom
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -51,18 +52,25 @@ func (s *Service) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.Ge
 	return health, nil
 }
 
-// hearGateways counts an area's replica as heard if any replica of the coordinator hears it.
+// hearGateways lists the replicas of an area that any replica of the coordinator knows of. One counts
+// as heard if any hears it.
 func hearGateways(area *pb.GetHealthResponse_Area, views []*pb.GetHealthResponse) {
-	heard := map[string]bool{}
+	heard, size := map[string]bool{}, 0
 	for _, view := range views {
 		for _, seen := range view.GetAreas() {
+			if seen.Name != area.Name {
+				continue
+			}
+			size = max(size, len(seen.Gateways))
 			for _, gateway := range seen.Gateways {
-				heard[gateway.Name] = heard[gateway.Name] || seen.Name == area.Name && gateway.Heard
+				heard[gateway.Name] = heard[gateway.Name] || gateway.Heard
 			}
 		}
 	}
-	for _, gateway := range area.Gateways {
-		gateway.Heard = heard[gateway.Name]
+	delete(heard, "")
+	area.Gateways = nil
+	for _, name := range append(slices.Sorted(maps.Keys(heard)), make([]string, max(0, size-len(heard)))...) {
+		area.Gateways = append(area.Gateways, &pb.GetHealthResponse_Area_Gateway{Name: name, Heard: heard[name]})
 	}
 }
 

@@ -29,7 +29,7 @@ func TestAFollowerRelaysForTheAreaThatCallsItAndNoOther(t *testing.T) {
 		follower := members[slices.IndexFunc(members, func(m replicatest.Member) bool { return m.Name != status.Leader })]
 		ctx, claim := connect.NewClientContext(ctx)
 		claim.RequestHeader().Set("Tieline-Relayed-For", identity.Identity{Area: "south", Role: identity.Gateway, Name: "g"}.String())
-		wire, err := api.NewBorderServiceClient(north.HTTPClient(""), "https://"+follower.Self().API).Relay(ctx)
+		wire, err := api.NewBorderServiceClient(stamping{north.HTTPClient("")}, "https://"+follower.Self().API).Relay(ctx)
 		for err == nil && len(status.AttendingAreas) == 0 {
 			var agenda *pb.Instruction
 			if agenda, err = wire.Receive(); err == nil {

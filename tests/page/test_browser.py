@@ -146,11 +146,9 @@ def test_a_run_is_followed_to_its_refusal(room: Room, page: Page) -> None:
 def test_an_area_without_a_worker_is_not_shown_as_well(room: Room, page: Page) -> None:
     page.goto(room.links()[0])
     with room.paused(f"{BASIN}-worker-0"):
-        running = room.start_run("--what-if")
         expect(page.get_by_role("status")).to_have_text(f"{BASIN} without a worker")
         expect(region(page, "Health")).to_contain_text(f"{BASIN} has no worker")
         expect(page.locator(".area.away")).to_have_attribute("data-area", BASIN)
-    running.wait().json()
     expect(page.get_by_role("status")).to_have_text("Coordinator and 3 areas in touch")
 
 

@@ -9,6 +9,8 @@ const isSound = ({ state }) => /^STATE_(LEADING|FOLLOWING|ATTENDING)$/.test(stat
 const isDisputed = ({ state }) => state === "STATE_CLOCK_DISPUTED";
 /** With more areas than this, those that are well are only dots. */
 const MOST_NAMED = 15;
+/** The coordinator learns the name of an area's replica only when that replica calls. */
+const UNNAMED = "Another replica";
 
 const isConnected = (state) => /^STATE_(NO_WORKER|FILES_UNCONFIRMED)$/.test(state);
 const knownAreas = () => (isStale(state.healthAt) ? [] : (state.health?.areas ?? []));
@@ -29,7 +31,7 @@ export function whyAway(names) {
 
 /** An area's operator is told of its own replicas, and of no others. */
 const unheard = (area) =>
-  (area.gateways ?? []).filter(({ heard }) => !heard).map(({ name }) => name);
+  (area.gateways ?? []).filter(({ heard }) => !heard).map(({ name = UNNAMED }) => name);
 const isWeak = (area) =>
   Boolean(area.relayedBy || area.certificateExpiring || area.storeFilling) ||
   unheard(area).length > 0;
@@ -107,7 +109,7 @@ const replicaTroubleView = ({ name, trouble }) =>
 const gatewaysView = ({ name, gateways }, known) =>
   html`<ul class="replicas" aria-label="Replicas of ${name}">${gateways.map((gateway) => gatewayView(gateway, known))}</ul>`;
 
-const gatewayView = ({ name, heard }, known) =>
+const gatewayView = ({ name = UNNAMED, heard }, known) =>
   html`<li class="light ${known ? (heard ? "good" : "weak") : "unknown"}"
     >${name}<small>${known ? (heard ? "in touch" : "not heard from") : "unknown"}</small></li>`;
 

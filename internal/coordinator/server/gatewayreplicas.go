@@ -9,26 +9,29 @@ import (
 	"tieline/internal/identity"
 )
 
-// longestProbeSilence is six missed probes.
-const longestProbeSilence = 3 * time.Second
+const (
+	// longestProbeSilence is several missed probes.
+	longestProbeSilence = 3 * time.Second
+	// mostReplicas bounds what an area can make the coordinator remember.
+	mostReplicas = 9
+)
 
 // gatewayReplicas remembers when each replica of each area last probed this one.
 type gatewayReplicas struct {
-	credentials *identity.Credentials
-	heard       sync.Map // from identity.Identity to time.Time
+	mu sync.Mutex
+	// heard has an entry for each replica of an area, the latest first. It is zero for one that has
+	// never called: an area's card does not list its replicas.
+	heard map[string][]lastProbe
 	// warned has the time at which each warning was last given.
 	warned sync.Map
 }
 
-type warning struct{ area, about string }
-
-// members lists the replicas on an area's card. Only these are remembered, which bounds the memory.
-func (g *gatewayReplicas) members(area string) []identity.Member {
-	if card := g.credentials.Trust().Card(area); card != nil {
-		return card.Replicas
-	}
-	return nil
+type lastProbe struct {
+	replica string
+	at      time.Time
 }
+
+type warning struct{ area, about string }
 
 func (g *gatewayReplicas) hear(caller identity.Identity, probe *pb.LocateRequest) {
 	for about, given := range map[string]bool{"expiry": probe.CertificateExpiring, "filling": probe.StoreFilling, "full": probe.StoreFull} {
@@ -36,16 +39,21 @@ func (g *gatewayReplicas) hear(caller identity.Identity, probe *pb.LocateRequest
 			g.warned.Store(warning{caller.Area, about}, time.Now())
 		}
 	}
-	if slices.ContainsFunc(g.members(caller.Area), func(m identity.Member) bool { return m.Name == caller.Name }) {
-		g.heard.Store(caller, time.Now())
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.heard == nil {
+		g.heard = map[string][]lastProbe{}
 	}
+	others := slices.DeleteFunc(g.heard[caller.Area], func(p lastProbe) bool { return p.replica == caller.Name })
+	probes := slices.Concat([]lastProbe{{caller.Name, time.Now()}}, others, make([]lastProbe, mostReplicas))
+	g.heard[caller.Area] = probes[:min(max(probe.Replicas, 1), mostReplicas)]
 }
 
 func (g *gatewayReplicas) describe(area string) (replicas []*pb.GetHealthResponse_Area_Gateway) {
-	for _, member := range g.members(area) {
-		at, heard := g.heard.Load(identity.Identity{Area: area, Role: identity.Gateway, Name: member.Name})
-		heard = heard && time.Since(at.(time.Time)) < longestProbeSilence
-		replicas = append(replicas, &pb.GetHealthResponse_Area_Gateway{Name: member.Name, Heard: heard})
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, p := range g.heard[area] {
+		replicas = append(replicas, &pb.GetHealthResponse_Area_Gateway{Name: p.replica, Heard: time.Since(p.at) < longestProbeSilence})
 	}
 	return replicas
 }

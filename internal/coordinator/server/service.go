@@ -94,7 +94,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 		publishingLane: newSubmissionLane(), whatIfLane: newSubmissionLane(),
 		border: &border{
 			node: node, replica: r, ledger: ledger, method: method, limits: limits, log: log,
-			peers: rpc.CoordinatorClients(node), gatewayReplicas: gatewayReplicas{credentials: node.Credentials},
+			peers: rpc.CoordinatorClients(node),
 			began: make(chan struct{}),
 		},
 	}

@@ -27,6 +27,7 @@ func (g *coordinatorGroup) probe(ctx context.Context, own *replica.Replica) {
 				usage := own.Usage()
 				distance, err := coordinator.Locate(ctx, &pb.LocateRequest{
 					CertificateExpiring: expiring, StoreFilling: usage.Filling(), StoreFull: usage.Full(),
+					Replicas: uint32(1 + len(own.Others())),
 				})
 				g.noteMismatch(i, err)
 				return distance, err

@@ -1011,6 +1011,7 @@ class LocateRequest(_message.Message):
     CERTIFICATE_EXPIRING_FIELD_NUMBER: _builtins.int
     STORE_FILLING_FIELD_NUMBER: _builtins.int
     STORE_FULL_FIELD_NUMBER: _builtins.int
+    REPLICAS_FIELD_NUMBER: _builtins.int
     certificate_expiring: _builtins.bool
     """The certificate of this replica or of one of its workers, or the area's authority, expires within
     30 days. It never says whose, or when.
@@ -1020,16 +1021,19 @@ class LocateRequest(_message.Message):
     and neither it nor the size is ever sent.
     """
     store_full: _builtins.bool
+    replicas: _builtins.int
+    """How many replicas the gateway has, so that its operator can be shown one that has never called."""
     def __init__(
         self,
         *,
         certificate_expiring: _builtins.bool = ...,
         store_filling: _builtins.bool = ...,
         store_full: _builtins.bool = ...,
+        replicas: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate_expiring", b"certificate_expiring", "store_filling", b"store_filling", "store_full", b"store_full"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate_expiring", b"certificate_expiring", "replicas", b"replicas", "store_filling", b"store_filling", "store_full", b"store_full"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -80,7 +80,7 @@ class BorderServiceServicer:
         raise NotImplementedError('Method not implemented!')
 
     def Locate(self, request, context):
-        """Locate is called twice a second by every replica of a gateway, at every replica of the
+        """Locate is called a few times a second by every replica of a gateway, at every replica of the
         coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)

@@ -49,7 +49,7 @@ class BorderServiceStub:
     it when its own link to the leader is cut or slow.
     """
     Locate: _grpc.UnaryUnaryMultiCallable[_border_pb2.LocateRequest, _border_pb2.LeaderDistance]
-    """Locate is called twice a second by every replica of a gateway, at every replica of the
+    """Locate is called a few times a second by every replica of a gateway, at every replica of the
     coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
     """
     Inquire: _grpc.UnaryUnaryMultiCallable[_border_pb2.Inquiry, _border_pb2.Decisions]
@@ -71,7 +71,7 @@ class BorderServiceAsyncStub(BorderServiceStub):
     it when its own link to the leader is cut or slow.
     """
     Locate: _aio.UnaryUnaryMultiCallable[_border_pb2.LocateRequest, _border_pb2.LeaderDistance]  # type: ignore[assignment]
-    """Locate is called twice a second by every replica of a gateway, at every replica of the
+    """Locate is called a few times a second by every replica of a gateway, at every replica of the
     coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
     """
     Inquire: _aio.UnaryUnaryMultiCallable[_border_pb2.Inquiry, _border_pb2.Decisions]  # type: ignore[assignment]
@@ -108,7 +108,7 @@ class BorderServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _border_pb2.LocateRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_border_pb2.LeaderDistance, _abc.Awaitable[_border_pb2.LeaderDistance]]:
-        """Locate is called twice a second by every replica of a gateway, at every replica of the
+        """Locate is called a few times a second by every replica of a gateway, at every replica of the
         coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
         """
 

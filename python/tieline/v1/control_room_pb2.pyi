@@ -379,6 +379,7 @@ class GetHealthResponse(_message.Message):
             NAME_FIELD_NUMBER: _builtins.int
             HEARD_FIELD_NUMBER: _builtins.int
             name: _builtins.str
+            """Empty if the coordinator has not heard from it since its own replicas were started."""
             heard: _builtins.bool
             """Whether any replica of the coordinator has heard from it in the last 3 s."""
             def __init__(

@@ -2225,8 +2225,10 @@ type LocateRequest struct {
 	CertificateExpiring bool `protobuf:"varint,1,opt,name=certificate_expiring,json=certificateExpiring,proto3" json:"certificate_expiring,omitempty"`
 	// The area's store needs room within months, or has reached its quota. The operator chooses the quota,
 	// and neither it nor the size is ever sent.
-	StoreFilling  bool `protobuf:"varint,2,opt,name=store_filling,json=storeFilling,proto3" json:"store_filling,omitempty"`
-	StoreFull     bool `protobuf:"varint,3,opt,name=store_full,json=storeFull,proto3" json:"store_full,omitempty"`
+	StoreFilling bool `protobuf:"varint,2,opt,name=store_filling,json=storeFilling,proto3" json:"store_filling,omitempty"`
+	StoreFull    bool `protobuf:"varint,3,opt,name=store_full,json=storeFull,proto3" json:"store_full,omitempty"`
+	// How many replicas the gateway has, so that its operator can be shown one that has never called.
+	Replicas      uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2280,6 +2282,13 @@ func (x *LocateRequest) GetStoreFull() bool {
 		return x.StoreFull
 	}
 	return false
+}
+
+func (x *LocateRequest) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
 }
 
 // LeaderDistance is how far a replica of the coordinator is from its leader.
@@ -2964,12 +2973,13 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aUpgrade\x12\x17\n" +
 	"\x13UPGRADE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fUPGRADE_WORKERS\x10\x01\x12\x13\n" +
-	"\x0fUPGRADE_GATEWAY\x10\x02\"\x86\x01\n" +
+	"\x0fUPGRADE_GATEWAY\x10\x02\"\xa2\x01\n" +
 	"\rLocateRequest\x121\n" +
 	"\x14certificate_expiring\x18\x01 \x01(\bR\x13certificateExpiring\x12#\n" +
 	"\rstore_filling\x18\x02 \x01(\bR\fstoreFilling\x12\x1d\n" +
 	"\n" +
-	"store_full\x18\x03 \x01(\bR\tstoreFull\"\\\n" +
+	"store_full\x18\x03 \x01(\bR\tstoreFull\x12\x1a\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\"\\\n" +
 	"\x0eLeaderDistance\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x19\n" +
 	"\busual_ms\x18\x02 \x01(\rR\ausualMs\x12\x19\n" +

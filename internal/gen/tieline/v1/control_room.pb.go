@@ -1034,7 +1034,8 @@ func (x *GetHealthResponse_Area) GetStoreFull() bool {
 // Gateway is one of the area's replicas.
 type GetHealthResponse_Area_Gateway struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Empty if the coordinator has not heard from it since its own replicas were started.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Whether any replica of the coordinator has heard from it in the last 3 s.
 	Heard         bool `protobuf:"varint,2,opt,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields

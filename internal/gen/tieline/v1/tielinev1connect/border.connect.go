@@ -57,7 +57,7 @@ type BorderServiceClient interface {
 	// Relay is Attend by way of a follower, which passes the stream on to its leader. A gateway uses
 	// it when its own link to the leader is cut or slow.
 	Relay(context.Context) (*connect.BidiStreamForClientSimple[v1.Report, v1.Instruction], error)
-	// Locate is called twice a second by every replica of a gateway, at every replica of the
+	// Locate is called a few times a second by every replica of a gateway, at every replica of the
 	// coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
 	Locate(context.Context, *v1.LocateRequest) (*v1.LeaderDistance, error)
 	// Inquire is a linearizable read, at any replica, of what has been decided.
@@ -146,7 +146,7 @@ type BorderServiceHandler interface {
 	// Relay is Attend by way of a follower, which passes the stream on to its leader. A gateway uses
 	// it when its own link to the leader is cut or slow.
 	Relay(context.Context, *connect.BidiStream[v1.Report, v1.Instruction]) error
-	// Locate is called twice a second by every replica of a gateway, at every replica of the
+	// Locate is called a few times a second by every replica of a gateway, at every replica of the
 	// coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
 	Locate(context.Context, *v1.LocateRequest) (*v1.LeaderDistance, error)
 	// Inquire is a linearizable read, at any replica, of what has been decided.
