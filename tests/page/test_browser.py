@@ -157,6 +157,9 @@ def test_only_an_areas_own_operator_sees_its_dead_replica(room: Room, page: Page
     page.goto(room.links(BASIN)[0])
     with room.paused(dead):
         expect(page.get_by_role("status")).to_have_text(f"{dead} not heard from")
+        expect(page.get_by_label(f"Replicas of {BASIN}").locator(".weak")).to_have_text(
+            re.compile(r"^gateway-1\s*not heard from")
+        )
         for other in (None, NORTH):
             areas = read(room.links(other)[0], "GetHealth")["areas"]
             assert [area["name"] for area in areas if "gateways" in area] == [other] * bool(other)

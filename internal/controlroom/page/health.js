@@ -107,11 +107,12 @@ const replicaTroubleView = ({ name, trouble }) =>
   html`<p class="refused"><b>${name}</b>: ${trouble}</p>`;
 
 const gatewaysView = ({ name, gateways }, known) =>
-  html`<ul class="replicas" aria-label="Replicas of ${name}">${gateways.map((gateway) => gatewayView(gateway, known))}</ul>`;
+  html`<ul class="replicas" aria-label="Replicas of ${name}">${gateways.map((gateway) => gatewayView(gateway, name, known))}</ul>`;
 
-const gatewayView = ({ name = UNNAMED, heard }, known) =>
+/** The area's own name is left out, or the part that tells the replicas apart would not fit. */
+const gatewayView = ({ name = UNNAMED, heard }, area, known) =>
   html`<li class="light ${known ? (heard ? "good" : "weak") : "unknown"}"
-    >${name}<small>${known ? (heard ? "in touch" : "not heard from") : "unknown"}</small></li>`;
+    >${name.replace(`${area}-`, "")}<small>${known ? (heard ? "in touch" : "not heard from") : "unknown"}</small></li>`;
 
 const relayView = ({ name, relayedBy }) =>
   html`<p class="weak"><b>${name}</b> reaches the leader through ${relayedBy}</p>`;
