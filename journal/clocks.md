@@ -68,3 +68,10 @@ All on one machine that was busy with other work. The real processes were built 
   clocks were disputed.
 - The client gave up on a run by its own clock, so a dispatcher's machine that was 20 minutes ahead would have called the outcome unknown after 15 s.
 - `tieline party status` showed a replica with a wrong clock as ready, and so allowed another to be stopped. Only trying it showed that.
+
+## With real clocks
+
+On [eleven machines](partial-partitions.md#on-eleven-machines), under full-size runs, `date -s` moved one coordinator's clock for 13 s at a time:
+a follower's by +5 s, -20 min and +24 h, and the leader's by -5 s, +20 min and +24 h. Each time `status` named the replica and the
+amount. A leader was replaced within 1.4 s. Every run with a deadline of 900 s committed, in 5.1 s at most, and each of six with a
+deadline of 1 s was refused after about 1 s. No timetable was running.

@@ -75,6 +75,9 @@ On one machine whose 32 cores had a load of 60 to 370, `make faults-partitions` 
 leader was replaced after 2.7 to 4.0 s and a lossy one after 4.6 to 7.2 s. On a busy machine the successor's worst round trips are long
 too, and the leader waits in proportion. It has since waited by the longest of the three distances, and not by their sum.
 
+The simulator kept every promise in 10,000 schedules with random cuts that are never mended. With the comparison in `placement` switched
+off, it fails within the first 31 seeds, and in the harness no run commits during `gateway-leader-from-workers`.
+
 ## What it costs
 
 On the same eleven machines, idle, a gateway's replica took 5.1% of a core with probes and 3.3% without. One of the coordinator took 11.9% and 5.4%.
