@@ -106,7 +106,7 @@ func (l *Leader) Attend(area string) {
 		l.attending = append(l.attending, area)
 	}
 	for _, r := range l.runs {
-		if order := r.orders[area]; order != nil {
+		for _, order := range r.orders[area] {
 			l.Send(area, order)
 		}
 		// Asking again costs a read, and catches an area that has been restored from a backup.
@@ -122,19 +122,17 @@ func (l *Leader) Receive(area string, report *pb.Report) {
 		return
 	}
 	for _, r := range l.runs {
-		order := r.orders[area]
+		order := r.orders.find(area, func(open *pb.Instruction) bool { return open.Sequence == report.Sequence })
 		switch {
-		case order == nil:
+		case !r.orders.awaits(area):
 		case report.GetReceipt().GetAhead():
 			r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, area+" remembers a later epoch or version than the coordinator, "+
 				"which must have been founded anew instead of restored from a backup")
 			l.guard(r, func() { l.advance(r) })
 		case report.GetReceipt() != nil:
-			if order.Sequence < report.Sequence && !slices.Contains(report.GetReceipt().OrdersInHand, order.Sequence) {
-				l.Send(area, order)
-			}
-		case report.Sequence == order.Sequence:
-			l.guard(r, func() { l.receive(r, area, report) })
+			l.repeatLost(r, area, report)
+		case order != nil:
+			l.guard(r, func() { l.receive(r, area, order, report) })
 		}
 	}
 }
@@ -152,11 +150,12 @@ func (l *Leader) announce() {
 	if l.latest.Version == nil {
 		return // An empty agenda would make the areas drop their work.
 	}
-	agenda := &pb.Agenda{LatestVersion: l.latest.Version.Number}
+	var openRuns []string
 	for _, r := range slices.SortedStableFunc(slices.Values(l.runs), byTurn) {
-		agenda.OpenRuns = append(agenda.OpenRuns, r.Id)
+		openRuns = append(openRuns, r.Id)
 	}
 	for _, area := range l.attending {
+		agenda := &pb.Agenda{LatestVersion: l.latest.Version.Number, OpenRuns: openRuns, OpenOrders: l.openOrders(area)}
 		l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Agenda{Agenda: agenda}})
 	}
 	l.nextAgenda = l.Host.Now().Add(agendaInterval)

@@ -14,7 +14,7 @@ func (l *Leader) refuseForMismatch(r *run) {
 	}
 	var areas, reasons []string
 	for _, area := range r.grid.Areas {
-		if err := l.Mismatch(area); err != nil && r.orders[area] != nil {
+		if err := l.Mismatch(area); err != nil && r.orders.awaits(area) {
 			areas, reasons = append(areas, area), append(reasons, err.Error())
 		}
 	}

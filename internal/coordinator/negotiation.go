@@ -19,6 +19,13 @@ type Negotiation interface {
 	Checkpoint() []byte
 }
 
+// StateKeeper is a Negotiation that may come back to states from long ago, such as the plans behind its
+// best agreement. Without being told, a gateway keeps only each branch's recent states and plans.
+type StateKeeper interface {
+	// StatesInUse returns at most publish.MostKeptStates of an area's, the most valuable first.
+	StatesInUse(area string) []uint64
+}
+
 // Method makes negotiations.
 type Method struct {
 	New     func(method.Problem) Negotiation

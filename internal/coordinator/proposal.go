@@ -41,7 +41,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 			continue
 		}
 		r.progress.WaitingFor = append(r.progress.WaitingFor, area)
-		if r.orders[area] == nil {
+		if !r.orders.awaits(area) {
 			flows := publish.FlowsOn(publish.TiesOf(area, r.grid), agreement.Flows)
 			prepare := &pb.Prepare{Key: r.proposal.Key, State: agreement.States[area], Flows: flows}
 			l.order(r, area, &pb.Order{Want: &pb.Order_Prepare{Prepare: prepare}})

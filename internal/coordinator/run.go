@@ -46,8 +46,7 @@ type run struct {
 	progress *pb.Progress
 	// nextRound is above every round that has been ordered.
 	nextRound uint32
-	// orders has each area's unanswered order.
-	orders map[string]*pb.Instruction
+	orders    orders
 
 	// proposal is set while the areas prepare, and sealed once they are known to have done so.
 	proposal *records.Proposal
@@ -73,7 +72,7 @@ type run struct {
 func newRun(record *pb.Run) *run {
 	return &run{
 		Run: record, queued: true,
-		earlier: &pb.Progress{}, progress: record.Progress, orders: map[string]*pb.Instruction{},
+		earlier: &pb.Progress{}, progress: record.Progress, orders: orders{},
 	}
 }
 
@@ -183,23 +182,23 @@ func (l *Leader) tick(r *run) {
 
 // arrival is an answer that the negotiation has yet to see.
 type arrival struct {
-	area   string
-	round  uint32
+	call   method.CallName
 	answer *pb.Answer
 	left   time.Duration
 }
 
 // receive takes an area's reply to its open order.
-func (l *Leader) receive(r *run, area string, report *pb.Report) {
-	order := r.orders[area].GetOrder()
+func (l *Leader) receive(r *run, area string, open *pb.Instruction, report *pb.Report) {
+	order := open.GetOrder()
 	switch {
 	case report.GetDecline().GetCause() == pb.Decline_CAUSE_FILES_UNCONFIRMED:
 		r.refuse(pb.Run_REFUSAL_FILES_UNCONFIRMED, awaitsConfirmation(area, "its operator"), area)
 	case report.GetDecline() != nil:
 		r.refuse(pb.Run_REFUSAL_DECLINED, declineReason(area, order.Brief, report.GetDecline()), area)
 	case order.GetTask() != nil && report.GetAnswer() != nil:
-		delete(r.orders, area)
-		if a := (arrival{area, order.Round, report.GetAnswer(), l.left(r)}); isWhatIf(r) {
+		r.orders.remove(area, open)
+		call := method.CallName{Area: area, Branch: order.Branch, Round: order.Round - r.earlier.GetRound()}
+		if a := (arrival{call, report.GetAnswer(), l.left(r)}); isWhatIf(r) {
 			r.inbox = append(r.inbox, a)
 			l.step(r)
 		} else {
@@ -215,11 +214,11 @@ func (l *Leader) receive(r *run, area string, report *pb.Report) {
 // answer hands an answer to the negotiation. One that is rejected counts as a failure of the area's
 // solver: waiting for a better one would be in vain, since a gateway answers an order only one way.
 func (l *Leader) answer(r *run, a arrival) {
-	name := method.CallName{Area: a.area, Round: a.round - r.earlier.GetRound()}
-	if err := r.negotiation.Receive(name, a.answer, a.left); err != nil {
-		l.Log.Warn("rejected an answer", "run", r.Id, "area", a.area, "round", a.round, "error", err)
+	if err := r.negotiation.Receive(a.call, a.answer, a.left); err != nil {
+		l.Log.Warn("rejected an answer", "run", r.Id, "area", a.call.Area, "branch", a.call.Branch,
+			"round", r.earlier.GetRound()+a.call.Round, "error", err)
 		// This fails only if the negotiation no longer asks the question.
-		_ = r.negotiation.Receive(name, &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}, a.left)
+		_ = r.negotiation.Receive(a.call, &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}, a.left)
 	}
 }
 
@@ -268,30 +267,6 @@ func (l *Leader) askAreas(r *run) {
 	default:
 		l.orderTasks(r)
 	}
-}
-
-func (l *Leader) orderTasks(r *run) {
-	before := r.orders
-	r.orders = make(map[string]*pb.Instruction, len(before))
-	for _, request := range r.negotiation.Calls() {
-		round := r.earlier.GetRound() + request.Round
-		if open := before[request.Area]; open != nil && open.GetOrder().Round == round {
-			r.orders[request.Area] = open
-			continue
-		}
-		r.nextRound = max(r.nextRound, round+1)
-		l.order(r, request.Area, &pb.Order{Round: round, Want: &pb.Order_Task{Task: request.Task}})
-	}
-}
-
-func (l *Leader) order(r *run, area string, want *pb.Order) {
-	want.DeadlineUnixMs = r.rankedDeadline().UnixMilli()
-	want.Brief = &pb.Brief{
-		Run: r.Id, Scenario: r.Request.Scenario, WhatIf: r.Request.WhatIf, BaseVersion: r.base, BackToVersion: r.Request.BackToVersion,
-		Periods: r.grid.Periods, FromPeriod: r.Request.FromPeriod, Ties: publish.TiesOf(area, r.grid),
-		StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(),
-	}
-	r.orders[area] = l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Order{Order: want}})
 }
 
 // total adds the earlier negotiations' rounds and solves to those of this one.

@@ -9,12 +9,13 @@ import (
 
 // admit holds the order's brief against what the operator has accepted, and declines the order if it
 // goes beyond that. Every order repeats its brief, so this is done for the first and for any that differs.
-func (l *Leader) admit(r *run) {
-	instruction, brief, now := r.order, r.order.GetOrder().GetBrief(), l.Host.Now()
+func (l *Leader) admit(r *run, b *branch) {
+	instruction, brief, now := b.order, b.order.GetOrder().GetBrief(), l.Host.Now()
 	// A job on offer is for the earlier brief. Its answer must not be counted while the entry changes.
-	r.solving = nil
-	l.pool.Offer(r.pooled, nil)
-	l.errand(r, func(ctx context.Context) (func(), error) {
+	for _, other := range r.branches {
+		l.stopSolving(other)
+	}
+	l.errand(r, &r.writing, func(ctx context.Context) (func(), error) {
 		entry, objection, err := acceptance.Admit(ctx, l.Area, brief, now)
 		return func() {
 			repeated := entry.Declined == r.answered.GetDeclined()
@@ -26,7 +27,7 @@ func (l *Leader) admit(r *run) {
 			if !repeated {
 				l.Log.Warn("declined a run", "run", entry.Run, "scenario", entry.Scenario, "what_if", entry.WhatIf, "reason", objection.Text)
 			}
-			l.respond(r, instruction, &pb.Report{Body: &pb.Report_Decline{Decline: objection.Decline}})
+			l.respond(b, instruction, &pb.Report{Body: &pb.Report_Decline{Decline: objection.Decline}})
 		}, err
 	})
 }

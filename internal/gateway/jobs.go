@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -24,7 +26,7 @@ func (l *Leader) Await(worker string, request *pb.TakeJobRequest, deliver func(*
 // Renew says that a worker is still solving a job. If it is to stop, now or before the call ends,
 // recall is called.
 func (l *Leader) Renew(worker, job string, recall func()) pool.Call {
-	if r, err := l.owner(job); err != nil || r != nil {
+	if _, b, err := l.owner(job); err != nil || b != nil {
 		return l.pool.Renew(worker, job, recall)
 	}
 	l.pool.Release(worker, job)
@@ -34,14 +36,14 @@ func (l *Leader) Renew(worker, job string, recall func()) pool.Call {
 
 // Finish takes a worker's result, if its job is still wanted. It does not matter whose lease it is.
 func (l *Leader) Finish(worker string, request *pb.FinishJobRequest) error {
-	r, err := l.owner(request.Job)
+	r, b, err := l.owner(request.Job)
 	if err != nil {
 		l.pool.Renew(worker, request.Job, nil)
 		return err
 	}
-	if r != nil {
-		l.pool.Finish(r.pooled, worker)
-		l.finish(r, storable(request))
+	if b != nil {
+		l.pool.Finish(b.pooled, worker)
+		l.finish(r, b, storable(request))
 	}
 	l.pool.Release(worker, request.Job)
 	return nil
@@ -59,18 +61,24 @@ func storable(request *pb.FinishJobRequest) *pb.FinishJobRequest {
 	}
 }
 
-// owner returns the run that wants a job solved, or nil if none does.
-func (l *Leader) owner(job string) (*run, error) {
+// owner returns the run and the branch that want a job solved, or nil if none does.
+func (l *Leader) owner(job string) (*run, *branch, error) {
 	id, _, _ := strings.Cut(job, "/")
+	number, _ := strconv.ParseUint(job[strings.LastIndex(job, "/")+1:], 10, 32)
+	var b *branch
 	r := l.find(id)
-	switch {
-	case r != nil && r.solving != nil && r.solving.Job == job:
-		return r, nil
-	case l.agenda == nil, r != nil && r.reply == nil && r.solving == nil && r.finished == nil:
-		// An earlier leader gave the job out, and this one is still reading the run.
-		return nil, ErrNotBriefed
+	if r != nil {
+		b = r.branch(uint32(number))
 	}
-	return nil, nil
+	switch {
+	case b != nil && b.solving != nil && jobOf(b.solving) == job:
+		return r, b, nil
+	case l.agenda == nil, b == nil && lists(l.agenda.GetAgenda(), id, uint32(number)),
+		b != nil && b.unanswered() && b.solving == nil && b.finished == nil:
+		// An earlier leader gave the job out, and this one has yet to get its order, or is still reading the run.
+		return nil, nil, ErrNotBriefed
+	}
+	return nil, nil, nil
 }
 
 // Inputs returns the read, too slow to be part of an event, that gives a job's inputs.
@@ -82,7 +90,7 @@ func (l *Leader) Inputs(request *pb.GetInputsRequest) (func(context.Context) (*p
 		return func(ctx context.Context) (*pb.GetInputsResponse, error) {
 			return readInputs(ctx, l.Area, l.Name, brief)
 		}, nil
-	case l.agenda == nil, r != nil && r.admitted == nil && r.reply == nil:
+	case l.agenda == nil, r != nil && r.admitted == nil && slices.ContainsFunc(r.branches, (*branch).unanswered):
 		return nil, ErrNotBriefed
 	}
 	return nil, fmt.Errorf("inputs %q: %w", request.Inputs, publish.ErrNotFound)

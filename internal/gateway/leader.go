@@ -13,8 +13,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/machine"
 	"tieline/internal/pool"
@@ -52,6 +50,8 @@ type Leader struct {
 	pool               pool.Pool
 	// began is the time of the first Tick.
 	began time.Time
+	// firstAgendaAt is when the first agenda of the present epoch came.
+	firstAgendaAt time.Time
 
 	// See Ahead. Only lower epochs have been heard since oldEpochSince, unless it is zero.
 	lostVersion, lostEpoch error
@@ -134,7 +134,7 @@ func (l *Leader) raiseEpoch() {
 	})
 }
 
-// takeAgenda stops work on the runs that are over, and says which orders are being worked on.
+// takeAgenda stops work on the runs that are over and the calls that are withdrawn, and says which orders are being worked on.
 func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 	if !before(l.agenda, instruction) {
 		l.doubt(instruction)
@@ -142,18 +142,27 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 	}
 	agenda := instruction.GetAgenda()
 	receipt := &pb.Receipt{Ahead: l.lostVersion != nil, NoWorker: l.lacksWorkers(), FilesUnconfirmed: l.confirmation.awaited}
-	if !proto.Equal(agenda, l.agenda.GetAgenda()) {
+	if earlier := l.agenda.GetAgenda(); agenda.LatestVersion != earlier.GetLatestVersion() || !slices.Equal(agenda.OpenRuns, earlier.GetOpenRuns()) {
 		l.following.Hasten()
+	}
+	if instruction.Epoch != l.agenda.GetEpoch() {
+		l.firstAgendaAt = l.Host.Now()
 	}
 	l.agenda = instruction
 	l.runs = slices.DeleteFunc(l.runs, func(r *run) bool {
-		if r.over = before(r.order, instruction) && !slices.Contains(agenda.OpenRuns, r.id); r.over {
+		if r.over = before(r.latest, instruction) && !slices.Contains(agenda.OpenRuns, r.id); r.over {
 			l.pool.Close(r.pooled)
-		} else if r.reply == nil && r.order.Epoch == l.epoch {
-			receipt.OrdersInHand = append(receipt.OrdersInHand, r.order.Sequence)
 		}
 		return r.over
 	})
+	for _, r := range l.runs {
+		l.withdrawUnlisted(r, instruction)
+		for _, b := range r.branches {
+			if b.unanswered() && b.order.Epoch == l.epoch {
+				receipt.OrdersInHand = append(receipt.OrdersInHand, b.order.Sequence)
+			}
+		}
+	}
 	l.Send(&pb.Report{Epoch: instruction.Epoch, Sequence: instruction.Sequence, Body: &pb.Report_Receipt{Receipt: receipt}})
 	l.follow(l.agenda)
 	l.pool.Rank(agenda)
@@ -177,23 +186,6 @@ func (l *Leader) follow(instruction *pb.Instruction) {
 		}
 		return func() { l.warn("cannot catch up with the coordinator", err) }
 	})
-}
-
-func (l *Leader) takeOrder(instruction *pb.Instruction) {
-	order := instruction.GetOrder()
-	r := l.find(order.GetBrief().GetRun())
-	if r == nil {
-		r = &run{id: order.GetBrief().GetRun(), pooled: l.pool.Open(order, l.agenda.GetAgenda())}
-		l.runs = append(l.runs, r)
-	}
-	switch {
-	case before(r.order, instruction):
-		r.order, r.reply = instruction, nil
-		r.pooled.Reached(order.GetRound())
-		l.advance(r)
-	case r.reply != nil && !before(instruction, r.order):
-		l.Send(r.reply) // The same order again, so the reply was lost.
-	}
 }
 
 func (l *Leader) find(id string) *run {

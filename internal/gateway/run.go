@@ -23,10 +23,12 @@ const mostWhatIfErrands = 3
 // run is an open run in the leader's memory.
 type run struct {
 	id string
-	// order is the coordinator's latest, and reply the reply to it once there is one.
-	order  *pb.Instruction
-	reply  *pb.Report
-	pooled *pool.Run
+	// latest is the coordinator's latest order in any branch.
+	latest *pb.Instruction
+	// branches has each that has had an order, by number.
+	branches []*branch
+	// pooled is the main line's place in the pool, which stands for the run.
+	pooled *pool.Branch
 
 	// joined is set once the run's inputs are fixed and its results have been read.
 	joined bool
@@ -36,88 +38,93 @@ type run struct {
 	// are given. answered is the run's entry in the list of answered runs, as it was last stored.
 	admitted *pb.Brief
 	answered *pb.AnsweredRun
-	// results has the stored results, least recently used first. lastState is the newest one's.
-	results   []*records.Result
-	lastState namedState
-	// solving describes the job that the pool offers to the workers, if there is one.
-	solving *records.Result
-	// finished is a result that has yet to be stored.
-	finished *outcome
+	// results has the stored results, least recently used first.
+	results []*records.Result
 
-	// busy is set while an errand is out. A run has one at a time.
-	busy bool
-	over bool
+	// writing is set while an errand is out that changes any of those. A run has one at a time.
+	writing bool
+	over    bool
 }
 
-type namedState struct {
-	id    uint64
-	state []byte
-}
+func (r *run) brief() *pb.Brief { return r.latest.GetOrder().GetBrief() }
 
-// advance does whatever the run's state calls for. Calling it again does no harm.
+// advance does whatever the state of the run's branches calls for. Calling it again does no harm.
 func (l *Leader) advance(r *run) {
-	order := r.order.GetOrder()
-	switch {
-	case r.busy || r.over:
-	case r.finished != nil:
-		l.keep(r)
-	case r.reply != nil || r.order.Epoch != l.epoch || l.epoch != l.storedEpoch:
-	case !r.joined || r.inputsKey != publish.InputsKey(order.GetBrief()):
-		l.join(r)
-	case !proto.Equal(order.Brief, r.admitted):
-		l.admit(r)
-	case order.GetPrepare() != nil:
-		l.prepare(r)
-	case order.GetTask() != nil:
-		l.solve(r)
+	for _, b := range r.branches {
+		order := b.order.GetOrder()
+		switch {
+		case b.busy || r.over:
+		case b.finished != nil:
+			l.keep(r, b)
+		case !b.unanswered() || b.order.Epoch != l.epoch || l.epoch != l.storedEpoch:
+		case !r.joined || r.inputsKey != publish.InputsKey(order.GetBrief()):
+			l.join(r, b)
+		case !proto.Equal(order.Brief, r.admitted):
+			l.admit(r, b)
+		case order.GetPrepare() != nil:
+			l.prepare(r, b)
+		case order.GetTask() != nil:
+			l.solve(r, b)
+		}
 	}
 }
 
-// errand does I/O for a run, which then advances. After an error it waits for the next tick.
-func (l *Leader) errand(r *run, work func(context.Context) (then func(), err error)) {
-	whatIf := r.order.GetOrder().GetBrief().GetWhatIf()
-	if whatIf && !l.whatIfErrands.Enter(r) {
+// errand does I/O for a run, which then advances, unless another with the same flag is out. After an
+// error it waits for the next tick.
+func (l *Leader) errand(r *run, busy *bool, work func(context.Context) (then func(), err error)) {
+	whatIf := r.brief().GetWhatIf()
+	if *busy || whatIf && !l.whatIfErrands.Enter(r) {
 		return
 	}
-	r.busy = true
+	*busy = true
 	l.Host.Go(func(ctx context.Context) func() {
 		then, err := work(ctx)
 		return func() {
-			r.busy = false
-			if whatIf {
-				l.whatIfErrands.Leave(l.advance)
-			}
+			*busy = false
 			switch {
 			case r.over:
 			case err == nil:
 				then()
-				l.advance(r)
 			case errors.Is(err, publish.ErrRunOver):
-				r.joined, r.admitted, r.finished = false, nil, nil // The next agenda ends it.
+				r.leave() // The next agenda ends it.
 			case !errors.Is(err, publish.ErrBaseMoved): // A new order follows.
 				l.Log.Warn("cannot carry out an order", "run", r.id, "error", err)
+			}
+			if whatIf {
+				l.whatIfErrands.Leave(l.advance)
+			}
+			if err == nil {
+				l.advance(r)
 			}
 		}
 	})
 }
 
+// leave forgets what was read for a run that the store no longer has.
+func (r *run) leave() {
+	r.joined, r.admitted = false, nil
+	for _, b := range r.branches {
+		b.finished = nil
+	}
+}
+
 // respond sends a reply, unless its order has been replaced or its epoch is over.
-func (l *Leader) respond(r *run, order *pb.Instruction, reply *pb.Report) {
-	if order == r.order && order.Epoch == l.epoch {
+func (l *Leader) respond(b *branch, order *pb.Instruction, reply *pb.Report) {
+	if order == b.order && order.Epoch == l.epoch {
 		reply.Epoch, reply.Sequence = order.Epoch, order.Sequence
-		r.reply = reply
+		b.reply = reply
 		l.Send(reply)
 	}
 }
 
-func (l *Leader) join(r *run) {
-	instruction, brief := r.order, r.order.GetOrder().Brief
+func (l *Leader) join(r *run, b *branch) {
+	instruction, brief := b.order, b.order.GetOrder().Brief
 	decline := func(cause pb.Decline_Cause) func() {
 		return func() {
-			l.respond(r, instruction, &pb.Report{Body: &pb.Report_Decline{Decline: &pb.Decline{Cause: cause}}})
+			l.respond(b, instruction, &pb.Report{Body: &pb.Report_Decline{Decline: &pb.Decline{Cause: cause}}})
 		}
 	}
-	l.errand(r, func(ctx context.Context) (func(), error) {
+	l.errand(r, &r.writing, func(ctx context.Context) (func(), error) {
 		if unconfirmed, err := l.cannotPublish(ctx, brief); err != nil || unconfirmed {
 			return decline(pb.Decline_CAUSE_FILES_UNCONFIRMED), err
 		}
@@ -125,6 +132,7 @@ func (l *Leader) join(r *run) {
 		if errors.Is(err, store.ErrFull) {
 			return decline(pb.Decline_CAUSE_STORE_FULL), nil
 		}
+		slices.SortStableFunc(results, byAge)
 		return func() { r.joined, r.inputsKey, r.results = true, publish.InputsKey(brief), results }, err
 	})
 }
@@ -140,28 +148,37 @@ func jobID(order *pb.Order) string {
 
 func inputsName(brief *pb.Brief) string { return fmt.Sprintf("%s/%d", brief.Run, brief.BaseVersion) }
 
+// jobOf names what the workers are offered. Two branches may have the same task, and each has it solved.
+func jobOf(result *records.Result) string { return fmt.Sprintf("%s/%d", result.Job, result.Branch) }
+
 // solve answers a task from the stored results, or has a worker solve it.
-func (l *Leader) solve(r *run) {
-	instruction, order := r.order, r.order.GetOrder()
-	if r.solving != nil && r.solving.Epoch == instruction.Epoch && r.solving.Round == order.Round {
+func (l *Leader) solve(r *run, b *branch) {
+	instruction, order := b.order, b.order.GetOrder()
+	if b.solving != nil && b.solving.Epoch == instruction.Epoch && b.solving.Round == order.Round {
 		return
 	}
-	wanted := &records.Result{Job: jobID(order), Epoch: instruction.Epoch, Round: order.Round, BaseVersion: order.Brief.BaseVersion}
+	wanted := &records.Result{
+		Job: jobID(order), Epoch: instruction.Epoch, Branch: order.Branch, Round: order.Round, BaseVersion: order.Brief.BaseVersion,
+	}
 	if result := r.resultFor(wanted); result != nil {
-		// A job under way stays: a new coordinator that is repeating old rounds will soon want it.
-		l.respond(r, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: result.Answer}})
+		// A job of an earlier epoch stays: a new coordinator that is repeating old rounds will soon want it.
+		if b.solving.GetEpoch() == instruction.Epoch {
+			l.stopSolving(b)
+		}
+		l.respond(b, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: result.Answer}})
 		return
 	}
 	from := order.GetTask().FromState
+	holder := slices.IndexFunc(r.branches, func(other *branch) bool { return other.lastState.id == from })
 	switch {
-	case r.solving.GetJob() == wanted.Job:
-		r.solving = wanted
+	case b.solving.GetJob() == wanted.Job:
+		b.solving = wanted
 	case from == 0:
-		l.offer(r, wanted, nil)
-	case from == r.lastState.id:
-		l.offer(r, wanted, r.lastState.state)
+		l.offer(r, b, wanted, nil)
+	case holder >= 0:
+		l.offer(r, b, wanted, r.branches[holder].lastState.state)
 	default:
-		l.fetchState(r, from)
+		l.fetchState(r, b, from)
 	}
 }
 
@@ -169,7 +186,7 @@ func (l *Leader) solve(r *run) {
 // epoch. A task that comes again in the same epoch is solved again, as its sender intends.
 func (r *run) resultFor(wanted *records.Result) *records.Result {
 	for _, result := range slices.Backward(r.results) {
-		same := result.Epoch == wanted.Epoch && result.Round == wanted.Round
+		same := result.Epoch == wanted.Epoch && result.Branch == wanted.Branch && result.Round == wanted.Round
 		reusable := result.Epoch < wanted.Epoch && result.Answer.Status == pb.Answer_STATUS_SOLVED
 		if result.Job == wanted.Job && (same || reusable) {
 			return result
@@ -178,14 +195,14 @@ func (r *run) resultFor(wanted *records.Result) *records.Result {
 	return nil
 }
 
-func (l *Leader) offer(r *run, wanted *records.Result, state []byte) {
-	order := r.order.GetOrder()
+func (l *Leader) offer(r *run, b *branch, wanted *records.Result, state []byte) {
+	order := b.order.GetOrder()
 	if i := r.indexOf(order.GetTask().FromState); i >= 0 {
 		used := r.results[i]
 		r.results = append(slices.Delete(r.results, i, i+1), used)
 	}
-	r.solving = wanted
-	l.pool.Offer(r.pooled, &pb.Job{Id: wanted.Job, Run: r.id, Inputs: inputsName(order.Brief), Task: order.GetTask(), State: state})
+	b.solving = wanted
+	l.pool.Offer(b.pooled, &pb.Job{Id: jobOf(wanted), Run: r.id, Inputs: inputsName(order.Brief), Task: order.GetTask(), State: state})
 	l.pool.Dispatch()
 }
 
@@ -195,27 +212,28 @@ func (r *run) indexOf(state uint64) int {
 
 // fetchState asks the store even for a state that this leader has never heard of. Only a leader
 // that has not been replaced gets a reply, and so only such a one can call a state lost.
-func (l *Leader) fetchState(r *run, id uint64) {
-	instruction := r.order
-	l.errand(r, func(ctx context.Context) (func(), error) {
+func (l *Leader) fetchState(r *run, b *branch, id uint64) {
+	instruction := b.order
+	l.stopSolving(b)
+	l.errand(r, &b.busy, func(ctx context.Context) (func(), error) {
 		var state []byte
 		var found bool
 		err := store.Read(ctx, l.Area.Store, store.Has(stateKey(r.id, id), &found), store.Bytes(stateKey(r.id, id), &state))
 		if found {
-			return func() { r.lastState = namedState{id, state} }, err
+			return func() { b.lastState = namedState{id, state} }, err
 		}
 		lost := &pb.Report{Body: &pb.Report_Answer{Answer: &pb.Answer{Status: pb.Answer_STATUS_STATE_LOST}}}
-		return func() { l.respond(r, instruction, lost) }, err
+		return func() { l.respond(b, instruction, lost) }, err
 	})
 }
 
 // finish takes a worker's result for the job on offer.
-func (l *Leader) finish(r *run, request *pb.FinishJobRequest) {
-	result := r.solving
+func (l *Leader) finish(r *run, b *branch, request *pb.FinishJobRequest) {
+	result := b.solving
 	result.Answer, result.HasPlan = knownFields(request.Answer), len(request.PlanJson) > 0
 	result.Answer.State = l.Random() | 1 // Never 0. A counter or a hash would say something.
-	r.finished = &outcome{result: result, state: request.State, planJSON: request.PlanJson, failure: request.Failure}
-	r.solving = nil
+	b.finished = &outcome{result: result, state: request.State, planJSON: request.PlanJson, failure: request.Failure}
+	b.solving = nil
 	l.advance(r)
 }
 
@@ -231,26 +249,25 @@ func knownFields(answer *pb.Answer) *pb.Answer {
 }
 
 // keep stores a result. The answer crosses afterwards, so any later leader can honour its state.
-func (l *Leader) keep(r *run) {
-	finished, expired := r.finished, expiredResults(r.results)
+func (l *Leader) keep(r *run, b *branch) {
+	finished, expired := b.finished, expiredResults(r.results, b.number(), r.statesInUse())
 	answered := acceptance.WithAnswer(r.answered, finished.result.Answer)
-	l.errand(r, func(ctx context.Context) (func(), error) {
+	l.errand(r, &r.writing, func(ctx context.Context) (func(), error) {
 		err := finished.save(ctx, l.Area.Store, r.id, expired, acceptance.Entry(answered))
 		return func() {
 			r.results = slices.DeleteFunc(r.results, func(result *records.Result) bool { return slices.Contains(expired, result) })
 			r.results, r.answered = append(r.results, finished.result), answered
-			r.finished, r.lastState = nil, namedState{finished.result.Answer.State, finished.state}
+			b.finished, b.lastState = nil, namedState{finished.result.Answer.State, finished.state}
 		}, err
 	})
 }
 
-func (l *Leader) prepare(r *run) {
-	instruction := r.order
-	r.solving = nil
-	l.pool.Offer(r.pooled, nil)
-	l.errand(r, func(ctx context.Context) (func(), error) {
+func (l *Leader) prepare(r *run, b *branch) {
+	instruction := b.order
+	l.stopSolving(b)
+	l.errand(r, &b.busy, func(ctx context.Context) (func(), error) {
 		vote, err := l.vote(ctx, instruction.GetOrder().Brief, instruction.GetOrder().GetPrepare())
-		return func() { l.respond(r, instruction, &pb.Report{Body: &pb.Report_Vote{Vote: vote}}) }, err
+		return func() { l.respond(b, instruction, &pb.Report{Body: &pb.Report_Vote{Vote: vote}}) }, err
 	})
 }
 

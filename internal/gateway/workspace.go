@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,10 +13,8 @@ import (
 	"tieline/internal/store"
 )
 
-// What is kept of a run while it is open, and of the errors in runs that are over.
+// What is kept of the errors in runs that are over.
 const (
-	resultsKept  = 200
-	plansKept    = 100
 	failuresKept = 200
 
 	maxFailureBytes = 64 << 10
@@ -141,19 +138,4 @@ func (o *outcome) save(ctx context.Context, s store.Store, run string, expired [
 		return publish.ErrRunOver
 	}
 	return err
-}
-
-// expiredResults returns the results to delete when one more is added.
-func expiredResults(results []*records.Result) (expired []*records.Result) {
-	plans := 0
-	for i, result := range slices.Backward(results) {
-		if result.HasPlan {
-			plans++
-		}
-		recent := len(results)-i < resultsKept
-		if !recent && (!result.HasPlan || plans > plansKept) {
-			expired = append(expired, result)
-		}
-	}
-	return expired
 }

@@ -11,7 +11,7 @@ func TestPlansOutliveTheStatesAroundThem(t *testing.T) {
 	const early, total = plansKept + 10, 1000
 	var results []*records.Result
 	for round := range uint32(total) {
-		expired := expiredResults(results)
+		expired := expiredResults(results, 0, nil)
 		results = slices.DeleteFunc(results, func(r *records.Result) bool { return slices.Contains(expired, r) })
 		results = append(results, &records.Result{Round: round, HasPlan: round < early})
 	}

@@ -11,7 +11,7 @@ type Census struct {
 
 // Census counts the runs, workers and jobs.
 func (p *Pool) Census() Census {
-	live, placed := p.live(), map[*Run]bool{}
+	live, placed := p.live(), map[*Branch]bool{}
 	busy := where(live, func(w *worker) bool { return w.job != "" })
 	c := Census{Runs: len(p.runs), BusyWorkers: len(busy), IdleWorkers: len(live) - len(busy)}
 	for _, w := range live {
@@ -20,11 +20,11 @@ func (p *Pool) Census() Census {
 			placed[r] = true
 		}
 	}
-	for _, r := range p.runs {
+	for _, r := range slices.Concat(p.runs, p.sides) {
 		if r.job != nil && !slices.ContainsFunc(busy, func(w *worker) bool { return w.solves(r) }) {
 			c.WaitingJobs++
 		}
-		if !placed[r] {
+		if r.main == nil && !placed[r] {
 			c.UnseatedRuns++
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	pb "tieline/internal/gen/tieline/v1"
 )
 
 const (
@@ -29,46 +27,57 @@ func (p *Pool) Dispatch() {
 			} else {
 				w.interrupt()
 			}
+		case w.keepsMainLineWaiting(live):
+			w.interrupt()
 		case w.deliver == nil, owner != nil && owner.active(now):
 		default:
-			if r := cmp.Or(w.nextGuest(live, now), w.relieve(live)); r != nil {
+			if r := cmp.Or(w.nextGuest(live, now), w.relieve(live, now)); r != nil {
 				p.start(w, r)
 			}
+		}
+		if w.owner != nil && w.solves(w.owner) {
+			w.foreground = w.owner
 		}
 	}
 }
 
-func (p *Pool) start(w *worker, r *Run) {
+func (p *Pool) start(w *worker, r *Branch) {
 	if w != r.spare {
 		r.warm, r.served = w, w.served(r)
 		w.clock = max(w.clock, r.served)
 	}
 	deliver := w.deliver
 	p.hear(w.name, r.job.Id)
-	deliver(&pb.TakeJobResponse{Job: r.job, Background: r != w.owner, KeepWarm: p.keepWarm(w)})
+	response := p.response(w)
+	response.Job, response.Background = r.job, r != w.owner
+	deliver(response)
 }
 
 // neededBy reports whether a run that is placed with the worker has a job for it to start.
-func (w *worker) neededBy(r *Run, live []*worker) bool {
+func (w *worker) neededBy(r *Branch, live []*worker) bool {
 	if r.job == nil || w.solves(r) {
 		return false
 	}
 	return w == r.spare || !slices.ContainsFunc(live, func(other *worker) bool { return other.solves(r) })
 }
 
-func (r *Run) active(now time.Time) bool { return r.job != nil || now.Sub(r.since) < roundGap }
+func (r *Branch) active(now time.Time) bool { return r.job != nil || now.Sub(r.since) < roundGap }
 
 // nextGuest chooses the guest that has had the least of the worker's time, by start-time fair
 // queueing (Goyal, Vin and Cheng, SIGCOMM 1996). A quick run is between rounds whenever its job has
 // just ended, so it would get one short call for each of a slow run's long ones. The worker
 // therefore waits for it, as in anticipatory scheduling (Iyer and Druschel, SOSP 2001).
-func (w *worker) nextGuest(live []*worker, now time.Time) *Run {
-	ready := where(w.guests, func(r *Run) bool { return w.neededBy(r, live) })
+func (w *worker) nextGuest(live []*worker, now time.Time) *Branch {
+	ready := where(w.guests, func(r *Branch) bool { return w.neededBy(r, live) && !w.makesWay(r, now) })
 	if len(ready) == 0 {
 		return nil
 	}
-	next := slices.MinFunc(ready, func(a, b *Run) int { return cmp.Or(last(a.whatIf, b.whatIf), cmp.Compare(w.served(a), w.served(b))) })
-	awaited := func(r *Run) bool { return r.job == nil && r.active(now) && w.served(r)+lead < w.served(next) }
+	next := slices.MinFunc(ready, func(a, b *Branch) int {
+		return cmp.Or(last(!a.urgent(), !b.urgent()), cmp.Compare(w.served(a), w.served(b)), cmp.Compare(a.charge(lead), b.charge(lead)))
+	})
+	awaited := func(r *Branch) bool {
+		return r.main == nil && r.job == nil && r.active(now) && w.served(r)+lead < w.served(next)
+	}
 	if next.whatIf && slices.ContainsFunc(w.guests, awaited) {
 		return nil
 	}
@@ -76,7 +85,7 @@ func (w *worker) nextGuest(live []*worker, now time.Time) *Run {
 }
 
 // served is where a run stands on the worker's clock. Time for which it had no use is not saved up.
-func (w *worker) served(r *Run) time.Duration {
+func (w *worker) served(r *Branch) time.Duration {
 	if r.warm != w {
 		return w.clock
 	}
@@ -85,7 +94,7 @@ func (w *worker) served(r *Run) time.Duration {
 
 // relieve chooses a waiting guest of a worker that has at least two more than this one. With a
 // difference of one, runs would move to and fro and be cold each time.
-func (w *worker) relieve(live []*worker) *Run {
+func (w *worker) relieve(live []*worker, now time.Time) *Branch {
 	if w.owner != nil || !w.hasRoom() {
 		return nil
 	}
@@ -93,7 +102,7 @@ func (w *worker) relieve(live []*worker) *Run {
 		if other.deliver != nil || len(other.guests) < len(w.guests)+2 {
 			continue
 		}
-		if i := slices.IndexFunc(other.guests, func(r *Run) bool { return w.neededBy(r, live) }); i >= 0 {
+		if i := slices.IndexFunc(other.guests, func(r *Branch) bool { return w.neededBy(r, live) && !w.makesWay(r, now) }); i >= 0 {
 			return other.guests[i]
 		}
 	}

@@ -20,17 +20,20 @@ const (
 func (p *Pool) place(live []*worker, now time.Time) {
 	for _, w := range p.workers {
 		w.owner, w.guests = nil, w.guests[:0]
+		p.recognise(w)
 	}
 	owners := 0
 	for owners < min(len(live), len(p.runs)) && !p.runs[owners].whatIf {
 		owners++
 	}
 	reserve(p.runs[:owners], live, now)
+	sideGuests := p.reserveForSides(live, now)
 	hosts := where(live, unowned)
 	if len(hosts) == 0 {
 		hosts = live // Guests must make do with what the owners lend.
 	}
 	seat(p.runs[owners:], hosts)
+	seatSides(sideGuests, hosts)
 	// While a run publishes, a guest may be slow because its machine has paused it.
 	if owners > 0 {
 		p.lastOwned = now
@@ -38,14 +41,29 @@ func (p *Pool) place(live []*worker, now time.Time) {
 	p.raceGuests(live, now)
 }
 
+// recognise finds the branch whose job an earlier leader gave a worker, so that no other takes it away.
+func (p *Pool) recognise(w *worker) {
+	if !w.inherited {
+		return
+	}
+	for _, r := range slices.Concat(p.runs, p.sides) {
+		if w.solves(r) && !r.whatIf {
+			w.foreground = r
+		}
+		if w.solves(r) && r.warm == nil {
+			r.warm = w
+		}
+	}
+}
+
 func unowned(w *worker) bool { return w.owner == nil }
 
 // reserve gives each of the runs a worker of its own, and then a second if it is overdue or
 // the first has gone quiet.
-func reserve(runs []*Run, live []*worker, now time.Time) {
-	var homeless []*Run
+func reserve(runs []*Branch, live []*worker, now time.Time) {
+	var homeless []*Branch
 	for _, r := range runs {
-		if slices.Contains(live, r.warm) && unowned(r.warm) {
+		if r.canStay(live) {
 			r.warm.owner, r.warm.lastOwned = r, now
 		} else {
 			homeless = append(homeless, r)
@@ -56,26 +74,35 @@ func reserve(runs []*Run, live []*worker, now time.Time) {
 		w.owner, w.lastOwned = r, now
 	}
 	for _, r := range runs {
-		free := where(live, unowned)
-		if !slices.Contains(free, r.spare) {
-			r.spare = nil
-		}
-		if r.spare == nil && len(free) > 0 && (r.overdue(now.Sub(r.since), live) || r.deserted(live, now)) {
-			r.spare = slices.MinFunc(free, r.asOwner)
-		}
-		if r.spare != nil {
-			r.spare.owner = r
-		}
+		r.reserveSpare(where(live, unowned), live, now)
+	}
+}
+
+// canStay reports whether a branch can own the worker that is warm for it. One that is restarting its
+// solver is warm no longer, and another will be quicker.
+func (r *Branch) canStay(live []*worker) bool {
+	return slices.Contains(live, r.warm) && unowned(r.warm) && (r.job == nil && r.main == nil || !r.warm.tiedUp(r))
+}
+
+func (r *Branch) reserveSpare(free, live []*worker, now time.Time) {
+	if !slices.Contains(free, r.spare) {
+		r.spare = nil
+	}
+	if r.spare == nil && len(free) > 0 && (r.overdue(now.Sub(r.since), live) || r.deserted(live, now)) {
+		r.spare = slices.MinFunc(free, r.asOwner)
+	}
+	if r.spare != nil {
+		r.spare.owner = r
 	}
 }
 
 // seat seats the first of the runs. They keep their workers if they can.
-func seat(runs []*Run, hosts []*worker) {
+func seat(runs []*Branch, hosts []*worker) {
 	seats := 0
 	for _, w := range hosts {
 		seats += w.seats
 	}
-	var homeless []*Run
+	var homeless []*Branch
 	for _, r := range runs[:min(seats, len(runs))] {
 		if slices.Contains(hosts, r.warm) && r.warm.hasRoom() {
 			r.warm.guests = append(r.warm.guests, r)
@@ -110,7 +137,7 @@ func (p *Pool) raceGuests(live []*worker, now time.Time) {
 }
 
 // overdue reports whether a job that has taken so long deserves a spare.
-func (r *Run) overdue(taken time.Duration, live []*worker) bool {
+func (r *Branch) overdue(taken time.Duration, live []*worker) bool {
 	if r.job == nil || taken < max(shortestRace, raceFactor*r.outran) {
 		return false
 	}
@@ -128,21 +155,21 @@ func (r *Run) overdue(taken time.Duration, live []*worker) bool {
 }
 
 // deserted reports whether a run has a job, and a worker of its own whose next call is late.
-func (r *Run) deserted(live []*worker, now time.Time) bool {
+func (r *Branch) deserted(live []*worker, now time.Time) bool {
 	return r.job != nil && slices.ContainsFunc(live, func(w *worker) bool { return w.owner == r && w.silentFor(late, now) })
 }
 
 // asOwner ranks workers for a publishing run. One after another, such runs use the same worker,
 // which what-ifs take last.
-func (r *Run) asOwner(a, b *worker) int {
-	return cmp.Or(r.byWarmth(a, b), b.lastOwned.Compare(a.lastOwned), last(a.deliver == nil, b.deliver == nil))
+func (r *Branch) asOwner(a, b *worker) int {
+	return cmp.Or(last(a.tiedUp(r), b.tiedUp(r)), r.byWarmth(a, b), b.lastOwned.Compare(a.lastOwned), last(a.deliver == nil, b.deliver == nil))
 }
 
 // asGuest ranks workers for a guest.
-func (r *Run) asGuest(a, b *worker) int {
+func (r *Branch) asGuest(a, b *worker) int {
 	return cmp.Or(r.byWarmth(a, b), cmp.Compare(len(a.guests), len(b.guests)), a.lastOwned.Compare(b.lastOwned))
 }
 
-func (r *Run) byWarmth(a, b *worker) int {
+func (r *Branch) byWarmth(a, b *worker) int {
 	return cmp.Or(last(!a.solves(r), !b.solves(r)), last(!slices.Contains(a.warmFor, r.id), !slices.Contains(b.warmFor, r.id)))
 }

@@ -1,11 +1,13 @@
 // Package pool decides which of an area's workers solves which job. It is pure: it reads no clock
 // but the one it is given, and it is all in memory, since workers tell a new leader what they hold.
 //
-// A run has one job at a time, and each continues from the last, so the pool places runs, not jobs:
+// A run has a main line, and may have side branches. Each has one job at a time, which continues from the
+// last, so the pool places these and not jobs. Where the comments say run, they mean its main line.
 //
 //   - Each publishing run, earliest deadline first, owns a worker until it ends.
 //   - The other runs are guests. A worker has a few seats, one for each run that it can keep warm,
 //     and divides its time evenly among its guests. A guest without a seat waits.
+//   - Side branches get what the main lines leave: see sides.go.
 //   - A job that takes far longer than the other workers' calls is given to a spare as well.
 //
 // docs/scheduling.md says what an operator sees of this, and journal/scheduling.md why it is so.
@@ -23,15 +25,20 @@ import (
 type Pool struct {
 	Now func() time.Time
 
-	// runs is in order of rank.
-	runs    []*Run
-	workers []*worker
+	// runs has the main lines, and sides the side branches, each in order of rank.
+	runs, sides []*Branch
+	workers     []*worker
 	// lastOwned is when any of them last had an owner.
 	lastOwned time.Time
 }
 
-// Run is an open run's place in the pool.
-type Run struct {
+// Branch is the place in the pool of an open run's main line, or of one of its side branches.
+type Branch struct {
+	// main is nil for a main line, whose number is 0.
+	main   *Branch
+	number uint32
+
+	// id is the run's.
 	id             string
 	whatIf         bool
 	deadlineUnixMs int64
@@ -54,7 +61,7 @@ type Run struct {
 
 // byRank is the same in every area. If two areas could seat different runs, each run might wait for
 // ever in the area that had not seated it.
-func byRank(a, b *Run) int {
+func byRank(a, b *Branch) int {
 	return cmp.Or(last(a.whatIf, b.whatIf), cmp.Compare(a.place, b.place), cmp.Compare(a.turn, b.turn),
 		cmp.Compare(a.deadlineUnixMs, b.deadlineUnixMs), cmp.Compare(a.id, b.id))
 }
@@ -73,10 +80,10 @@ func last(a, b bool) int {
 // unplaced ranks a what-if whose order has overtaken the agenda.
 const unplaced = 1 << 30
 
-// Open adds the run that an order belongs to.
-func (p *Pool) Open(order *pb.Order, agenda *pb.Agenda) *Run {
+// Open adds the run that an order belongs to, and returns its main line.
+func (p *Pool) Open(order *pb.Order, agenda *pb.Agenda) *Branch {
 	brief := order.GetBrief()
-	r := &Run{id: brief.GetRun(), whatIf: brief.GetWhatIf(), deadlineUnixMs: order.DeadlineUnixMs, since: p.Now()}
+	r := &Branch{id: brief.GetRun(), whatIf: brief.GetWhatIf(), deadlineUnixMs: order.DeadlineUnixMs, since: p.Now()}
 	p.runs = append(p.runs, r)
 	p.Rank(agenda)
 	return r
@@ -87,7 +94,7 @@ func (p *Pool) Open(order *pb.Order, agenda *pb.Agenda) *Run {
 const turnRounds = 300
 
 // Reached notes the round of a run's latest order. The next Rank acts on it.
-func (r *Run) Reached(round uint32) {
+func (r *Branch) Reached(round uint32) {
 	if !r.whatIf {
 		r.turn = max(r.turn, round/turnRounds)
 	}
@@ -104,18 +111,25 @@ func (p *Pool) Rank(agenda *pb.Agenda) {
 		}
 	}
 	slices.SortFunc(p.runs, byRank)
+	slices.SortFunc(p.sides, bySideRank)
 }
 
 // Close removes a run that is over.
-func (p *Pool) Close(r *Run) {
-	p.Offer(r, nil)
-	p.runs = slices.DeleteFunc(p.runs, func(other *Run) bool { return other == r })
+func (p *Pool) Close(r *Branch) {
+	closes := func(other *Branch) bool {
+		if other == r || other.main == r {
+			p.Offer(other, nil)
+		}
+		return other == r || other.main == r
+	}
+	p.runs, p.sides = slices.DeleteFunc(p.runs, closes), slices.DeleteFunc(p.sides, closes)
 }
 
 // Offer replaces a run's job, with nil if it has none. Whoever is solving the old one is recalled.
-func (p *Pool) Offer(r *Run, job *pb.Job) {
+func (p *Pool) Offer(r *Branch, job *pb.Job) {
 	for _, w := range p.workers {
 		if w.solves(r) {
+			w.stopping = w.foreground == r && p.Now().Sub(w.since) >= grace
 			w.interrupt()
 		}
 	}
@@ -123,23 +137,23 @@ func (p *Pool) Offer(r *Run, job *pb.Job) {
 }
 
 // Finish notes that a worker is the first to have solved a run's job.
-func (p *Pool) Finish(r *Run, name string) {
+func (p *Pool) Finish(r *Branch, name string) {
 	w := p.worker(name)
 	if w.solves(r) {
 		took := w.seen.Sub(w.since)
 		w.record(took)
-		r.served += took
+		r.served += r.charge(took)
 		if r.spare != nil && r.spare != w { // The call was long, not the worker slow.
 			r.spare.record(took)
 			r.outran = max(r.outran, took)
 		}
 	}
-	r.warm = w
+	r.warm, w.foreground = w, nil
 	p.Offer(r, nil)
 }
 
-func (p *Pool) find(id string) *Run {
-	if i := slices.IndexFunc(p.runs, func(r *Run) bool { return r.id == id }); i >= 0 {
+func (p *Pool) find(id string) *Branch {
+	if i := slices.IndexFunc(p.runs, func(r *Branch) bool { return r.id == id }); i >= 0 {
 		return p.runs[i]
 	}
 	return nil

@@ -13,6 +13,9 @@ const (
 	lease = 2 * time.Second
 	// late is when a publishing run gets a spare meanwhile. A worker calls at least every half second.
 	late = 750 * time.Millisecond
+	// grace is how long a worker lets a recalled call go on before it restarts its solver. A call that
+	// has taken longer than this already is not expected to end within it.
+	grace = time.Second
 	// forgetAfter removes a worker that has left.
 	forgetAfter = time.Minute
 	// callsRemembered is about one run's worth, so that the longest of them is a run's hardest.
@@ -22,13 +25,20 @@ const (
 type worker struct {
 	name string
 	seen time.Time
-	// seats and warmFor are what it last said of itself.
-	seats   int
-	warmFor []string
+	// seats, warmFor and pausedJob are what it last said of itself.
+	seats     int
+	warmFor   []string
+	pausedJob string
 
 	// job is the id of the job that it has been solving `since`, or empty.
 	job   string
 	since time.Time
+	// foreground is the owner that it took the job from. Unlike a guest's job, such a one cannot be paused.
+	foreground *Branch
+	// inherited is set if an earlier leader gave it the job.
+	inherited bool
+	// stopping is set from when it is recalled from a long foreground job until it asks for another.
+	stopping bool
 	// It may have one call held open: deliver answers a call for a job, and recall a renewal.
 	deliver func(*pb.TakeJobResponse)
 	recall  func()
@@ -43,8 +53,8 @@ type worker struct {
 	lastOwned time.Time
 
 	// Each Dispatch decides these afresh.
-	owner  *Run
-	guests []*Run
+	owner  *Branch
+	guests []*Branch
 }
 
 // Call is a worker's call that the gateway holds open until there is news for it.
@@ -59,6 +69,7 @@ func (p *Pool) Await(name string, request *pb.TakeJobRequest, deliver func(*pb.T
 	call := p.hear(name, "")
 	w := call.worker
 	w.deliver, w.seats, w.warmFor = deliver, max(1, int(request.GetSeats())), request.GetWarmRuns()
+	w.pausedJob, w.stopping = request.GetPausedJob(), false
 	p.Dispatch()
 	return call
 }
@@ -66,8 +77,9 @@ func (p *Pool) Await(name string, request *pb.TakeJobRequest, deliver func(*pb.T
 // Renew says that a worker is still solving a job. If it is to stop, now or before the call ends,
 // recall is called.
 func (p *Pool) Renew(name, job string, recall func()) Call {
+	inherited := p.worker(name).job != job
 	call := p.hear(name, job)
-	call.worker.recall = recall
+	call.worker.recall, call.worker.inherited = recall, call.worker.inherited || inherited
 	p.Dispatch()
 	return call
 }
@@ -84,7 +96,7 @@ func (p *Pool) Release(name, job string) {
 func (c Call) Expire() {
 	if w := c.worker; w != nil && w.calls == c.number {
 		if w.deliver != nil {
-			w.deliver(&pb.TakeJobResponse{KeepWarm: c.pool.keepWarm(w)})
+			w.deliver(c.pool.response(w))
 			w.seen = c.pool.Now()
 		}
 		w.deliver, w.recall = nil, nil
@@ -131,14 +143,19 @@ func (p *Pool) worker(name string) *worker {
 func (p *Pool) hear(name, job string) Call {
 	w := p.worker(name)
 	if w.job != job {
-		w.job, w.since = job, w.seen
+		w.job, w.since, w.foreground, w.inherited = job, w.seen, nil, false
 	}
 	w.deliver, w.recall = nil, nil
 	w.calls++
 	return Call{p, w, w.calls}
 }
 
-func (w *worker) solves(r *Run) bool { return r.job != nil && w.job == r.job.Id }
+func (w *worker) solves(r *Branch) bool { return r.job != nil && w.job == r.job.Id }
+
+// tiedUp reports whether the worker would have to stop its solver before it could start a branch's job.
+func (w *worker) tiedUp(r *Branch) bool {
+	return w.stopping || w.job != "" && w.foreground != nil && w.foreground != r
+}
 
 // interrupt tells a worker to drop its job, if it has a renewal open. If not, its next will do.
 func (w *worker) interrupt() {
@@ -152,20 +169,31 @@ func (w *worker) record(took time.Duration) {
 	w.took = append(w.took[max(0, len(w.took)+1-callsRemembered):], took)
 }
 
+// response answers a worker's call for a job, so far without one.
+func (p *Pool) response(w *worker) *pb.TakeJobResponse {
+	isPaused := func(r *Branch) bool { return r.job.GetId() == w.pausedJob }
+	wanted := slices.ContainsFunc(p.runs, isPaused) || slices.ContainsFunc(p.sides, isPaused)
+	return &pb.TakeJobResponse{KeepWarm: p.keepWarm(w), DropPausedJob: w.pausedJob != "" && !wanted}
+}
+
 // keepWarm lists the runs that a worker should hold in memory: those that are placed with it and,
 // while it has seats to spare, others that may come back.
 func (p *Pool) keepWarm(w *worker) (ids []string) {
-	runs := slices.Clone(w.guests)
+	keep := func(id string) {
+		if !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	for _, r := range w.guests {
+		keep(r.id)
+	}
 	for _, id := range w.warmFor {
-		if r := p.find(id); r != nil && r != w.owner && len(runs) < w.seats && !slices.Contains(runs, r) {
-			runs = append(runs, r)
+		if p.find(id) != nil && (w.owner == nil || id != w.owner.id) && len(ids) < w.seats {
+			keep(id)
 		}
 	}
 	if w.owner != nil {
-		runs = append(runs, w.owner)
-	}
-	for _, r := range runs {
-		ids = append(ids, r.id)
+		keep(w.owner.id)
 	}
 	return ids
 }

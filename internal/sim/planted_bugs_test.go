@@ -51,6 +51,11 @@ var plantedBugs = []struct {
 		"return !proto.Equal(copied, &inForce), err", "return !proto.Equal(copied, copied), err", noOlderFiles,
 	},
 	{
+		"a gateway names a result by its round without its branch", "gateway/run.go",
+		"if result.Job == wanted.Job && (same || reusable) {",
+		"if result.Job == wanted.Job && (same || reusable) || result.Epoch == wanted.Epoch && result.Round == wanted.Round {", ownAnswer,
+	},
+	{
 		"a slot is started without comparing the timetable", "publish/slots.go",
 		"If: []store.Condition{unchanged}", "If: []store.Condition{unchanged}[:0]", onceASlot,
 	},
@@ -66,6 +71,8 @@ func TestTheSchedulesCatchPlantedBugs(t *testing.T) {
 			test := "^TestSchedules$"
 			if bug.breaks == onceASlot {
 				test = "^TestSchedulesWithATimetable$"
+			} else if bug.breaks == ownAnswer {
+				test = "^TestSchedulesWithSideBranches$"
 			} else if strings.Contains(bug.name, "clock") {
 				test = "^TestSchedulesWithAWrongClock$"
 			}

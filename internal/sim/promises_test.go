@@ -71,8 +71,8 @@ type (
 	areaRun   struct{ area, run string }
 	roundName struct {
 		areaRun
-		epoch uint64
-		round uint32
+		epoch         uint64
+		branch, round uint32
 	}
 )
 
@@ -128,7 +128,7 @@ func (p *promises) crossed(s step) {
 		p.shown(s.area, flow.Tie)
 	}
 	if task := order.GetTask(); task != nil {
-		name := roundName{areaRun{s.area, order.Brief.Run}, s.instruction.Epoch, order.Round}
+		name := roundName{areaRun{s.area, order.Brief.Run}, s.instruction.Epoch, order.Branch, order.Round}
 		if earlier := p.tasks[name]; earlier != nil && !proto.Equal(earlier, task) {
 			p.broken(oneRound, "%v was %v and is now %v", name, earlier, task)
 		}

@@ -29,11 +29,15 @@ type worker struct {
 	solveTime time.Duration
 	// scenarioTimes takes its place for some scenarios.
 	scenarioTimes map[string]time.Duration
+	// restartTime is how long it is gone after it has been recalled from a job.
+	restartTime time.Duration
 	// warm has the runs that it holds in memory, and coldStarts counts those that it has taken up.
 	warm       []string
 	coldStarts int
 	// started has the jobs that it has begun to solve.
 	started []*pb.Job
+	// solving is the id of the job that it is working on, if any.
+	solving string
 	// tamper, unless nil, may change a result.
 	tamper func(*pb.FinishJobRequest)
 	inputs map[string]*pb.GetInputsResponse
@@ -97,6 +101,8 @@ func (k *worker) take() (job *pb.Job) {
 func (k *worker) work(job *pb.Job, left time.Duration) bool {
 	w, recalled := k.world, false
 	end := w.now + left
+	k.solving = job.Id
+	defer func() { k.solving = "" }()
 	w.sleep(min(left, firstRenewal))
 	for !recalled && w.now < end {
 		if l := k.dial(); l != nil && w.now < end {
@@ -123,6 +129,9 @@ func (k *worker) solve(job *pb.Job) {
 		k.warm, k.coldStarts = append(k.warm, job.Run), k.coldStarts+1
 	}
 	if !k.work(job, takes) {
+		if k.restartTime > 0 {
+			w.sleep(k.restartTime)
+		}
 		return
 	}
 	result := k.result(inputs, job)

@@ -43,6 +43,7 @@ class ScriptedGateway(WorkerServiceServicer):
         self.unwanted: set[str] = set()
         self.keep_warm: list[str] = []
         self.warm_runs: set[str] = set()
+        self.paused_job = ""
         self.asked = 0
         self.results_to_turn_away = 0
 
@@ -58,7 +59,7 @@ class ScriptedGateway(WorkerServiceServicer):
 
     def TakeJob(self, request: pb.TakeJobRequest, context: object) -> pb.TakeJobResponse:
         self.asked += 1
-        self.warm_runs = set(request.warm_runs)
+        self.warm_runs, self.paused_job = set(request.warm_runs), request.paused_job
         with suppress(Empty):
             return self.jobs.get(timeout=0.2)
         return pb.TakeJobResponse(keep_warm=self.keep_warm)
@@ -239,6 +240,19 @@ def test_a_pre_empted_call_loses_nothing(rig: Rig) -> None:
     assert gateway.finished.get(timeout=PATIENCE_S).job == "second"
     assert rig.solver("background") == solver
     assert gateway.inputs_read == ["w", "run"]
+
+
+def test_a_pre_empted_call_that_is_withdrawn_is_stopped_although_its_run_goes_on(rig: Rig) -> None:
+    gateway = rig.gateway
+    gateway.give("first", "w", background=True)
+    gateway.finished.get(timeout=PATIENCE_S)
+    solver = rig.solver("background")
+    solver.suspend()
+    gateway.unwanted.add("second")
+    gateway.give("second", "w", background=True)
+    eventually(lambda: gateway.paused_job == "second")
+    gateway.jobs.put(pb.TakeJobResponse(keep_warm=["w"], drop_paused_job=True))
+    eventually(lambda: not processes.is_alive(solver))
 
 
 def test_a_floor_does_not_pass_while_its_call_is_pre_empted(rig: Rig) -> None:

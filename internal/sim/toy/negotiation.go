@@ -18,19 +18,21 @@ import (
 // every answer, so they differ from run to run.
 func Method(rounds int) coordinator.Method {
 	return coordinator.Method{
-		New: func(problem method.Problem) coordinator.Negotiation {
-			n := &negotiation{Grid: problem.Grid, From: problem.FromPeriod, Past: problem.Base, RoundsLeft: rounds}
-			for _, name := range problem.Grid.Areas {
-				n.Areas = append(n.Areas, &area{Name: name})
-			}
-			n.askAll()
-			return n
-		},
+		New: func(problem method.Problem) coordinator.Negotiation { return newNegotiation(problem, rounds) },
 		Restore: func(checkpoint []byte) (coordinator.Negotiation, error) {
 			n := &negotiation{}
 			return n, json.Unmarshal(checkpoint, n)
 		},
 	}
+}
+
+func newNegotiation(problem method.Problem, rounds int) *negotiation {
+	n := &negotiation{Grid: problem.Grid, From: problem.FromPeriod, Past: problem.Base, RoundsLeft: rounds}
+	for _, name := range problem.Grid.Areas {
+		n.Areas = append(n.Areas, &area{Name: name})
+	}
+	n.askAll()
+	return n
 }
 
 type negotiation struct {

@@ -740,20 +740,48 @@ class Agenda(_message.Message):
 
     DESCRIPTOR: _descriptor.Descriptor
 
+    @_typing.final
+    class OpenOrder(_message.Message):
+        """OpenOrder says that the leader awaits this area's reply in one branch of a run."""
+
+        DESCRIPTOR: _descriptor.Descriptor
+
+        RUN_FIELD_NUMBER: _builtins.int
+        BRANCH_FIELD_NUMBER: _builtins.int
+        run: _builtins.str
+        branch: _builtins.int
+        def __init__(
+            self,
+            *,
+            run: _builtins.str = ...,
+            branch: _builtins.int = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["branch", b"branch", "run", b"run"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
     LATEST_VERSION_FIELD_NUMBER: _builtins.int
     OPEN_RUNS_FIELD_NUMBER: _builtins.int
+    OPEN_ORDERS_FIELD_NUMBER: _builtins.int
     latest_version: _builtins.int
     @_builtins.property
     def open_runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
+    @_builtins.property
+    def open_orders(self) -> _containers.RepeatedCompositeFieldContainer[Global___Agenda.OpenOrder]:
+        """An order with a lower sequence than the agenda's has been withdrawn unless it is listed here."""
+
     def __init__(
         self,
         *,
         latest_version: _builtins.int = ...,
         open_runs: _abc.Iterable[_builtins.str] | None = ...,
+        open_orders: _abc.Iterable[Global___Agenda.OpenOrder] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["latest_version", b"latest_version", "open_runs", b"open_runs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["latest_version", b"latest_version", "open_orders", b"open_orders", "open_runs", b"open_runs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -761,21 +789,35 @@ Global___Agenda: _TypeAlias = Agenda  # noqa: Y015
 
 @_typing.final
 class Order(_message.Message):
-    """Order is all that the coordinator wants from the area in one run. It replaces earlier ones."""
+    """Order is all that the coordinator wants from the area in one branch of a run. It replaces the earlier
+    orders in that branch, and those in any branch that have another Brief.
+    """
 
     DESCRIPTOR: _descriptor.Descriptor
 
     BRIEF_FIELD_NUMBER: _builtins.int
     DEADLINE_UNIX_MS_FIELD_NUMBER: _builtins.int
     ROUND_FIELD_NUMBER: _builtins.int
+    BRANCH_FIELD_NUMBER: _builtins.int
+    KEEP_STATES_FIELD_NUMBER: _builtins.int
     TASK_FIELD_NUMBER: _builtins.int
     PREPARE_FIELD_NUMBER: _builtins.int
     deadline_unix_ms: _builtins.int
     """It only ranks the run among others. For a slot's run it is earlier than the true one."""
     round: _builtins.int
-    """With the run and the epoch, this names a task. One name never has two contents."""
+    """With the run, the epoch and the branch, this names a task. One name never has two contents."""
+    branch: _builtins.int
+    """A branch is a sequence of tasks, each of which continues from the one before. Branch 0 is the run's
+    main line, and a lower number is more urgent. A gateway ignores numbers from 16 on.
+    """
     @_builtins.property
     def brief(self) -> Global___Brief: ...
+    @_builtins.property
+    def keep_states(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """The `state`s of old Answers that the run may still continue from or prepare. A gateway keeps the
+        first 64 of those in the run's latest order, besides each branch's recent states.
+        """
+
     @_builtins.property
     def task(self) -> Global___Task: ...
     @_builtins.property
@@ -786,12 +828,14 @@ class Order(_message.Message):
         brief: Global___Brief | None = ...,
         deadline_unix_ms: _builtins.int = ...,
         round: _builtins.int = ...,
+        branch: _builtins.int = ...,
+        keep_states: _abc.Iterable[_builtins.int] | None = ...,
         task: Global___Task | None = ...,
         prepare: Global___Prepare | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["brief", b"brief", "prepare", b"prepare", "task", b"task", "want", b"want"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["brief", b"brief", "deadline_unix_ms", b"deadline_unix_ms", "prepare", b"prepare", "round", b"round", "task", b"task", "want", b"want"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["branch", b"branch", "brief", b"brief", "deadline_unix_ms", b"deadline_unix_ms", "keep_states", b"keep_states", "prepare", b"prepare", "round", b"round", "task", b"task", "want", b"want"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_want: _TypeAlias = _typing.Literal["task", "prepare"]  # noqa: Y015
     _WhichOneofArgType_want: _TypeAlias = _typing.Literal["want", b"want"]  # noqa: Y015

@@ -62,8 +62,11 @@ class TakeJobRequest(_message.Message):
 
     SEATS_FIELD_NUMBER: _builtins.int
     WARM_RUNS_FIELD_NUMBER: _builtins.int
+    PAUSED_JOB_FIELD_NUMBER: _builtins.int
     seats: _builtins.int
     """How many runs the worker can keep warm in the background."""
+    paused_job: _builtins.str
+    """The background job that it was recalled from and has not given up, if there is one."""
     @_builtins.property
     def warm_runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The runs that it is warm for."""
@@ -73,10 +76,11 @@ class TakeJobRequest(_message.Message):
         *,
         seats: _builtins.int = ...,
         warm_runs: _abc.Iterable[_builtins.str] | None = ...,
+        paused_job: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["seats", b"seats", "warm_runs", b"warm_runs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["paused_job", b"paused_job", "seats", b"seats", "warm_runs", b"warm_runs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -89,8 +93,11 @@ class TakeJobResponse(_message.Message):
     JOB_FIELD_NUMBER: _builtins.int
     BACKGROUND_FIELD_NUMBER: _builtins.int
     KEEP_WARM_FIELD_NUMBER: _builtins.int
+    DROP_PAUSED_JOB_FIELD_NUMBER: _builtins.int
     background: _builtins.bool
     """The job is to use only processor time that nothing else wants, and may be pre-empted."""
+    drop_paused_job: _builtins.bool
+    """The request's `paused_job` is no longer wanted, although its run may be."""
     @_builtins.property
     def job(self) -> Global___Job:
         """Unset if there was no work."""
@@ -105,10 +112,11 @@ class TakeJobResponse(_message.Message):
         job: Global___Job | None = ...,
         background: _builtins.bool = ...,
         keep_warm: _abc.Iterable[_builtins.str] | None = ...,
+        drop_paused_job: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["job", b"job"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["background", b"background", "job", b"job", "keep_warm", b"keep_warm"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["background", b"background", "drop_paused_job", b"drop_paused_job", "job", b"job", "keep_warm", b"keep_warm"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

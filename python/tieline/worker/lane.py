@@ -57,6 +57,10 @@ class Lane:
     def warm_runs(self) -> list[str]:
         return list(process.warm) if (process := self._process) else []
 
+    def job_id(self) -> str:
+        """Of the call that has been started and not abandoned, or empty."""
+        return self._call.job.id if self._call else ""
+
     def make_ready(self) -> None:
         """Waits until the lane can start a call without delay."""
         if self.busy() or self._process is None or self._process.has_ended():

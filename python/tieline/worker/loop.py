@@ -69,10 +69,13 @@ class Worker:
         # Asking for a job tells the gateway that we are ready for one.
         self._foreground.make_ready()
         warm_runs = self._foreground.warm_runs() + self._background.warm_runs()
-        request = pb.TakeJobRequest(seats=self._config.warm_runs, warm_runs=warm_runs)
+        request = pb.TakeJobRequest(
+            seats=self._config.warm_runs, warm_runs=warm_runs, paused_job=self._background.job_id()
+        )
         taken = self._gateway.call(lambda stub: stub.TakeJob, request, PATIENCE_S, IDLE_HEDGE_S)
-        # A call that was pre-empted is kept for as long as its run may come back.
-        self._background.abandon(unless_for=[*taken.keep_warm, taken.job.run])
+        # A call that was pre-empted is kept for as long as it may be given to us again.
+        may_return = [] if taken.drop_paused_job else [*taken.keep_warm, taken.job.run]
+        self._background.abandon(unless_for=may_return)
         if taken.background:
             self._do(taken, self._background)
         elif taken.HasField("job"):

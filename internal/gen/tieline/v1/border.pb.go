@@ -1712,6 +1712,8 @@ type Agenda struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LatestVersion uint64                 `protobuf:"varint,1,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
 	OpenRuns      []string               `protobuf:"bytes,2,rep,name=open_runs,json=openRuns,proto3" json:"open_runs,omitempty"`
+	// An order with a lower sequence than the agenda's has been withdrawn unless it is listed here.
+	OpenOrders    []*Agenda_OpenOrder `protobuf:"bytes,3,rep,name=open_orders,json=openOrders,proto3" json:"open_orders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1760,14 +1762,28 @@ func (x *Agenda) GetOpenRuns() []string {
 	return nil
 }
 
-// Order is all that the coordinator wants from the area in one run. It replaces earlier ones.
+func (x *Agenda) GetOpenOrders() []*Agenda_OpenOrder {
+	if x != nil {
+		return x.OpenOrders
+	}
+	return nil
+}
+
+// Order is all that the coordinator wants from the area in one branch of a run. It replaces the earlier
+// orders in that branch, and those in any branch that have another Brief.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Brief *Brief                 `protobuf:"bytes,1,opt,name=brief,proto3" json:"brief,omitempty"`
 	// It only ranks the run among others. For a slot's run it is earlier than the true one.
 	DeadlineUnixMs int64 `protobuf:"varint,2,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`
-	// With the run and the epoch, this names a task. One name never has two contents.
+	// With the run, the epoch and the branch, this names a task. One name never has two contents.
 	Round uint32 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// A branch is a sequence of tasks, each of which continues from the one before. Branch 0 is the run's
+	// main line, and a lower number is more urgent. A gateway ignores numbers from 16 on.
+	Branch uint32 `protobuf:"varint,6,opt,name=branch,proto3" json:"branch,omitempty"`
+	// The `state`s of old Answers that the run may still continue from or prepare. A gateway keeps the
+	// first 64 of those in the run's latest order, besides each branch's recent states.
+	KeepStates []uint64 `protobuf:"fixed64,7,rep,packed,name=keep_states,json=keepStates,proto3" json:"keep_states,omitempty"`
 	// Types that are valid to be assigned to Want:
 	//
 	//	*Order_Task
@@ -1826,6 +1842,20 @@ func (x *Order) GetRound() uint32 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *Order) GetBranch() uint32 {
+	if x != nil {
+		return x.Branch
+	}
+	return 0
+}
+
+func (x *Order) GetKeepStates() []uint64 {
+	if x != nil {
+		return x.KeepStates
+	}
+	return nil
 }
 
 func (x *Order) GetWant() isOrder_Want {
@@ -2744,6 +2774,59 @@ func (x *Holding) GetTies() []*Tie {
 	return nil
 }
 
+// OpenOrder says that the leader awaits this area's reply in one branch of a run.
+type Agenda_OpenOrder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Branch        uint32                 `protobuf:"varint,2,opt,name=branch,proto3" json:"branch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Agenda_OpenOrder) Reset() {
+	*x = Agenda_OpenOrder{}
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Agenda_OpenOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Agenda_OpenOrder) ProtoMessage() {}
+
+func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Agenda_OpenOrder.ProtoReflect.Descriptor instead.
+func (*Agenda_OpenOrder) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16, 0}
+}
+
+func (x *Agenda_OpenOrder) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Agenda_OpenOrder) GetBranch() uint32 {
+	if x != nil {
+		return x.Branch
+	}
+	return 0
+}
+
 // Ending says that a run is over. If it committed, its version is at most `latest_version`.
 type Decisions_Ending struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2756,7 +2839,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2851,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,14 +3008,22 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x05order\x18\x04 \x01(\v2\x11.tieline.v1.OrderH\x00R\x05order\x125\n" +
 	"\tdecisions\x18\x05 \x01(\v2\x15.tieline.v1.DecisionsH\x00R\tdecisions\x12,\n" +
 	"\x06recall\x18\x06 \x01(\v2\x12.tieline.v1.RecallH\x00R\x06recallB\x06\n" +
-	"\x04body\"L\n" +
+	"\x04body\"\xc2\x01\n" +
 	"\x06Agenda\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12\x1b\n" +
-	"\topen_runs\x18\x02 \x03(\tR\bopenRuns\"\xd1\x01\n" +
+	"\topen_runs\x18\x02 \x03(\tR\bopenRuns\x12=\n" +
+	"\vopen_orders\x18\x03 \x03(\v2\x1c.tieline.v1.Agenda.OpenOrderR\n" +
+	"openOrders\x1a5\n" +
+	"\tOpenOrder\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
+	"\x06branch\x18\x02 \x01(\rR\x06branch\"\x8a\x02\n" +
 	"\x05Order\x12'\n" +
 	"\x05brief\x18\x01 \x01(\v2\x11.tieline.v1.BriefR\x05brief\x12(\n" +
 	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\rR\x05round\x12&\n" +
+	"\x05round\x18\x03 \x01(\rR\x05round\x12\x16\n" +
+	"\x06branch\x18\x06 \x01(\rR\x06branch\x12\x1f\n" +
+	"\vkeep_states\x18\a \x03(\x06R\n" +
+	"keepStates\x12&\n" +
 	"\x04task\x18\x04 \x01(\v2\x10.tieline.v1.TaskH\x00R\x04task\x12/\n" +
 	"\aprepare\x18\x05 \x01(\v2\x13.tieline.v1.PrepareH\x00R\aprepareB\x06\n" +
 	"\x04want\"n\n" +
@@ -3041,7 +3132,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
@@ -3078,7 +3169,8 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*Recall)(nil),           // 32: tieline.v1.Recall
 	(*Recollection)(nil),     // 33: tieline.v1.Recollection
 	(*Holding)(nil),          // 34: tieline.v1.Holding
-	(*Decisions_Ending)(nil), // 35: tieline.v1.Decisions.Ending
+	(*Agenda_OpenOrder)(nil), // 35: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil), // 36: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
@@ -3099,40 +3191,41 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	22, // 15: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
 	30, // 16: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
 	32, // 17: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	7,  // 18: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	8,  // 19: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	23, // 20: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	19, // 21: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	6,  // 22: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	26, // 23: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	18, // 24: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 25: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	33, // 26: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	25, // 27: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	3,  // 28: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	4,  // 29: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	31, // 30: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	35, // 31: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	19, // 32: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	6,  // 33: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	34, // 34: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	34, // 35: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	31, // 36: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	5,  // 37: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	19, // 38: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	24, // 39: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	24, // 40: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	27, // 41: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	29, // 42: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	20, // 43: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	20, // 44: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	28, // 45: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	30, // 46: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	43, // [43:47] is the sub-list for method output_type
-	39, // [39:43] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	35, // 18: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	7,  // 19: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	8,  // 20: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	23, // 21: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	19, // 22: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	6,  // 23: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	26, // 24: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	18, // 25: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 26: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	33, // 27: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	25, // 28: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	3,  // 29: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	4,  // 30: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	31, // 31: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	36, // 32: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	19, // 33: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	6,  // 34: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	34, // 35: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	34, // 36: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	31, // 37: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	5,  // 38: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	19, // 39: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	24, // 40: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	24, // 41: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	27, // 42: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	29, // 43: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	20, // 44: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	20, // 45: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	28, // 46: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	30, // 47: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	44, // [44:48] is the sub-list for method output_type
+	40, // [40:44] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -3174,7 +3267,7 @@ func file_tieline_v1_border_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -108,7 +108,9 @@ type TakeJobRequest struct {
 	// How many runs the worker can keep warm in the background.
 	Seats uint32 `protobuf:"varint,1,opt,name=seats,proto3" json:"seats,omitempty"`
 	// The runs that it is warm for.
-	WarmRuns      []string `protobuf:"bytes,2,rep,name=warm_runs,json=warmRuns,proto3" json:"warm_runs,omitempty"`
+	WarmRuns []string `protobuf:"bytes,2,rep,name=warm_runs,json=warmRuns,proto3" json:"warm_runs,omitempty"`
+	// The background job that it was recalled from and has not given up, if there is one.
+	PausedJob     string `protobuf:"bytes,3,opt,name=paused_job,json=pausedJob,proto3" json:"paused_job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,13 @@ func (x *TakeJobRequest) GetWarmRuns() []string {
 	return nil
 }
 
+func (x *TakeJobRequest) GetPausedJob() string {
+	if x != nil {
+		return x.PausedJob
+	}
+	return ""
+}
+
 type TakeJobResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if there was no work.
@@ -164,7 +173,9 @@ type TakeJobResponse struct {
 	// The job is to use only processor time that nothing else wants, and may be pre-empted.
 	Background bool `protobuf:"varint,2,opt,name=background,proto3" json:"background,omitempty"`
 	// The runs to stay warm for, besides the job's. The worker forgets all others.
-	KeepWarm      []string `protobuf:"bytes,3,rep,name=keep_warm,json=keepWarm,proto3" json:"keep_warm,omitempty"`
+	KeepWarm []string `protobuf:"bytes,3,rep,name=keep_warm,json=keepWarm,proto3" json:"keep_warm,omitempty"`
+	// The request's `paused_job` is no longer wanted, although its run may be.
+	DropPausedJob bool `protobuf:"varint,4,opt,name=drop_paused_job,json=dropPausedJob,proto3" json:"drop_paused_job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +229,13 @@ func (x *TakeJobResponse) GetKeepWarm() []string {
 		return x.KeepWarm
 	}
 	return nil
+}
+
+func (x *TakeJobResponse) GetDropPausedJob() bool {
+	if x != nil {
+		return x.DropPausedJob
+	}
+	return false
 }
 
 type GetInputsRequest struct {
@@ -655,16 +673,19 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
 	"\x06inputs\x18\x03 \x01(\tR\x06inputs\x12$\n" +
 	"\x04task\x18\x04 \x01(\v2\x10.tieline.v1.TaskR\x04task\x12\x14\n" +
-	"\x05state\x18\x05 \x01(\fR\x05state\"C\n" +
+	"\x05state\x18\x05 \x01(\fR\x05state\"b\n" +
 	"\x0eTakeJobRequest\x12\x14\n" +
 	"\x05seats\x18\x01 \x01(\rR\x05seats\x12\x1b\n" +
-	"\twarm_runs\x18\x02 \x03(\tR\bwarmRuns\"q\n" +
+	"\twarm_runs\x18\x02 \x03(\tR\bwarmRuns\x12\x1d\n" +
+	"\n" +
+	"paused_job\x18\x03 \x01(\tR\tpausedJob\"\x99\x01\n" +
 	"\x0fTakeJobResponse\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.tieline.v1.JobR\x03job\x12\x1e\n" +
 	"\n" +
 	"background\x18\x02 \x01(\bR\n" +
 	"background\x12\x1b\n" +
-	"\tkeep_warm\x18\x03 \x03(\tR\bkeepWarm\"<\n" +
+	"\tkeep_warm\x18\x03 \x03(\tR\bkeepWarm\x12&\n" +
+	"\x0fdrop_paused_job\x18\x04 \x01(\bR\rdropPausedJob\"<\n" +
 	"\x10GetInputsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06inputs\x18\x02 \x01(\tR\x06inputs\"\xb2\x01\n" +

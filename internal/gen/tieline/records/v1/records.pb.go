@@ -611,6 +611,7 @@ type Result struct {
 	BaseVersion   uint64     `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	Answer        *v1.Answer `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
 	HasPlan       bool       `protobuf:"varint,6,opt,name=has_plan,json=hasPlan,proto3" json:"has_plan,omitempty"`
+	Branch        uint32     `protobuf:"varint,7,opt,name=branch,proto3" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +686,13 @@ func (x *Result) GetHasPlan() bool {
 		return x.HasPlan
 	}
 	return false
+}
+
+func (x *Result) GetBranch() uint32 {
+	if x != nil {
+		return x.Branch
+	}
+	return 0
 }
 
 // Prepared is a plan that an area has promised to keep until its run is decided.
@@ -783,14 +791,15 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"patch_gzip\x18\x02 \x01(\fR\tpatchGzip\x12'\n" +
 	"\x05brief\x18\x03 \x01(\v2\x11.tieline.v1.BriefR\x05brief\"'\n" +
 	"\fWhatIfStarts\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x03(\x03R\x06unixMs\"\xb0\x01\n" +
+	"\aunix_ms\x18\x01 \x03(\x03R\x06unixMs\"\xc8\x01\n" +
 	"\x06Result\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\rR\x05round\x12!\n" +
 	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x12*\n" +
 	"\x06answer\x18\x05 \x01(\v2\x12.tieline.v1.AnswerR\x06answer\x12\x19\n" +
-	"\bhas_plan\x18\x06 \x01(\bR\ahasPlan\"V\n" +
+	"\bhas_plan\x18\x06 \x01(\bR\ahasPlan\x12\x16\n" +
+	"\x06branch\x18\a \x01(\rR\x06branch\"V\n" +
 	"\bPrepared\x12-\n" +
 	"\aholding\x18\x01 \x01(\v2\x13.tieline.v1.HoldingR\aholding\x12\x1b\n" +
 	"\tplan_gzip\x18\x02 \x01(\fR\bplanGzipB\xc3\x01\n" +
