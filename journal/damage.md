@@ -68,8 +68,10 @@ The fault harness has a story that flips a bit in each kind of record in turn, u
 With the check left out of etcd's comparisons (`planted/unchecked-comparison.patch`) it finds version numbers going backwards. With it, 121 flips during 165
 versions gave no wrong answer. That run still failed on one count: a what-if missed its deadline of ten minutes. We had given each area one worker,
 which a publishing run [owns](../docs/scheduling.md), and the load publishes without a pause. One worker made 16 calls for the what-if, and 4,751 for other runs.
+We left that as it is, since what-ifs are meant to yield. A run of the final code with the harness's usual two workers an area had 81 flips and 66 versions, and kept every promise.
 
 `TestNoFlippedBitGivesAWrongAnswer` flips bits anywhere in the file, half of them in the pages' own headers. It never saw a wrong answer, but it
 ended processes: a damaged page made etcd's compaction fault, in a goroutine that was not ours. That happened twice in a first, unfinished trial. With faults made into
-panics there it still happened once in 200 flips, within a second of a start, where etcd resumes a compaction before we can guard it. That one is now left to the next.
+panics there it still happened once in 200 flips, within a second of a start, where etcd resumes a compaction before we can guard it. Such a compaction is now left to the
+next one, and 200 more flips (`-flips 200`) then gave no wrong answer and no exit, in 20,402 writes with 120 restarts in place.
 
