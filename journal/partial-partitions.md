@@ -73,7 +73,8 @@ but raft held 35 elections in the twelve groups within 47 s, and the run took un
 
 On one machine whose 32 cores had a load of 60 to 370, `make faults-partitions` kept every promise through 55 faults and 241 versions. There a slow
 leader was replaced after 2.7 to 4.0 s and a lossy one after 4.6 to 7.2 s. On a busy machine the successor's worst round trips are long
-too, and the leader waits in proportion. It has since waited by the longest of the three distances, and not by their sum.
+too, and the leader waits in proportion. It has since waited by the longest of the three distances, and not by their sum. With that change, and a load of about 150,
+another seed gave 2.4 and 3.2 s for a slow leader, and 6.1 and 7.4 s for a lossy one.
 
 The simulator kept every promise in 10,000 schedules with random cuts that are never mended. With the comparison in `placement` switched
 off, it fails within the first 31 seeds, and in the harness no run commits during `gateway-leader-from-workers`.

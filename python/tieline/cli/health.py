@@ -16,6 +16,7 @@ from tieline.v1.trust_pb2 import Expiry
 _PATIENCE_S = 5.0
 # A round trip that is worth an operator's attention.
 _SLOW_MS = 200
+_IS_SLOW = "has round trips of"
 _LINK_ENDS = {"coordinator": "the coordinator", "workers": "its workers"}
 
 _Replica, _Area = GetHealthResponse.Replica, GetHealthResponse.Area
@@ -59,7 +60,7 @@ class Health:
                     self.warnings.append(f"{replica.node} is cut off from {end}")
                 elif link.round_trip_ms >= _SLOW_MS:
                     took = f"{link.round_trip_ms:.0f} ms"
-                    self.warnings.append(f"{replica.node} has round trips of {took} to {end}")
+                    self.warnings.append(f"{replica.node} {_IS_SLOW} {took} to {end}")
 
     def warn_of_mismatches(self, texts: Iterable[str]) -> None:
         self.warnings += [text for text in dict.fromkeys(texts) if text not in self.obstacles]
@@ -89,11 +90,11 @@ class Health:
     def verdict(self) -> str:
         if self.obstacles:
             return "\n".join(self.warnings + self.obstacles)
-        if self.warnings or any(node["state"] not in ("leader", "ready") for node in self.nodes):
-            return "\n".join(
-                [*self.warnings, "The cluster can take a run, despite the faults above."]
-            )
-        return "The cluster can take a run."
+        # Long round trips are listed, but are no fault: the machine may just be busy or far away.
+        faulty = any(_IS_SLOW not in warning for warning in self.warnings)
+        faulty |= any(node["state"] not in ("leader", "ready") for node in self.nodes)
+        despite = ", despite the faults above" if faulty else ""
+        return "\n".join([*self.warnings, f"The cluster can take a run{despite}."])
 
 
 def of_local(cluster: Cluster) -> Health:
