@@ -15,7 +15,9 @@ NOON_SHARE = 0.6, 0.9  # of each area's load
 
 def solar(settings: Settings) -> Draft:
     """The sun is the only renewable source, and it shines on all areas at once."""
-    return draft_study(settings, partial(_area, share=settings.random("sun").uniform(*NOON_SHARE)))
+    draft = draft_study(settings, partial(_area, share=settings.random("sun").uniform(*NOON_SHARE)))
+    draft.tight_periods = np.flatnonzero(sunshine(settings.hours) > 0.3).tolist()
+    return draft
 
 
 def _area(settings: Settings, random: np.random.Generator, units: Units, share: float) -> AreaDraft:
