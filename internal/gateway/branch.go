@@ -33,6 +33,8 @@ type branch struct {
 	solving *records.Result
 	// finished is a result that has yet to be stored.
 	finished *outcome
+	// unrecorded has the shortages of the plan to be prepared, until the run's entry has them too.
+	unrecorded *Shortages
 	// lastState is the newest that the branch has stored or read.
 	lastState namedState
 	// busy is set while an errand is out for this branch alone.

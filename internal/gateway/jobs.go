@@ -105,5 +105,8 @@ func (l *Leader) lacksWorkers() bool {
 	return !l.began.IsZero() && l.Host.Now().Sub(l.began) > timeToFind && len(l.Workers()) == 0
 }
 
+// LatestVersion returns the latest version that the coordinator has announced, or 0.
+func (l *Leader) LatestVersion() uint64 { return l.agenda.GetAgenda().GetLatestVersion() }
+
 // Census counts the runs, workers and jobs, for monitoring.
 func (l *Leader) Census() pool.Census { return l.pool.Census() }

@@ -61,6 +61,8 @@ func (l *Leader) advance(r *run) {
 			l.join(r, b)
 		case !proto.Equal(order.Brief, r.admitted):
 			l.admit(r, b)
+		case b.unrecorded != nil:
+			l.recordShortages(r, b)
 		case order.GetPrepare() != nil:
 			l.prepare(r, b)
 		case order.GetTask() != nil:
@@ -263,16 +265,19 @@ func (l *Leader) keep(r *run, b *branch) {
 }
 
 func (l *Leader) prepare(r *run, b *branch) {
-	instruction := b.order
+	instruction, recorded := b.order, Shortages{r.answered.GetShed(), r.answered.GetReserveShort()}
 	l.stopSolving(b)
 	l.errand(r, &b.busy, func(ctx context.Context) (func(), error) {
-		vote, err := l.vote(ctx, instruction.GetOrder().Brief, instruction.GetOrder().GetPrepare())
+		vote, err := l.vote(ctx, instruction.GetOrder().Brief, instruction.GetOrder().GetPrepare(), recorded)
+		if unrecorded := (unrecordedError{}); errors.As(err, &unrecorded) {
+			return func() { b.unrecorded = &unrecorded.Shortages }, nil // The vote is taken again after that.
+		}
 		return func() { l.respond(b, instruction, &pb.Report{Body: &pb.Report_Vote{Vote: vote}}) }, err
 	})
 }
 
 // vote checks the confirmed plan against the agreed flows, and prepares it. It is part of an errand.
-func (l *Leader) vote(ctx context.Context, brief *pb.Brief, order *pb.Prepare) (pb.Vote, error) {
+func (l *Leader) vote(ctx context.Context, brief *pb.Brief, order *pb.Prepare, recorded Shortages) (pb.Vote, error) {
 	var result *records.Result
 	var plan []byte
 	err := store.Read(ctx, l.Area.Store,
@@ -293,6 +298,9 @@ func (l *Leader) vote(ctx context.Context, brief *pb.Brief, order *pb.Prepare) (
 		if revised, err := filesRevised(ctx, l.Area.Store, brief); err != nil || revised || result.BaseVersion != brief.BaseVersion {
 			return pb.Vote_VOTE_FILES_REVISED, err
 		}
+	}
+	if shortages := shortagesOf(planJSON, brief.FromPeriod); !shortages.equal(recorded) {
+		return pb.Vote_VOTE_UNSPECIFIED, unrecordedError{shortages}
 	}
 	return pb.Vote_VOTE_PREPARED, l.Area.Prepare(ctx, brief, order, plan)
 }

@@ -60,7 +60,8 @@ func (c *certificate) proves(b *branch) bool {
 	return true
 }
 
-// describe names the ties that the proof rests on, and those that cannot save an area that is short.
+// describe names the areas that are short, and the ties that the proof rests on or that cannot save
+// those areas. The coordinator withholds it from the areas' operators.
 func (c *certificate) describe(r *Run, m *market) string {
 	blamed := m.sumByTie(func(a *area, i, t int) float64 {
 		if a.shortIn(t) {
@@ -68,18 +69,45 @@ func (c *certificate) describe(r *Run, m *market) string {
 		}
 		return math.Abs(c.Direction[a.Ends[i].Tie][t])
 	})
-	var findings []string
+	var ties, short []string
 	for k, tie := range r.Coupling.Ties {
-		if periods := describePeriods(r.FromPeriod, r.Coupling.Periods, func(t int) bool { return blamed[k][t] > 0 }); periods != "" {
-			findings = append(findings, "tie "+tie.Name+" in "+periods)
+		if slices.Max(blamed[k]) > 0 {
+			ties = append(ties, tie.Name)
 		}
 	}
 	for _, a := range m.Areas {
 		if slices.Contains(a.Shortfall, true) {
-			findings = append(findings, r.Names[a.Index]+" is short in "+describePeriods(r.FromPeriod, r.Coupling.Periods, a.shortIn))
+			short = append(short, r.Names[a.Index])
 		}
 	}
-	return "no agreement exists, even with fractional commitments: " + strings.Join(findings, "; ")
+	var findings []string
+	add := func(names []string, one, several, many string, chosen func(t int) bool) {
+		if len(names) > 0 {
+			findings = append(findings, describeNames(names, one, several, many)+" in "+describePeriods(r.FromPeriod, r.Coupling.Periods, chosen))
+		}
+	}
+	add(short, "%s is short", "%s are short", "%d areas are short", func(t int) bool {
+		return slices.ContainsFunc(m.Areas, func(a *area) bool { return a.shortIn(t) })
+	})
+	add(ties, "tie %s", "ties %s", "%d ties", func(t int) bool {
+		return slices.ContainsFunc(blamed, func(row []float64) bool { return row[t] > 0 })
+	})
+	return "no agreement exists, even with fractional commitments: " + strings.Join(findings, "; this concerns ")
+}
+
+// mostListed is how many names, or ranges of periods, a reason lists. It counts any more.
+const mostListed = 3
+
+// describeNames fills in the format for one name, for a list of several, or for a count of many.
+func describeNames(names []string, one, several, many string) string {
+	switch last := len(names) - 1; {
+	case last == 0:
+		return fmt.Sprintf(one, names[0])
+	case last < mostListed:
+		return fmt.Sprintf(several, strings.Join(names[:last], ", ")+" and "+names[last])
+	default:
+		return fmt.Sprintf(many, len(names))
+	}
 }
 
 // describePeriods writes the chosen ones of so many open periods as ranges, numbered as in the study.
@@ -101,10 +129,12 @@ func describePeriods(fromPeriod, periods int, chosen func(t int) bool) string {
 			ranges = append(ranges, fmt.Sprintf("%d-%d", fromPeriod+first, fromPeriod+t))
 		}
 	}
-	switch count {
-	case 0:
+	switch {
+	case len(ranges) > mostListed:
+		return fmt.Sprintf("%d periods, beginning with %s", count, strings.Join(ranges[:mostListed], ", "))
+	case count == 0:
 		return ""
-	case 1:
+	case count == 1:
 		return "period " + ranges[0]
 	default:
 		return "periods " + strings.Join(ranges, ", ")

@@ -71,7 +71,7 @@ def test_a_local_cluster_accepts_what_it_loads_and_lists_shortages(rig: Rig) -> 
     entry = newest(rig, BASIN)
     assert entry["ties"]["new"]["limit_mw"] == 5
     assert PERIODS - 1 in entry["short_periods"]
-    assert "short in periods" in rig("answered", "--area", BASIN).stdout
+    assert "short in period" in rig("answered", "--area", BASIN).stdout
 
 
 def test_an_operator_can_refuse_what_ifs(rig: Rig) -> None:

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 import pytest
 from tieline.area.audit import audit
-from tieline.central import Outcome, relax_central
+from tieline.central import Outcome, relax_central, solve_central
 from tieline.generate import Day, Fleet, GeneratedStudy, Networks, Settings, generate
 from tieline.generate.updates import update_periods
 from tieline.study import InputError, load_study, scenario_names
@@ -70,6 +70,19 @@ def test_a_scarce_day_has_little_to_spare(tmp_path: Path, fleet: Fleet, seed: in
 def test_a_shortage_has_no_schedule(tmp_path: Path, fleet: Fleet) -> None:
     assert -0.021 <= least_spare_share(day(tmp_path, Day.SHORTAGE, fleet=fleet)) <= -0.004
     assert relax_central(load_study(tmp_path)).outcome == Outcome.INFEASIBLE_RELAXATION
+
+
+def test_a_priced_shortage_is_the_same_day_with_a_schedule(tmp_path: Path) -> None:
+    size = {"areas": 2, "generators": (5, 8), "periods": 8}
+    unpriced, priced = (day(tmp_path, kind, **size) for kind in (Day.SHORTAGE, Day.PRICED_SHORTAGE))
+    assert all(area.items() < priced.areas[name].items() for name, area in unpriced.areas.items())
+    study = load_study(tmp_path)
+    central = solve_central(study, gap=0.01)
+    assert central.result is not None
+    found = audit(study, central.result)
+    assert found.violations == ()
+    assert found.cost == pytest.approx(central.cost)
+    assert found.shed_mwh + found.reserve_short_mwh > 0
 
 
 @FLEETS

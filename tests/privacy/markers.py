@@ -28,6 +28,8 @@ NAME = "Zanzibarite"
 STANDING_COST = 6180339.887498949
 # The price of the unit that is at the margin.
 MARGINAL_PRICE = 14.142135623730951
+# What the north lacks in the scenario in which it has prices for that.
+SHED_MW, RESERVE_SHORT_MW = 69.31471806, 23.02585093
 NUMBERS = {
     "standing cost": STANDING_COST,
     "start-up cost": 271.8281828459045,

@@ -21,7 +21,7 @@ from tieline.v1.coordinator_pb2 import Run
 
 from tests.catalogue.handmade import unit_document
 from tests.privacy import nodes
-from tests.privacy.markers import NAME, NUMBERS
+from tests.privacy.markers import NAME, NUMBERS, RESERVE_SHORT_MW, SHED_MW, TIE_LIMIT_MW
 from tests.privacy.wiretap import Connection, Half, Wiretap
 from tests.waiting import PATIENCE_S, eventually
 
@@ -47,6 +47,13 @@ PATCHES = {
         }
     },
     "short-area": {"demand": 450},
+    # The north's units make 311 MW at most, and the tie brings its limit.
+    "shedding": {
+        "demand": 311 + TIE_LIMIT_MW + SHED_MW,
+        "reserves": RESERVE_SHORT_MW,
+        "shedding_price": 1000,
+        "reserve_shortfall_price": 500,
+    },
     # A fraction of the unit would meet the demand, and so the north searches in vain to confirm.
     "lumpy-unit": {
         "demand": 450,
@@ -69,6 +76,7 @@ class Recording:
     # The text of the north's errors as its own gateway gives them, by scenario.
     failures: dict[str, str] = field(default_factory=dict)
     north_cost: float = 0.0
+    shedding_plan: dict[str, Any] = field(default_factory=dict)
 
     def messages(self) -> Iterator[tuple[str, Message]]:
         """Each message in either direction, with the area that sent or received it."""
@@ -116,6 +124,8 @@ class _Script:
         results.save_run(cluster.access(), runs["day-ahead"], result := cluster.folder / "result")
         self.recording.north_cost = audit(study, read_result(result)).area_costs["north"] or 0
         runs["what-if"] = self._run(what_if=True)
+        runs["shedding"] = self._run(what_if=True, scenario="shedding")
+        self.recording.shedding_plan = json.loads(self.north.what_if_plan(runs["shedding"].id))
         self.north.cap_what_ifs(WhatIfCap(most=0))
         runs["declined"] = self._run(what_if=True)
         for scenario in ("bad-patch", "stuck-unit", "short-area", "raising-solver"):

@@ -23,6 +23,8 @@ from tests.privacy.markers import (
     NAME,
     NUMBERS,
     PERIODS,
+    RESERVE_SHORT_MW,
+    SHED_MW,
     STANDING_COST,
     TIE_LIMIT_MW,
     TIES,
@@ -67,6 +69,7 @@ def test_the_recording_covers_every_kind_of_ending(recording: Recording) -> None
         "day-ahead": (Run.OUTCOME_COMMITTED, 0),
         "intraday": (Run.OUTCOME_COMMITTED, 0),
         "what-if": (Run.OUTCOME_EVALUATED, 0),
+        "shedding": (Run.OUTCOME_EVALUATED, 0),
         "declined": (Run.OUTCOME_REFUSED, Run.REFUSAL_DECLINED),
         "bad-patch": (Run.OUTCOME_REFUSED, Run.REFUSAL_BAD_INPUT),
         "stuck-unit": (Run.OUTCOME_REFUSED, Run.REFUSAL_NO_AGREEMENT),
@@ -104,6 +107,28 @@ def test_no_number_that_crosses_is_even_close_to_a_total_cost(recording: Recordi
     assert recording.north_cost == pytest.approx(totals[-1], rel=1e-3)
     numbers = [v for _, m in recording.messages() for v in values(m) if isinstance(v, float)]
     assert not np.isclose(np.abs(numbers)[:, None], totals, rtol=0.01).any()
+
+
+def test_a_priced_shortage_is_known_in_its_own_area_only(recording: Recording) -> None:
+    plan = recording.shedding_plan
+    amounts = {name: plan[name][0] for name in ("shed_mw", "reserve_short_mw")}
+    assert list(amounts.values()) == pytest.approx([SHED_MW, RESERVE_SHORT_MW], abs=0.5)
+    outside = files_of(node for node in recording.cluster.nodes if node.area != "north")
+    assert search(files_of(recording.cluster.replicas("north")), amounts) >= amounts.keys()
+    assert search(traffic(recording) + outside, amounts) == set()
+
+
+def test_a_priced_shortage_is_no_shortfall_at_the_border(recording: Recording) -> None:
+    north = [message for area, message in recording.messages() if area == "north"]
+    runs = {
+        (m.epoch, m.sequence): m.order.brief.run
+        for m in north
+        if isinstance(m, Instruction) and m.HasField("order")
+    }
+    answers = [m for m in north if isinstance(m, Report) and m.HasField("answer")]
+    short = {runs[m.epoch, m.sequence] for m in answers if m.answer.shortfall}
+    assert recording.runs["short-area"].id in short
+    assert recording.runs["shedding"].id not in short
 
 
 def test_an_area_sends_and_is_sent_no_names_but_those_of_its_ties(recording: Recording) -> None:

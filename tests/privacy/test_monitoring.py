@@ -14,7 +14,7 @@ from tieline.client import ControlRoom
 from tieline.cluster import Cluster, Node, processes
 from tieline.v1.control_room_pb2 import GetHealthResponse
 
-from tests.cluster.rig import BASIN, NORTH, Rig, tieline
+from tests.cluster.rig import BASIN, NORTH, PERIODS, Rig, tieline, write_json
 from tests.privacy import nodes
 from tests.waiting import PATIENCE_S, eventually
 
@@ -92,6 +92,33 @@ def test_every_role_counts_the_run(rig: Rig, cluster: Cluster) -> None:
     eventually(lambda: totals(cluster, "coordinator-0")["tieline_latest_version"] == run["version"])
     committed = totals(cluster, "coordinator-0", outcome="committed")
     assert committed["tieline_run_seconds_count"] == run["version"]
+
+
+def test_load_shedding_is_shown_to_its_own_operator_only(rig: Rig, cluster: Cluster) -> None:
+    demand = json.loads((rig.study / f"areas/{BASIN}.json").read_bytes())["demand"]
+    patch = {"demand": [*demand[:-1], 1e5], "shedding_price": 2000}
+    write_json(rig.study / f"scenarios/dark/areas/{BASIN}.json", patch)
+    run = rig.run("--scenario", "dark", "--out", out := rig.new_result())
+    rig.assert_valid(out, "dark")
+    peak_mw = json.loads((out / f"dispatch/{BASIN}.json").read_bytes())["shed_mw"][-1]
+    words = f"LOAD SHEDDING of up to {peak_mw:,.2f} MW in period {PERIODS - 1}"
+    assert f"{BASIN}: {words}" in run.stderr
+    assert "shed" not in run.stdout.lower()
+
+    for party in (BASIN, NORTH, None):
+        keys = rig.folder / "credentials" / (f"areas/{party}" if party else "coordination")
+        for command in (["follow"], ["answered"], ["report", "--no-alone"])[: 3 if party else 1]:
+            done = tieline(*command, "--dir", keys)
+            assert (done.status, words in done.stdout + done.stderr) == (0, party == BASIN)
+    logged = [node.name for node in cluster.nodes if "sheds load" in node.log.read_text()]
+    assert logged == [f"{BASIN}-gateway-0"]
+
+    def measured_mw(area: str) -> float | None:
+        return totals(cluster, f"{area}-gateway-0").get("tieline_shed_mw")
+
+    eventually(lambda: (measured_mw(BASIN), measured_mw(NORTH)) == (peak_mw, 0))
+    rig.commit()
+    eventually(lambda: measured_mw(BASIN) == 0)
 
 
 def test_logs_are_json_lines(cluster: Cluster) -> None:

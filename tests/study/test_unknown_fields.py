@@ -64,8 +64,6 @@ def test_a_patch_cannot_remove_what_is_not_there(
     [
         (GRID, "ties.ab.reactance", 0.1),
         (AREA, "share_market_flows", True),
-        (AREA, "shedding_price", 0),
-        (AREA, "reserve_shortfall_price", 1000),
     ],
 )
 def test_a_reserved_field_is_refused(tmp_path: Path, file: str, field: str, value: Any) -> None:

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"tieline/internal/archive"
 	"tieline/internal/config"
@@ -57,6 +58,8 @@ type Service struct {
 	replica *replica.Replica
 	area    publish.Area
 	office  *office
+	// inForce spares the store a read of the plan whenever metrics are collected.
+	inForce atomic.Pointer[versionShortages]
 }
 
 // NewService returns a service that does nothing until its Handler is served and it is Run.

@@ -18,6 +18,7 @@ from tieline.area.alone import Alone, go_alone
 from tieline.area.inputs import AreaInputs
 from tieline.area.plan import Plan
 from tieline.area.validator import validate
+from tieline.area.validator.cost import shortage_cost
 from tieline.exports.tables import plan_csv
 from tieline.v1.gateway_pb2 import GetPlanResponse
 
@@ -58,9 +59,18 @@ class Report:
 
     @cached_property
     def cost(self) -> float:
-        """Production and start-ups, as the validator prices them."""
+        """Production, start-ups and priced shortages, as the validator prices them."""
         cost = validate(self._inputs, self.plan).cost
         return math.nan if cost is None else cost
+
+    @property
+    def shortage_cost(self) -> float:
+        """The part of `cost` that is for shed load and reserve shortfall."""
+        return shortage_cost(self._inputs, self.plan) if self.plan.shortage_mw else 0.0
+
+    def shortage_mwh(self, name: str) -> float:
+        """The total of the plan's series `shed_mw` or `reserve_short_mw`."""
+        return self.schedule.period_hours * self.plan.total_shortage_mw(name, self.from_period)
 
     @cached_property
     def trades(self) -> list[Trade]:

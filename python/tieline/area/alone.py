@@ -1,7 +1,8 @@
 """What an area would pay if no tie carried anything.
 
 That is a unit commitment of its own, so the answer is a range: a proven lower bound, and the cost
-of the best plan found. No price is put on unserved load, since any would swell the gain from trade.
+of the best plan found. Unserved load has no price but the file's own, since any other would swell
+the gain from trade.
 """
 
 from dataclasses import dataclass, replace
@@ -16,6 +17,7 @@ from tieline.area.engine import NOISE_MW
 from tieline.area.inputs import AreaInputs
 from tieline.area.own.model import NoSolutionError, OwnModel
 from tieline.area.recommit import polish, recommit_exactly
+from tieline.area.terms import least_shortfall_price
 from tieline.area.validator import validate
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.money import typical_price
@@ -72,6 +74,7 @@ def _search(inputs: AreaInputs) -> Alone:
     problem = build_problem(inputs)
     no_prices = np.zeros((0, problem.periods))
     shortfall_price = _SHORTFALL_IN_TYPICAL_PRICES * (typical_price(problem.units) or 1)
+    shortfall_price = max(shortfall_price, least_shortfall_price(problem))
     solver = ColumnRelaxation(problem)
     diver = Diver(solver, problem, prices_only(no_prices, shortfall_price), seed=0)
     root = diver.solve(np.full((len(problem.units), problem.periods), FREE, np.int8))

@@ -29,6 +29,8 @@ class Dispatch(Protocol):
     def reserve_mw(self) -> Floats: ...
     @property
     def renewable_mw(self) -> Floats: ...
+    @property
+    def relief_mw(self) -> Floats: ...
 
 
 @paperwork
@@ -41,6 +43,7 @@ def assemble_plan(inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch) 
 
     farms = [farm.name for farm in problem.renewables]
     renewables = dict(zip(farms, dispatch.renewable_mw, strict=True))
+    reliefs = {r.name: mw for r, mw in zip(problem.reliefs, dispatch.relief_mw, strict=True)}
     return Plan(
         area=inputs.name,
         flows_mw=join_flows(inputs, dispatch.exports_mw),
@@ -48,6 +51,7 @@ def assemble_plan(inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch) 
         renewable_mw=join_series(inputs.brief, inputs.past.renewable_mw, renewables),
         start=start_of(inputs.brief),
         initial=inputs.initial,
+        shortage_mw=join_series(inputs.brief, inputs.past.shortage_mw, reliefs),
     )
 
 

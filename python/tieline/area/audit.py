@@ -6,7 +6,7 @@ from itertools import combinations
 import numpy as np
 
 from tieline.area.inputs import AreaInputs
-from tieline.area.plan import Plan
+from tieline.area.plan import RESERVE_SHORT, SHED, Plan
 from tieline.area.validator import Violation, validate
 from tieline.area.validator.findings import Findings
 from tieline.area.validator.system import check_flow, surplus_mw
@@ -25,6 +25,8 @@ class Audit:
     area_costs: dict[str, float | None]  # None where a plan is missing or malformed
     mismatch_mw: float  # the widest disagreement on a tie
     phantom_mwh: float  # energy that is used but that nobody makes, within the tolerances or not
+    shed_mwh: float
+    reserve_short_mwh: float
 
     @property
     def valid(self) -> bool:
@@ -65,8 +67,15 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
 
     schedule = _check_schedule(findings, study, result, base)
     mismatch_mw, unsent_mw = _check_agreement(findings, study, schedule, plans)
-    phantom_mwh = (phantom_mw + unsent_mw) * study.grid.period_minutes / 60
-    return Audit(tuple(findings.violations), costs, mismatch_mw, phantom_mwh)
+    hours = study.grid.period_minutes / 60
+    phantom_mwh = (phantom_mw + unsent_mw) * hours
+    shed_mwh, reserve_short_mwh = (
+        hours * sum(plan.total_shortage_mw(name, from_period) for plan in plans.values())
+        for name in (SHED, RESERVE_SHORT)
+    )
+    return Audit(
+        tuple(findings.violations), costs, mismatch_mw, phantom_mwh, shed_mwh, reserve_short_mwh
+    )
 
 
 def _base_plan(base: Result, area: str, periods: int, from_period: int) -> Plan | None:

@@ -20,13 +20,15 @@ import numpy as np
 from tieline.area.build_unit import build_unit
 from tieline.area.inputs import AreaInputs
 from tieline.area.paperwork import paperwork
-from tieline.area.plan import UnitPlan
+from tieline.area.plan import RESERVE_SHORT, SHED, UnitPlan
 from tieline.arrays import Floats
 from tieline.solvers.problem import (
     NOISE_MW,
     AreaProblem,
     InfeasibleAreaError,
     Line,
+    Need,
+    Relief,
     Renewable,
     TieEnd,
 )
@@ -75,12 +77,26 @@ def build_problem(inputs: AreaInputs) -> AreaProblem:
         units=tuple(unit for unit in units if unit is not None),
         renewables=tuple(renewables),
         ties=tuple(ties),
+        reliefs=_reliefs(inputs),
     )
 
 
 def study_problem(study: Study, area: str) -> AreaProblem:
     """One area's problem over a study's whole horizon."""
     return build_problem(AreaInputs.from_study(study, area))
+
+
+def _reliefs(inputs: AreaInputs) -> tuple[Relief, ...]:
+    """The kinds of shortage that the file puts a price on."""
+    file, start = inputs.file, inputs.brief.from_period
+    return tuple(
+        Relief(name, need, np.maximum(needed_mw[start:], 0), price)
+        for name, need, needed_mw, price in (
+            (SHED, Need.DEMAND, file.demand, file.shedding_price),
+            (RESERVE_SHORT, Need.RESERVE, file.reserves, file.reserve_shortfall_price),
+        )
+        if price is not None
+    )
 
 
 def _load_share(network: Network | None) -> Floats:

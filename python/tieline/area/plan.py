@@ -15,6 +15,9 @@ from tieline.study.documents import Source, parse
 from tieline.study.fields import Count, Model, Number, Series, Time, forbid
 from tieline.study.times import time_text
 
+# A plan's series of demand that is not served, and of reserve that is not held.
+SHED, RESERVE_SHORT = "shed_mw", "reserve_short_mw"
+
 
 @dataclass(frozen=True)
 class UnitPlan:
@@ -60,6 +63,17 @@ class Plan:
     # Both are None in a study without times.
     start: datetime | None = None
     initial: Initial | None = None
+    shortage_mw: Mapping[str, Floats] = field(default_factory=dict)  # SHED and RESERVE_SHORT
+
+    def shortage(self, name: str) -> Floats | float:
+        """A shortage that the plan does not list is zero."""
+        return self.shortage_mw.get(name, 0.0)
+
+    def total_shortage_mw(self, name: str, from_period: int) -> float:
+        """Its sum over the periods from `from_period` on."""
+        return (
+            float(self.shortage_mw[name][from_period:].sum()) if name in self.shortage_mw else 0.0
+        )
 
     @paperwork
     def to_json(self) -> bytes:
@@ -76,6 +90,7 @@ class Plan:
                 for name, unit in self.thermal.items()
             },
             "renewable": {name: mw.tolist() for name, mw in self.renewable_mw.items()},
+            **{name: mw.tolist() for name, mw in self.shortage_mw.items()},
         }
         if self.series:
             document["series"] = {name: row.tolist() for name, row in self.series.items()}
@@ -94,6 +109,7 @@ class Plan:
                 on = unit.on == 1
                 forbid(~on & (unit.on != 0), "is neither 0 nor 1", "thermal", name, "on")
                 thermal[name] = UnitPlan(on, unit.mw, unit.reserve_mw)
+            shortage_mw = {SHED: read.shed_mw, RESERVE_SHORT: read.reserve_short_mw}
             return Plan(
                 read.area,
                 read.flows,
@@ -102,6 +118,7 @@ class Plan:
                 read.series,
                 read.start,
                 read.initial,
+                {name: mw for name, mw in shortage_mw.items() if mw is not None},
             )
 
         return parse(validate, Source(f"dispatch/{area}.json", plan_json))
@@ -114,13 +131,13 @@ class _UnitDispatch(Model):
 
 
 class _Dispatch(Model):
-    unsupported_fields = ("shed_mw", "reserve_short_mw")
-
     version: Count | None = None
     area: str
     flows: dict[str, Series] = Field(default_factory=dict)
     thermal: dict[str, _UnitDispatch] = Field(default_factory=dict)
     renewable: dict[str, Series] = Field(default_factory=dict)
+    shed_mw: Series | None = None
+    reserve_short_mw: Series | None = None
     series: dict[str, Series] = Field(default_factory=dict)
     start: Time | None = None
     initial: Initial | None = None

@@ -57,6 +57,7 @@ def roll(base: Plan, brief: border_pb2.Brief) -> Plan | None:
         flows_mw={name: later(mw) for name, mw in base.flows_mw.items()},
         renewable_mw={name: later(mw) for name, mw in base.renewable_mw.items()},
         series={name: later(row) for name, row in base.series.items()},
+        shortage_mw={name: later(mw) for name, mw in base.shortage_mw.items()},
     )
 
 

@@ -23,6 +23,8 @@ class SearchSettings:
     shortfall_in_typical_prices: float = 3000
     shortfall_in_dearest_prices: float = 100
     shortfall_in_premiums: float = 10
+    # It also uses up every shortage that its file has a price for.
+    shortfall_in_relief_prices: float = 10
 
     # A rounding that costs less than this is not worth trying the other way.
     negligible_share: float = 1e-5

@@ -26,7 +26,9 @@ class TermsReader:
         own_price: float | None,
         dearest_price: float,
         settings: SearchSettings = DEFAULT_SETTINGS,
+        least_shortfall_price: float = 0.0,
     ) -> None:
+        self._least_shortfall_price = least_shortfall_price
         self.shape, self.has_own_price = (len(ties), periods), own_price is not None
         self._own_price, self._dearest_price, self._settings = own_price, dearest_price, settings
         self._capacity_mw = sum(max(tie.maximum_mw.max(), -tie.minimum_mw.min()) for tie in ties)
@@ -35,7 +37,8 @@ class TermsReader:
     def of(cls, problem: AreaProblem, settings: SearchSettings = DEFAULT_SETTINGS) -> Self:
         dearest_price = max(map(_dearest_price, problem.units), default=0.0)
         own_price = typical_price(problem.units)
-        return cls(problem.ties, problem.periods, own_price, dearest_price, settings)
+        least_price = least_shortfall_price(problem, settings)
+        return cls(problem.ties, problem.periods, own_price, dearest_price, settings, least_price)
 
     def table(self, values: Sequence[float]) -> Floats:
         return np.array(values, dtype=float).reshape(self.shape)
@@ -45,6 +48,7 @@ class TermsReader:
         an area leaves a shortfall for later rather than pay that."""
         settings = self._settings
         usual = settings.shortfall_in_typical_prices * self._price(task)
+        usual = max(usual, self._least_shortfall_price)
         highest = max(usual, settings.shortfall_in_dearest_prices * self._dearest_price)
         if task.HasField("fix"):
             return min(usual * max(task.fix.shortfall_factor, 1), highest)
@@ -87,6 +91,13 @@ class TermsReader:
 
     def _price(self, task: Task) -> float:
         return max(task.typical_price, self._own_price or 0) or 1.0
+
+
+def least_shortfall_price(
+    problem: AreaProblem, settings: SearchSettings = DEFAULT_SETTINGS
+) -> float:
+    """No plan may have a shortfall, so it must never be cheaper than a shortage that is allowed."""
+    return settings.shortfall_in_relief_prices * max((r.price for r in problem.reliefs), default=0)
 
 
 def _dearest_price(unit: Unit) -> float:

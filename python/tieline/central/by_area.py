@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from tieline.area.terms import least_shortfall_price
 from tieline.arrays import Floats, Ints
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.money import typical_price
@@ -63,7 +64,9 @@ class _Exchange:
         self._far_end = _far_ends([end.name for end in ends])
 
         price = typical_price(unit for problem in problems.values() for unit in problem.units) or 1
-        self._shortfall_price = _SHORTFALL_IN_TYPICAL_PRICES * price
+        self._shortfall_price = max(
+            _SHORTFALL_IN_TYPICAL_PRICES * price, *map(least_shortfall_price, problems.values())
+        )
         self._targets_mw = np.zeros((len(ends), next(iter(problems.values())).periods))
         self._multipliers = self._targets_mw - price
         ranges_mw = np.array([end.maximum_mw.max() - end.minimum_mw.min() for end in ends])

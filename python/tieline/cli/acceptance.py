@@ -1,10 +1,9 @@
 """`accepted`, `answered` and `what-ifs`: what an area answers for, and what it has answered."""
 
 import json
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import timedelta
-from itertools import groupby
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -12,8 +11,8 @@ from typer import Option
 
 from tieline.cli import options
 from tieline.cli.exits import tell
-from tieline.client import Access, BadRequestError, Gateway
-from tieline.v1.acceptance_pb2 import Acceptance, AnsweredRun, TieLimits, WhatIfCap
+from tieline.client import Access, BadRequestError, Gateway, shortages
+from tieline.v1.acceptance_pb2 import Acceptance, AnsweredRun, Shortage, TieLimits, WhatIfCap
 
 
 def accepted(folder: options.Dir, area: options.Area = None, as_json: options.Json = False) -> None:
@@ -110,9 +109,16 @@ def _report(run: AnsweredRun) -> dict[str, object]:
         "ties": _ties(run.limits),
         "calls": run.calls,
         "short_periods": list(run.short_periods),
+        "shed": _shortage(run.shed),
+        "reserve_short": _shortage(run.reserve_short),
         "no_schedule": run.no_schedule,
         "declined": run.declined or None,
     }
+
+
+def _shortage(shortage: Shortage) -> dict[str, object] | None:
+    periods = list(shortage.periods)
+    return {"periods": periods, "peak_mw": shortage.peak_mw} if periods else None
 
 
 def _summary(run: AnsweredRun) -> str:
@@ -121,11 +127,12 @@ def _summary(run: AnsweredRun) -> str:
         "what-if" * run.what_if,
         run.scenario and f"scenario {run.scenario}",
         f"from period {run.from_period}" if run.from_period else "",
-        f"short in periods {_ranges(run.short_periods)}" if run.short_periods else "",
+        f"short in {shortages.periods_text(run.short_periods)}" if run.short_periods else "",
         "no schedule at any flows" * run.no_schedule,
     ]
     lines = [
         ", ".join(filter(None, facts)),
+        *shortages.describe(shortages.of_entry(run)),
         _limits_text(run.limits) if run.HasField("limits") else "",
         run.declined and f"DECLINED: {run.declined}",
     ]
@@ -139,10 +146,3 @@ def _limits_text(limits: TieLimits) -> str:
         for tie in limits.ties
     )
     return "; ".join(ties) or "no ties"
-
-
-def _ranges(periods: Iterable[int]) -> str:
-    """2, 3, 4 and 7 give "2-4 7"."""
-    groups = groupby(enumerate(periods), lambda pair: pair[1] - pair[0])
-    stretches = ([period for _, period in group] for _, group in groups)
-    return " ".join(f"{s[0]}-{s[-1]}" if len(s) > 1 else str(s[0]) for s in stretches)

@@ -156,6 +156,8 @@ def _collect(access: Access, decided: Run, out: Path | None) -> tuple[Status, st
     try:
         if out:
             results.save_run(access, decided, out)
+        elif access.is_one_area():
+            results.warn_of_own_shortages(access, decided)
     except (BadRequestError, UnavailableError, OSError) as error:
         # Not status 2, which promises that nothing has changed.
         return Status.UNAVAILABLE, f"{out} was not written: {error}"

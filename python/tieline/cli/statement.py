@@ -2,17 +2,18 @@
 
 import math
 
-import numpy as np
-
 from tieline.api.report import Report
 from tieline.area.alone import Finding
-from tieline.area.stretch import windows
 from tieline.cli import screen
+from tieline.client import shortages
 
 
 def show(report: Report, *, with_alone: bool) -> None:
     schedule, start = report.schedule, report.from_period
     print(f"{report.area}, {schedule.name}, periods {start} to {schedule.periods - 1}")
+    for name, shortage in shortages.of_series(report.plan.shortage_mw, start).items():
+        (line,) = shortages.describe({name: shortage})
+        print(f"{line}: {report.shortage_mwh(name):,.1f} MWh in all.")
     if not report.plan.series:
         print(_plan_of(report))
     screen.show_figures(
@@ -23,7 +24,9 @@ def show(report: Report, *, with_alone: bool) -> None:
             for t in report.trades
         ],
     )
-    _line("Production and start-ups", report.cost)
+    _line("Production and start-ups", report.cost - report.shortage_cost)
+    if report.shortage_cost:
+        _line("Shed load and short reserve", report.shortage_cost)
     _line("Income at the border prices", report.income)
     _line("Net cost", report.net_cost)
     if with_alone:
@@ -47,9 +50,8 @@ def _show_gain(report: Report) -> None:
         _line("Cost of going alone", alone.cost, alone.least_cost)
         _line("Gain", report.gain, report.least_gain)
         return
-    where = f" The best attempt fails in {_periods(alone.short_periods)}." * bool(
-        alone.short_periods
-    )
+    periods = shortages.periods_text(alone.short_periods)
+    where = f" The best attempt fails in {periods}." if alone.short_periods else ""
     if alone.finding == Finding.IMPOSSIBLE:
         mwh = alone.least_shortfall_mw * report.schedule.period_hours
         why = f"It would miss its balance or reserve by at least {mwh:,.1f} MWh."
@@ -67,9 +69,3 @@ def _line(label: str, money: float | None, least: float | None = None) -> None:
 
 def _whole(amount: float | None) -> str:
     return "unknown" if amount is None or math.isnan(amount) else f"{round(amount):,}"
-
-
-def _periods(periods: tuple[int, ...]) -> str:
-    spans = windows(np.isin(np.arange(max(periods) + 1), periods))
-    texts = (f"{s.start}" if s.stop == s.start + 1 else f"{s.start}-{s.stop - 1}" for s in spans)
-    return f"period{'s' * (len(periods) > 1)} {', '.join(texts)}"

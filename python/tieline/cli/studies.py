@@ -38,6 +38,7 @@ def generate(
             "ordinary",
             "scarce",
             "shortage",
+            "priced-shortage",
             "solar",
             "negative-prices",
             "price-steps",
@@ -53,7 +54,7 @@ def generate(
     ] = 0,
     as_json: options.Json = False,
 ) -> None:
-    """Write a seeded synthetic study. It has a feasible schedule, unless the day is a shortage."""
+    """Write a seeded synthetic study. It has a feasible schedule, except on the day `shortage`."""
     from tieline import generate as generator
 
     settings = generator.Settings(
@@ -124,11 +125,17 @@ def check(
     violations = [str(violation) for violation in verdict.violations]
     if as_json:
         figures = {"cost": verdict.cost, "mismatch_mw": verdict.mismatch_mw}
+        figures |= {"shed_mwh": verdict.shed_mwh, "reserve_short_mwh": verdict.reserve_short_mwh}
         print(json.dumps({"valid": verdict.valid, **figures, "violations": violations}))
     elif violations:
         print(*violations[:_SHOWN_VIOLATIONS], f"Violations: {len(violations)}.", sep="\n")
     else:
         print(f"Every plan is feasible and every tie agrees. The cost is {verdict.cost:,.2f}.")
+        if round(verdict.shed_mwh + verdict.reserve_short_mwh, 2):
+            print(
+                f"That includes {verdict.shed_mwh:,.2f} MWh of LOAD SHEDDING "
+                f"and {verdict.reserve_short_mwh:,.2f} MWh of RESERVE SHORTFALL."
+            )
     if violations:
         raise Exit(Status.INVALID_RESULT)
 

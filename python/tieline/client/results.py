@@ -1,16 +1,22 @@
 """Gathering what only the areas hold, each from its own gateway with its own credentials."""
 
+import logging
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TypeVar
 
+from tieline.client import shortages
 from tieline.client.access import Access
 from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.v1.border_pb2 import Flow
 from tieline.v1.coordinator_pb2 import Run, Schedule
+
+log = logging.getLogger(__name__)
+
+_WARNING_PATIENCE_S = 3.0
 
 Reply = TypeVar("Reply")
 
@@ -43,15 +49,20 @@ def save_run(access: Access, run: Run, out: Path) -> None:
         version=run.version, flows=run.flows, start=run.start if start_of(run) else None
     )
     if run.version:
-        save_version(access, schedule, access.areas, out)
+        save_version(access, schedule, access.areas, out, run.request.from_period)
     else:
         took_part = [area for area in access.areas if area in run.progress.solves]
         plans = ask_gateways(access, took_part, lambda g, _: g.what_if_plan(run.id))
-        _write(out, None, schedule, plans)
+        _write(out, None, schedule, plans, run.request.from_period)
 
 
-def save_version(access: Access, schedule: Schedule, areas: list[str], out: Path) -> None:
-    """Writes a result folder with these areas' plans. Version 0 has none."""
+def save_version(
+    access: Access, schedule: Schedule, areas: list[str], out: Path, from_period: int = 0
+) -> None:
+    """Writes a result folder with these areas' plans. Version 0 has none.
+
+    It warns of any shortage that they have from `from_period` on.
+    """
 
     def plan_if_any(gateway: Gateway, _: str) -> bytes | None:
         try:
@@ -63,7 +74,9 @@ def save_version(access: Access, schedule: Schedule, areas: list[str], out: Path
 
     asked = areas if schedule.version else []
     plans = ask_gateways(access, asked, plan_if_any)
-    _write(out, schedule.version, schedule, {area: p for area, p in plans.items() if p})
+    _write(
+        out, schedule.version, schedule, {area: p for area, p in plans.items() if p}, from_period
+    )
 
 
 def failures(access: Access, run: Run) -> dict[str, str]:
@@ -78,7 +91,25 @@ def failures(access: Access, run: Run) -> dict[str, str]:
     return ask_gateways(access, [a for a in run.areas_at_fault if a in access.areas], failure)
 
 
-def _write(out: Path, version: int | None, schedule: Schedule, plans: dict[str, bytes]) -> None:
+def warn_of_own_shortages(access: Access, run: Run) -> None:
+    """For the operator of one area. The outcome stands even if its gateway cannot be asked."""
+    area = access.own_area()
+    try:
+        with Gateway(access.endpoint(area), _WARNING_PATIENCE_S) as gateway:
+            entries = gateway.answered()
+    except (BadRequestError, UnavailableError) as error:
+        log.warning("%s: cannot tell whether its plan has a shortage: %s", area, error)
+        return
+    for entry in entries:
+        if entry.run == run.id:
+            shortages.warn(area, shortages.of_entry(entry))
+
+
+def _write(
+    out: Path, version: int | None, schedule: Schedule, plans: dict[str, bytes], from_period: int
+) -> None:
     from tieline.study import Result, write_result  # slow to import
 
     write_result(out, Result(version, flows_by_tie(schedule.flows), plans, start_of(schedule)))
+    for area, plan_json in plans.items():
+        shortages.warn(area, shortages.of_document(plan_json, from_period))

@@ -42,6 +42,7 @@ def _plan_rows(plan: Plan, schedule: Schedule) -> Iterator[Row]:
             for n, u in plan.thermal.items()
         ),
         *(("renewable", name, mw) for name, mw in plan.renewable_mw.items()),
+        *(("shortage", name, mw) for name, mw in plan.shortage_mw.items()),
         *(("series", name, values) for name, values in plan.series.items()),
         *(("tie", name, mw) for name, mw in plan.flows_mw.items()),
     ]

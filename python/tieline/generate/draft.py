@@ -53,6 +53,7 @@ class AreaDraft:
     buses: int | None = None  # None for no network
     tight_line_share: float = 0.1
     unserved_mw: Floats | float = 0  # demand beyond what the witness serves
+    shortage_prices: dict[str, float] = field(default_factory=dict)  # by their keys in the file
 
 
 @dataclass

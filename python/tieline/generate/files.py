@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from tieline.area.plan import Plan
+from tieline.area.plan import SHED, Plan
 from tieline.arrays import Floats
 from tieline.generate.draft import BASE, COLD_SNAP, WIND_FORECAST, Draft
 from tieline.generate.network import draw_network
@@ -84,7 +84,7 @@ def finish(draft: Draft) -> GeneratedStudy:
         if patches:
             scenarios[scenario], witnesses[scenario] = patches, witnesses[BASE]
     scenarios |= draft.scenarios | draw_updates(draft.settings, areas, draft.tight_periods)
-    if any(np.any(area.unserved_mw) for area in draft.areas.values()):
+    if any(np.any(area.unserved_mw) and not area.shortage_prices for area in draft.areas.values()):
         witnesses = {}
     grid = {
         "periods": draft.settings.periods,
@@ -102,7 +102,9 @@ def _own_ties(draft: Draft, area: str) -> dict[str, TieDraft]:
 def _plan(draft: Draft, area: str, scenario: str) -> Plan:
     operation = draft.areas[area].operations[scenario]
     flows = {name: tie.flow_mw for name, tie in _own_ties(draft, area).items()}
-    return Plan(area, flows, operation.thermal, operation.renewable_mw)
+    shed_mw = np.zeros(draft.settings.periods) + draft.areas[area].unserved_mw
+    shortage_mw = {SHED: shed_mw} if draft.areas[area].shortage_prices else {}
+    return Plan(area, flows, operation.thermal, operation.renewable_mw, shortage_mw=shortage_mw)
 
 
 def _weather(draft: Draft, area: str, scenario: str) -> Document:
@@ -132,6 +134,7 @@ def _area_document(draft: Draft, name: str, witnesses: list[Plan]) -> Document:
         "reserves": np.maximum(reserves, 0).tolist(),
         **_weather(draft, name, BASE),
         "thermal_generators": {key: _unit_document(key, unit) for key, unit in area.units.items()},
+        **area.shortage_prices,
     }
     if area.buses:
         random, ties = draft.settings.random(f"network {name}"), _own_ties(draft, name)

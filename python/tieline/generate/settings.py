@@ -37,6 +37,7 @@ class Day(StrEnum):
     ORDINARY = "ordinary"
     SCARCE = "scarce"
     SHORTAGE = "shortage"
+    PRICED_SHORTAGE = "priced-shortage"
     SOLAR = "solar"
     NEGATIVE_PRICES = "negative-prices"
     PRICE_STEPS = "price-steps"

@@ -6,6 +6,7 @@ pglib-uc's MODEL.pdf.
 """
 
 from dataclasses import dataclass, replace
+from enum import IntEnum
 
 import numpy as np
 
@@ -68,6 +69,27 @@ class Renewable:
     maximum_mw: Floats
 
 
+class Need(IntEnum):
+    """What an area must cover in every period."""
+
+    DEMAND = 0
+    RESERVE = 1
+
+
+@dataclass(frozen=True)
+class Relief:
+    """A linear way to cover part of a need at a price, such as shedding load.
+
+    Solvers know only this form, so another such way needs no change to them. Relief of demand is
+    spread over the buses by their shares of the load. It is an ordinary cost, and no shortfall.
+    """
+
+    name: str  # of its series in a plan
+    need: Need
+    maximum_mw: Floats
+    price: float  # of a MW for a period
+
+
 @dataclass(frozen=True)
 class Line:
     """A line of the area's DC network."""
@@ -102,6 +124,7 @@ class AreaProblem:
     units: tuple[Unit, ...]
     renewables: tuple[Renewable, ...]
     ties: tuple[TieEnd, ...]  # sorted by name
+    reliefs: tuple[Relief, ...] = ()
 
 
 def without_costs(problem: AreaProblem) -> AreaProblem:
@@ -114,4 +137,5 @@ def without_costs(problem: AreaProblem) -> AreaProblem:
         )
         for unit in problem.units
     )
-    return replace(problem, units=units)
+    reliefs = tuple(replace(relief, price=0.0) for relief in problem.reliefs)
+    return replace(problem, units=units, reliefs=reliefs)

@@ -1,6 +1,6 @@
 """The one interface behind which every solver of an AreaProblem sits."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol
 
 import numpy as np
@@ -59,7 +59,7 @@ class Solution:
     """An optimum of the relaxation. If every `on` is 0 or 1, it is a plan."""
 
     objective: float  # cost, shortfall and terms together
-    cost: float  # production and start-ups alone
+    cost: float  # production, start-ups and reliefs alone
     exports_mw: Floats  # [tie, period], within the ties' limits and ramps
     # [tie, period]: what one more MW of export would cost: the price at the tie's bus plus the
     # duals of the tie's ramp rows, but not of its limits.
@@ -68,7 +68,8 @@ class Solution:
     output_mw: Floats  # [unit, period], minimum included
     reserve_mw: Floats  # [unit, period]
     renewable_mw: Floats  # [renewable, period]
-    shortfall_mw: Floats  # [period]: all imbalance and missing reserve
+    shortfall_mw: Floats  # [period]: all imbalance and missing reserve that no relief covers
+    relief_mw: Floats = field(default_factory=lambda: np.zeros((0, 0)))  # [relief, period]
 
 
 class Relaxation(Protocol):

@@ -1,4 +1,4 @@
-"""Everything in an area's model but its thermal units: balances, reserve, renewables and ties."""
+"""Everything in an area's model but its thermal units: balances, reserve, sources and reliefs."""
 
 from collections.abc import Sequence
 
@@ -7,7 +7,7 @@ import numpy as np
 from tieline.arrays import Floats, Ints
 from tieline.solvers.builder import Builder
 from tieline.solvers.network import add_network
-from tieline.solvers.problem import AreaProblem, Renewable, TieEnd
+from tieline.solvers.problem import AreaProblem, Need, Relief, Renewable, TieEnd
 from tieline.solvers.program import Optimum
 
 
@@ -28,6 +28,7 @@ class System:
 
         self._renewables = self._add_injections(builder, problem.renewables, sign=1)
         self.exports = self._add_injections(builder, problem.ties, sign=-1)
+        self._reliefs = [self._add_relief(builder, relief) for relief in problem.reliefs]
         self._ramps = {
             index: _add_ramp(builder, self.exports[index], tie.ramp_mw, tie.initial_mw)
             for index, tie in enumerate(problem.ties)
@@ -37,6 +38,10 @@ class System:
     def renewable_mw(self, values: Floats) -> Floats:
         """Return the output of the renewables, [renewable, period]."""
         return values[self._renewables]
+
+    def relief_mw(self, values: Floats) -> Floats:
+        """Return how much of each relief is used, [relief, period]."""
+        return np.reshape([values[each] for each in self._reliefs], (-1, self.problem.periods))
 
     def marginal_cost(self, optimum: Optimum) -> Floats:
         """Return what one more MW of export would cost, [tie, period]."""
@@ -58,6 +63,14 @@ class System:
         )
         builder.add(self.balances[[item.bus for item in items]], injections, sign)
         return injections
+
+    def _add_relief(self, builder: Builder, relief: Relief) -> Ints:
+        used = builder.variables(self.problem.periods, upper=relief.maximum_mw, cost=relief.price)
+        if relief.need == Need.DEMAND:
+            builder.add(self.balances, used, self.problem.load_share[:, None])
+        else:
+            builder.add(self.reserves, used)
+        return used
 
 
 def _add_ramp(builder: Builder, exports: Ints, ramp_mw: Floats, initial_mw: float | None) -> Ints:

@@ -108,7 +108,7 @@ Outages = Annotated[list[Outage], BeforeValidator(_as_list)]
 class AreaFile(Model):
     """Everything that one operator keeps to itself."""
 
-    unsupported_fields = ("share_market_flows", "shedding_price", "reserve_shortfall_price")
+    unsupported_fields = ("share_market_flows",)
 
     start: Time | None = None  # when its series begin; they may then have any length
     time_periods: Count
@@ -117,6 +117,9 @@ class AreaFile(Model):
     thermal_generators: dict[Name, ThermalGenerator]
     renewable_generators: dict[Name, RenewableGenerator] = Field(default_factory=dict)
     network: Network | None = None
+    # For each MW and period. Without its price, neither kind of shortage is allowed.
+    shedding_price: Amount | None = None
+    reserve_shortfall_price: Amount | None = None
     outages: dict[Name, Outages] = Field(default_factory=dict)
     # Those of `tieline outage`. They are kept apart so that no later `outages` can replace
     # them, and may name a unit that this revision or scenario lacks.

@@ -162,6 +162,8 @@ class AnsweredRun(_message.Message):
     SHORT_PERIODS_FIELD_NUMBER: _builtins.int
     NO_SCHEDULE_FIELD_NUMBER: _builtins.int
     DECLINED_FIELD_NUMBER: _builtins.int
+    SHED_FIELD_NUMBER: _builtins.int
+    RESERVE_SHORT_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     """Counts the runs that have reached the gateway, from 1."""
     run: _builtins.str
@@ -186,6 +188,14 @@ class AnsweredRun(_message.Message):
     def short_periods(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """The periods in which any of those answers said that the area was short, in order."""
 
+    @_builtins.property
+    def shed(self) -> Global___Shortage:
+        """The priced load shedding and reserve shortfall of the last plan that the area was asked to commit
+        to in the run. Each is unset if there is none. Unlike `short_periods`, they never left the area.
+        """
+
+    @_builtins.property
+    def reserve_short(self) -> Global___Shortage: ...
     def __init__(
         self,
         *,
@@ -200,14 +210,43 @@ class AnsweredRun(_message.Message):
         short_periods: _abc.Iterable[_builtins.int] | None = ...,
         no_schedule: _builtins.bool = ...,
         declined: _builtins.str = ...,
+        shed: Global___Shortage | None = ...,
+        reserve_short: Global___Shortage | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["limits", b"limits", "received", b"received"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["limits", b"limits", "received", b"received", "reserve_short", b"reserve_short", "shed", b"shed"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["calls", b"calls", "declined", b"declined", "from_period", b"from_period", "limits", b"limits", "no_schedule", b"no_schedule", "number", b"number", "received", b"received", "run", b"run", "scenario", b"scenario", "short_periods", b"short_periods", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["calls", b"calls", "declined", b"declined", "from_period", b"from_period", "limits", b"limits", "no_schedule", b"no_schedule", "number", b"number", "received", b"received", "reserve_short", b"reserve_short", "run", b"run", "scenario", b"scenario", "shed", b"shed", "short_periods", b"short_periods", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___AnsweredRun: _TypeAlias = AnsweredRun  # noqa: Y015
+
+@_typing.final
+class Shortage(_message.Message):
+    """Shortage summarises demand that a plan does not serve, or reserve that it does not hold."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    PERIODS_FIELD_NUMBER: _builtins.int
+    PEAK_MW_FIELD_NUMBER: _builtins.int
+    peak_mw: _builtins.float
+    @_builtins.property
+    def periods(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """In order, and none before the run's first open period."""
+
+    def __init__(
+        self,
+        *,
+        periods: _abc.Iterable[_builtins.int] | None = ...,
+        peak_mw: _builtins.float = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["peak_mw", b"peak_mw", "periods", b"periods"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Shortage: _TypeAlias = Shortage  # noqa: Y015
 
 @_typing.final
 class AcceptTiesRequest(_message.Message):

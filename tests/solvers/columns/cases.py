@@ -1,8 +1,19 @@
 """Random units and areas that are small but awkward."""
 
+from dataclasses import replace
+
 import numpy as np
 from numpy.random import Generator
-from tieline.solvers.problem import AreaProblem, Line, Renewable, Startup, TieEnd, Unit
+from tieline.solvers.problem import (
+    AreaProblem,
+    Line,
+    Need,
+    Relief,
+    Renewable,
+    Startup,
+    TieEnd,
+    Unit,
+)
 from tieline.solvers.relaxation import Terms
 
 
@@ -80,7 +91,7 @@ def random_area(rng: Generator, *, odd_startups: bool = False) -> AreaProblem:
         )
         for index in range(rng.integers(4))
     ]
-    return AreaProblem(
+    problem = AreaProblem(
         periods=periods,
         demand_mw=series(0.3, 0.45) * size_mw,
         reserve_mw=series(0, 0.03) * size_mw * rng.integers(2),
@@ -93,6 +104,13 @@ def random_area(rng: Generator, *, odd_startups: bool = False) -> AreaProblem:
         ),
         ties=tuple(ties),
     )
+    # Cheap enough to be used. A stream of their own leaves every other draw as it is.
+    own = rng.spawn(1)[0]
+    reliefs = (
+        Relief("shed", Need.DEMAND, problem.demand_mw, own.uniform(20, 100)),
+        Relief("short", Need.RESERVE, problem.reserve_mw, own.uniform(0, 20)),
+    )
+    return replace(problem, reliefs=tuple(each for each in reliefs if own.random() < 0.3))
 
 
 def random_terms(rng: Generator, problem: AreaProblem) -> Terms:

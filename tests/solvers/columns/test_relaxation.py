@@ -9,7 +9,7 @@ from highspy import Highs
 from highspy import HighsModelStatus as Status
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.plain import PlainRelaxation
-from tieline.solvers.problem import AreaProblem, Renewable, Startup, TieEnd, Unit
+from tieline.solvers.problem import AreaProblem, Need, Renewable, Startup, TieEnd, Unit
 from tieline.solvers.relaxation import (
     FREE,
     Fixings,
@@ -78,13 +78,16 @@ def test_bound_is_tight_and_below_every_plan(seed: int) -> None:
 
 def assert_obeys_the_system(problem: AreaProblem, solution: Solution) -> None:
     """Check balance, reserve and lines from the tables alone, by voltage angles."""
-    injections_mw = -np.outer(problem.load_share, problem.demand_mw)
+    needed_mw = np.array([problem.demand_mw, problem.reserve_mw])
+    for relief, mw in zip(problem.reliefs, solution.relief_mw, strict=True):
+        needed_mw[relief.need] -= mw
+    injections_mw = -np.outer(problem.load_share, needed_mw[Need.DEMAND])
     items: list[Unit | Renewable | TieEnd] = [*problem.units, *problem.renewables, *problem.ties]
     table_mw = np.vstack([solution.output_mw, solution.renewable_mw, -solution.exports_mw])
     for item, mw in zip(items, table_mw, strict=True):
         injections_mw[item.bus] += mw
     missed_mw = np.abs(injections_mw.sum(axis=0))
-    missed_mw += np.maximum(problem.reserve_mw - solution.reserve_mw.sum(axis=0), 0)
+    missed_mw += np.maximum(needed_mw[Need.RESERVE] - solution.reserve_mw.sum(axis=0), 0)
     if problem.lines:
         injections_mw -= np.outer(problem.load_share, injections_mw.sum(axis=0))
         buses = np.eye(len(problem.load_share))
@@ -105,7 +108,8 @@ def with_costs_scaled(problem: AreaProblem, scale: float) -> AreaProblem:
         )
         for unit in problem.units
     )
-    return replace(problem, units=tuple(units))
+    reliefs = (replace(relief, price=relief.price * scale) for relief in problem.reliefs)
+    return replace(problem, units=tuple(units), reliefs=tuple(reliefs))
 
 
 def scaled(terms: Terms, scale: float) -> Terms:

@@ -225,7 +225,11 @@ type AnsweredRun struct {
 	// Whether one said that the area has no schedule at any flows.
 	NoSchedule bool `protobuf:"varint,10,opt,name=no_schedule,json=noSchedule,proto3" json:"no_schedule,omitempty"`
 	// Why the gateway last declined an order, if it did.
-	Declined      string `protobuf:"bytes,11,opt,name=declined,proto3" json:"declined,omitempty"`
+	Declined string `protobuf:"bytes,11,opt,name=declined,proto3" json:"declined,omitempty"`
+	// The priced load shedding and reserve shortfall of the last plan that the area was asked to commit
+	// to in the run. Each is unset if there is none. Unlike `short_periods`, they never left the area.
+	Shed          *Shortage `protobuf:"bytes,12,opt,name=shed,proto3" json:"shed,omitempty"`
+	ReserveShort  *Shortage `protobuf:"bytes,13,opt,name=reserve_short,json=reserveShort,proto3" json:"reserve_short,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +341,74 @@ func (x *AnsweredRun) GetDeclined() string {
 	return ""
 }
 
+func (x *AnsweredRun) GetShed() *Shortage {
+	if x != nil {
+		return x.Shed
+	}
+	return nil
+}
+
+func (x *AnsweredRun) GetReserveShort() *Shortage {
+	if x != nil {
+		return x.ReserveShort
+	}
+	return nil
+}
+
+// Shortage summarises demand that a plan does not serve, or reserve that it does not hold.
+type Shortage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order, and none before the run's first open period.
+	Periods       []uint32 `protobuf:"varint,1,rep,packed,name=periods,proto3" json:"periods,omitempty"`
+	PeakMw        float64  `protobuf:"fixed64,2,opt,name=peak_mw,json=peakMw,proto3" json:"peak_mw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shortage) Reset() {
+	*x = Shortage{}
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shortage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shortage) ProtoMessage() {}
+
+func (x *Shortage) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
+func (*Shortage) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Shortage) GetPeriods() []uint32 {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
+func (x *Shortage) GetPeakMw() float64 {
+	if x != nil {
+		return x.PeakMw
+	}
+	return 0
+}
+
 type AcceptTiesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By scenario, with its patch applied. The empty name is grid.json. Each replaces what was
@@ -351,7 +423,7 @@ type AcceptTiesRequest struct {
 
 func (x *AcceptTiesRequest) Reset() {
 	*x = AcceptTiesRequest{}
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[4]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +435,7 @@ func (x *AcceptTiesRequest) String() string {
 func (*AcceptTiesRequest) ProtoMessage() {}
 
 func (x *AcceptTiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[4]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +448,7 @@ func (x *AcceptTiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptTiesRequest.ProtoReflect.Descriptor instead.
 func (*AcceptTiesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{4}
+	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AcceptTiesRequest) GetGrids() map[string]*Grid {
@@ -402,7 +474,7 @@ type AcceptTiesResponse struct {
 
 func (x *AcceptTiesResponse) Reset() {
 	*x = AcceptTiesResponse{}
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[5]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +486,7 @@ func (x *AcceptTiesResponse) String() string {
 func (*AcceptTiesResponse) ProtoMessage() {}
 
 func (x *AcceptTiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[5]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +499,7 @@ func (x *AcceptTiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptTiesResponse.ProtoReflect.Descriptor instead.
 func (*AcceptTiesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{5}
+	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AcceptTiesResponse) GetAcceptance() *Acceptance {
@@ -447,7 +519,7 @@ type CapWhatIfsRequest struct {
 
 func (x *CapWhatIfsRequest) Reset() {
 	*x = CapWhatIfsRequest{}
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[6]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +531,7 @@ func (x *CapWhatIfsRequest) String() string {
 func (*CapWhatIfsRequest) ProtoMessage() {}
 
 func (x *CapWhatIfsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[6]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +544,7 @@ func (x *CapWhatIfsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapWhatIfsRequest.ProtoReflect.Descriptor instead.
 func (*CapWhatIfsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{6}
+	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CapWhatIfsRequest) GetCap() *WhatIfCap {
@@ -491,7 +563,7 @@ type CapWhatIfsResponse struct {
 
 func (x *CapWhatIfsResponse) Reset() {
 	*x = CapWhatIfsResponse{}
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[7]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +575,7 @@ func (x *CapWhatIfsResponse) String() string {
 func (*CapWhatIfsResponse) ProtoMessage() {}
 
 func (x *CapWhatIfsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[7]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +588,7 @@ func (x *CapWhatIfsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapWhatIfsResponse.ProtoReflect.Descriptor instead.
 func (*CapWhatIfsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{7}
+	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CapWhatIfsResponse) GetAcceptance() *Acceptance {
@@ -534,7 +606,7 @@ type GetAcceptanceRequest struct {
 
 func (x *GetAcceptanceRequest) Reset() {
 	*x = GetAcceptanceRequest{}
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[8]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +618,7 @@ func (x *GetAcceptanceRequest) String() string {
 func (*GetAcceptanceRequest) ProtoMessage() {}
 
 func (x *GetAcceptanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[8]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +631,7 @@ func (x *GetAcceptanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAcceptanceRequest.ProtoReflect.Descriptor instead.
 func (*GetAcceptanceRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{9}
 }
 
 type GetAcceptanceResponse struct {
@@ -571,7 +643,7 @@ type GetAcceptanceResponse struct {
 
 func (x *GetAcceptanceResponse) Reset() {
 	*x = GetAcceptanceResponse{}
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[9]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +655,7 @@ func (x *GetAcceptanceResponse) String() string {
 func (*GetAcceptanceResponse) ProtoMessage() {}
 
 func (x *GetAcceptanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[9]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +668,7 @@ func (x *GetAcceptanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAcceptanceResponse.ProtoReflect.Descriptor instead.
 func (*GetAcceptanceResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetAcceptanceResponse) GetAcceptance() *Acceptance {
@@ -616,7 +688,7 @@ type ListAnsweredRequest struct {
 
 func (x *ListAnsweredRequest) Reset() {
 	*x = ListAnsweredRequest{}
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[10]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +700,7 @@ func (x *ListAnsweredRequest) String() string {
 func (*ListAnsweredRequest) ProtoMessage() {}
 
 func (x *ListAnsweredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[10]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +713,7 @@ func (x *ListAnsweredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAnsweredRequest.ProtoReflect.Descriptor instead.
 func (*ListAnsweredRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListAnsweredRequest) GetLimit() uint32 {
@@ -661,7 +733,7 @@ type ListAnsweredResponse struct {
 
 func (x *ListAnsweredResponse) Reset() {
 	*x = ListAnsweredResponse{}
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[11]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +745,7 @@ func (x *ListAnsweredResponse) String() string {
 func (*ListAnsweredResponse) ProtoMessage() {}
 
 func (x *ListAnsweredResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[11]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +758,7 @@ func (x *ListAnsweredResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAnsweredResponse.ProtoReflect.Descriptor instead.
 func (*ListAnsweredResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListAnsweredResponse) GetRuns() []*AnsweredRun {
@@ -712,7 +784,7 @@ type TieLimits_Tie struct {
 
 func (x *TieLimits_Tie) Reset() {
 	*x = TieLimits_Tie{}
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[12]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +796,7 @@ func (x *TieLimits_Tie) String() string {
 func (*TieLimits_Tie) ProtoMessage() {}
 
 func (x *TieLimits_Tie) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_acceptance_proto_msgTypes[12]
+	mi := &file_tieline_v1_acceptance_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +878,7 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\n" +
 	"Acceptance\x12+\n" +
 	"\x05files\x18\x01 \x03(\v2\x15.tieline.v1.TieLimitsR\x05files\x125\n" +
-	"\vwhat_if_cap\x18\x02 \x01(\v2\x15.tieline.v1.WhatIfCapR\twhatIfCap\"\xec\x02\n" +
+	"\vwhat_if_cap\x18\x02 \x01(\v2\x15.tieline.v1.WhatIfCapR\twhatIfCap\"\xd1\x03\n" +
 	"\vAnsweredRun\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x126\n" +
@@ -821,7 +893,12 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\vno_schedule\x18\n" +
 	" \x01(\bR\n" +
 	"noSchedule\x12\x1a\n" +
-	"\bdeclined\x18\v \x01(\tR\bdeclined\"\xc2\x01\n" +
+	"\bdeclined\x18\v \x01(\tR\bdeclined\x12(\n" +
+	"\x04shed\x18\f \x01(\v2\x14.tieline.v1.ShortageR\x04shed\x129\n" +
+	"\rreserve_short\x18\r \x01(\v2\x14.tieline.v1.ShortageR\freserveShort\"=\n" +
+	"\bShortage\x12\x18\n" +
+	"\aperiods\x18\x01 \x03(\rR\aperiods\x12\x17\n" +
+	"\apeak_mw\x18\x02 \x01(\x01R\x06peakMw\"\xc2\x01\n" +
 	"\x11AcceptTiesRequest\x12>\n" +
 	"\x05grids\x18\x01 \x03(\v2(.tieline.v1.AcceptTiesRequest.GridsEntryR\x05grids\x12!\n" +
 	"\fkeep_earlier\x18\x02 \x01(\bR\vkeepEarlier\x1aJ\n" +
@@ -864,45 +941,48 @@ func file_tieline_v1_acceptance_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_acceptance_proto_rawDescData
 }
 
-var file_tieline_v1_acceptance_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tieline_v1_acceptance_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tieline_v1_acceptance_proto_goTypes = []any{
 	(*TieLimits)(nil),             // 0: tieline.v1.TieLimits
 	(*WhatIfCap)(nil),             // 1: tieline.v1.WhatIfCap
 	(*Acceptance)(nil),            // 2: tieline.v1.Acceptance
 	(*AnsweredRun)(nil),           // 3: tieline.v1.AnsweredRun
-	(*AcceptTiesRequest)(nil),     // 4: tieline.v1.AcceptTiesRequest
-	(*AcceptTiesResponse)(nil),    // 5: tieline.v1.AcceptTiesResponse
-	(*CapWhatIfsRequest)(nil),     // 6: tieline.v1.CapWhatIfsRequest
-	(*CapWhatIfsResponse)(nil),    // 7: tieline.v1.CapWhatIfsResponse
-	(*GetAcceptanceRequest)(nil),  // 8: tieline.v1.GetAcceptanceRequest
-	(*GetAcceptanceResponse)(nil), // 9: tieline.v1.GetAcceptanceResponse
-	(*ListAnsweredRequest)(nil),   // 10: tieline.v1.ListAnsweredRequest
-	(*ListAnsweredResponse)(nil),  // 11: tieline.v1.ListAnsweredResponse
-	(*TieLimits_Tie)(nil),         // 12: tieline.v1.TieLimits.Tie
-	nil,                           // 13: tieline.v1.AcceptTiesRequest.GridsEntry
-	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
-	(*Grid)(nil),                  // 16: tieline.v1.Grid
+	(*Shortage)(nil),              // 4: tieline.v1.Shortage
+	(*AcceptTiesRequest)(nil),     // 5: tieline.v1.AcceptTiesRequest
+	(*AcceptTiesResponse)(nil),    // 6: tieline.v1.AcceptTiesResponse
+	(*CapWhatIfsRequest)(nil),     // 7: tieline.v1.CapWhatIfsRequest
+	(*CapWhatIfsResponse)(nil),    // 8: tieline.v1.CapWhatIfsResponse
+	(*GetAcceptanceRequest)(nil),  // 9: tieline.v1.GetAcceptanceRequest
+	(*GetAcceptanceResponse)(nil), // 10: tieline.v1.GetAcceptanceResponse
+	(*ListAnsweredRequest)(nil),   // 11: tieline.v1.ListAnsweredRequest
+	(*ListAnsweredResponse)(nil),  // 12: tieline.v1.ListAnsweredResponse
+	(*TieLimits_Tie)(nil),         // 13: tieline.v1.TieLimits.Tie
+	nil,                           // 14: tieline.v1.AcceptTiesRequest.GridsEntry
+	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*Grid)(nil),                  // 17: tieline.v1.Grid
 }
 var file_tieline_v1_acceptance_proto_depIdxs = []int32{
-	12, // 0: tieline.v1.TieLimits.ties:type_name -> tieline.v1.TieLimits.Tie
-	14, // 1: tieline.v1.WhatIfCap.per:type_name -> google.protobuf.Duration
+	13, // 0: tieline.v1.TieLimits.ties:type_name -> tieline.v1.TieLimits.Tie
+	15, // 1: tieline.v1.WhatIfCap.per:type_name -> google.protobuf.Duration
 	0,  // 2: tieline.v1.Acceptance.files:type_name -> tieline.v1.TieLimits
 	1,  // 3: tieline.v1.Acceptance.what_if_cap:type_name -> tieline.v1.WhatIfCap
-	15, // 4: tieline.v1.AnsweredRun.received:type_name -> google.protobuf.Timestamp
+	16, // 4: tieline.v1.AnsweredRun.received:type_name -> google.protobuf.Timestamp
 	0,  // 5: tieline.v1.AnsweredRun.limits:type_name -> tieline.v1.TieLimits
-	13, // 6: tieline.v1.AcceptTiesRequest.grids:type_name -> tieline.v1.AcceptTiesRequest.GridsEntry
-	2,  // 7: tieline.v1.AcceptTiesResponse.acceptance:type_name -> tieline.v1.Acceptance
-	1,  // 8: tieline.v1.CapWhatIfsRequest.cap:type_name -> tieline.v1.WhatIfCap
-	2,  // 9: tieline.v1.CapWhatIfsResponse.acceptance:type_name -> tieline.v1.Acceptance
-	2,  // 10: tieline.v1.GetAcceptanceResponse.acceptance:type_name -> tieline.v1.Acceptance
-	3,  // 11: tieline.v1.ListAnsweredResponse.runs:type_name -> tieline.v1.AnsweredRun
-	16, // 12: tieline.v1.AcceptTiesRequest.GridsEntry.value:type_name -> tieline.v1.Grid
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 6: tieline.v1.AnsweredRun.shed:type_name -> tieline.v1.Shortage
+	4,  // 7: tieline.v1.AnsweredRun.reserve_short:type_name -> tieline.v1.Shortage
+	14, // 8: tieline.v1.AcceptTiesRequest.grids:type_name -> tieline.v1.AcceptTiesRequest.GridsEntry
+	2,  // 9: tieline.v1.AcceptTiesResponse.acceptance:type_name -> tieline.v1.Acceptance
+	1,  // 10: tieline.v1.CapWhatIfsRequest.cap:type_name -> tieline.v1.WhatIfCap
+	2,  // 11: tieline.v1.CapWhatIfsResponse.acceptance:type_name -> tieline.v1.Acceptance
+	2,  // 12: tieline.v1.GetAcceptanceResponse.acceptance:type_name -> tieline.v1.Acceptance
+	3,  // 13: tieline.v1.ListAnsweredResponse.runs:type_name -> tieline.v1.AnsweredRun
+	17, // 14: tieline.v1.AcceptTiesRequest.GridsEntry.value:type_name -> tieline.v1.Grid
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_acceptance_proto_init() }
@@ -917,7 +997,7 @@ func file_tieline_v1_acceptance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_acceptance_proto_rawDesc), len(file_tieline_v1_acceptance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,17 +7,26 @@ from itertools import pairwise
 import numpy as np
 
 from tieline.area.inputs import AreaInputs
-from tieline.area.plan import Plan, UnitPlan
+from tieline.area.plan import RESERVE_SHORT, SHED, Plan, UnitPlan
 from tieline.study.area_file import ThermalGenerator
 
 
 def plan_cost(inputs: AreaInputs, plan: Plan) -> float:
-    """Production and start-ups, from `from_period` on."""
+    """Production, start-ups and priced shortages, from `from_period` on."""
     start = inputs.brief.from_period
-    return math.fsum(
+    return shortage_cost(inputs, plan) + math.fsum(
         _production(generator, plan.thermal[name], start)
         + sum(_starts(generator, plan.thermal[name], start))
         for name, generator in inputs.file.thermal_generators.items()
+    )
+
+
+def shortage_cost(inputs: AreaInputs, plan: Plan) -> float:
+    """Load shedding and reserve shortfall at the file's prices, from `from_period` on."""
+    file, start = inputs.file, inputs.brief.from_period
+    prices = {SHED: file.shedding_price, RESERVE_SHORT: file.reserve_shortfall_price}
+    return math.fsum(
+        (prices[name] or 0) * mw[start:].clip(min=0).sum() for name, mw in plan.shortage_mw.items()
     )
 
 

@@ -63,6 +63,7 @@ def _current_items(inputs: AreaInputs, plan: Plan) -> set[str]:
     return flows | {
         *(f"thermal/{name}" for name in inputs.file.thermal_generators),
         *(f"renewable/{name}" for name in inputs.file.renewable_generators),
+        *plan.shortage_mw,  # optional; check_system says whether they may be above zero
     }
 
 
@@ -72,4 +73,5 @@ def _rows(plan: Plan) -> dict[str, Rows]:
         **{f"thermal/{n}": (u.on, u.output_mw, u.reserve_mw) for n, u in plan.thermal.items()},
         **{f"renewable/{name}": (mw,) for name, mw in plan.renewable_mw.items()},
         **{f"series/{name}": (row,) for name, row in plan.series.items()},
+        **{name: (mw,) for name, mw in plan.shortage_mw.items()},
     }

@@ -1,9 +1,9 @@
-"""The rules of an area as a whole: renewables, ties, balance, reserve and lines."""
+"""The rules of an area as a whole: renewables, ties, shortages, balance, reserve and lines."""
 
 import numpy as np
 
 from tieline.area.inputs import AreaInputs
-from tieline.area.plan import Plan
+from tieline.area.plan import RESERVE_SHORT, SHED, Plan
 from tieline.area.validator.findings import TOLERANCE_MW, Findings
 from tieline.arrays import Floats
 from tieline.study.network import Network
@@ -19,13 +19,28 @@ def check_system(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
         findings.limit("renewable", item, mw - farm.power_output_maximum, "exceeds its forecast")
     for tie in inputs.brief.ties:
         check_flow(findings, tie, plan.flows_mw[tie.name])
+    _check_shortage(findings, plan, SHED, file.demand, file.shedding_price)
+    _check_shortage(findings, plan, RESERVE_SHORT, file.reserves, file.reserve_shortfall_price)
 
     imbalance = np.abs(surplus_mw(inputs, plan))
-    missing = file.reserves - sum(plan.thermal[name].reserve_mw for name in file.thermal_generators)
+    held = sum(plan.thermal[name].reserve_mw for name in file.thermal_generators)
+    missing = file.reserves - plan.shortage(RESERVE_SHORT) - held
     findings.limit("balance", [""], imbalance, "supply misses demand")
     findings.limit("reserve", [""], missing, "reserve is short")
     if file.network is not None and file.network.lines:
         _check_lines(findings, file.network, _injections_mw(inputs, file.network, plan))
+
+
+def _check_shortage(
+    findings: Findings, plan: Plan, name: str, needed_mw: Floats, price: float | None
+) -> None:
+    if (mw := plan.shortage_mw.get(name)) is None:
+        return
+    findings.limit("shortage", [name], -mw, "is negative")
+    if price is None:
+        findings.limit("shortage", [name], mw, "has no price in the file, but exceeds zero")
+    else:
+        findings.limit("shortage", [name], mw - needed_mw.clip(min=0), "exceeds all that is needed")
 
 
 def check_flow(findings: Findings, tie: border_pb2.Tie, flow_mw: Floats) -> None:
@@ -46,9 +61,13 @@ def check_flow(findings: Findings, tie: border_pb2.Tie, flow_mw: Floats) -> None
 
 
 def surplus_mw(inputs: AreaInputs, plan: Plan) -> Floats:
-    """Generation and imports, less demand."""
+    """Generation and imports, less the demand that is served."""
     feeds = [*_generation_mw(inputs, plan), *_imports_mw(inputs, plan)]
-    return sum((mw for _, mw in feeds), -inputs.file.demand)
+    return sum((mw for _, mw in feeds), -_served_mw(inputs, plan))
+
+
+def _served_mw(inputs: AreaInputs, plan: Plan) -> Floats:
+    return inputs.file.demand - plan.shortage(SHED)
 
 
 def _generation_mw(inputs: AreaInputs, plan: Plan) -> list[tuple[str, Floats]]:
@@ -67,7 +86,7 @@ def _imports_mw(inputs: AreaInputs, plan: Plan) -> list[tuple[str, Floats]]:
 
 def _injections_mw(inputs: AreaInputs, network: Network, plan: Plan) -> Floats:
     """[bus, period]."""
-    at = {bus: -share * inputs.file.demand for bus, share in network.load_share.items()}
+    at = {bus: -share * _served_mw(inputs, plan) for bus, share in network.load_share.items()}
     for name, mw in _generation_mw(inputs, plan):
         at[network.generator_bus[name]] += mw
     for name, mw in _imports_mw(inputs, plan):

@@ -17,6 +17,7 @@ def draft_day(settings: Settings) -> Draft:
         Day.ORDINARY: draft_study,
         Day.SCARCE: scarce.scarce,
         Day.SHORTAGE: scarce.shortage,
+        Day.PRICED_SHORTAGE: scarce.priced_shortage,
         Day.SOLAR: solar.solar,
         Day.NEGATIVE_PRICES: prices.negative_prices,
         Day.PRICE_STEPS: prices.price_steps,

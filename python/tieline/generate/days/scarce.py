@@ -17,6 +17,8 @@ SHORT_SHARE = 0.005, 0.02  # of all capacity, missing at the peak of a shortage
 PEAK_HOUR = 18.5
 SWELL_HOURS = 10  # on each side of the peak
 IMPORT_SHARE = 0.4  # of a tie's limit, which an importing area needs at the peak
+SHEDDING_PRICE_PER_MWH = 3000, 20_000  # about the range of the European markets' figures
+RESERVE_PRICE_SHARE = 0.1, 0.5  # of the shedding price
 
 
 def scarce(settings: Settings) -> Draft:
@@ -34,6 +36,22 @@ def shortage(settings: Settings) -> Draft:
         # The file asks for less reserve than the weather does if the witness cannot hold it all.
         held_mw = min(base.weather.reserve_mw[peak], 0.95 * base.reserve_mw[peak])
         area.unserved_mw = (wanted_mw - base.supply_mw[peak] - held_mw) * _swell(settings) ** 8
+    return draft
+
+
+def priced_shortage(settings: Settings) -> Draft:
+    """The same day, with each area's own prices for shedding load and for holding less reserve.
+
+    About one area in four has no price for reserve, and so sheds load to keep all of it.
+    """
+    draft, random = shortage(settings), settings.random("shortage prices")
+    for area in draft.areas.values():
+        price = np.round(random.uniform(*SHEDDING_PRICE_PER_MWH), -2).item()
+        price *= settings.period_hours * settings.money_scale
+        area.shortage_prices["shedding_price"] = price
+        share = round(random.uniform(*RESERVE_PRICE_SHARE), 2)
+        if random.random() < 0.75:
+            area.shortage_prices["reserve_shortfall_price"] = share * price
     return draft
 
 

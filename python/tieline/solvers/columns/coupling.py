@@ -95,7 +95,7 @@ class Coupling:
         if not self.problem.lines:
             return False
         sources, vertex = self._sources, self.vertex
-        sources_mw = sources.sign * vertex.values[: len(sources)]
+        sources_mw = sources.sign * vertex.values[: len(sources.place)]
         injections_mw = supply_mw + sum_by_index(sources.place, sources_mw, len(supply_mw))
         lines, flows_mw = self._lines.with_overloads(injections_mw.reshape(-1, self._periods)[:-1])
         if len(flows_mw) == 0:
@@ -119,7 +119,7 @@ class Coupling:
             self._watch(self._lines.only(kept))
 
     def cost(self) -> float:
-        """Return what the terms and the shortfall add."""
+        """Return what the terms, the reliefs and the shortfall add."""
         return self._curves.cost(self.vertex.values)
 
     def exports_mw(self) -> Floats:
@@ -131,6 +131,9 @@ class Coupling:
 
     def renewable_mw(self) -> Floats:
         return self._sources.renewable_mw(self.vertex.values)
+
+    def relief_mw(self) -> Floats:
+        return self._sources.relief_mw(self.vertex.values)
 
     def shortfall_mw(self) -> Floats:
         """Return imbalance, missing reserve and what overloads count as, [period]."""
@@ -161,7 +164,10 @@ class Coupling:
         self._matrix = Sparse.of(
             len(rows),
             len(sources) + len(rows),
-            self.feed.times_block(Block(sources.place, np.arange(len(sources)), sources.sign)),
+            self.feed.times_block(
+                Block(sources.place, np.arange(len(sources.place)), sources.sign)
+            ),
+            sources.relief_rows,
             *(block.moved(down=2 * periods) for block in sources.own_rows),
             Block.filled(rows, len(sources) + rows, -1),
         )

@@ -77,9 +77,10 @@ class ColumnRelaxation:
         self._optimise(terms, fixings)
         coupling, mixture = self._coupling, self._master.mixture
         cost = float(mixture.cost.sum()) - self._overcharge(mixture.on)
+        relief_mw, prices = coupling.relief_mw(), [each.price for each in self._problem.reliefs]
         return Solution(
             objective=cost + coupling.cost(),
-            cost=cost,
+            cost=cost + float(np.dot(prices, relief_mw.sum(axis=1))),
             exports_mw=coupling.exports_mw(),
             marginal_cost=coupling.marginal_cost(),
             on=mixture.on.copy(),
@@ -87,6 +88,7 @@ class ColumnRelaxation:
             reserve_mw=mixture.reserve_mw.copy(),
             renewable_mw=coupling.renewable_mw(),
             shortfall_mw=coupling.shortfall_mw(),
+            relief_mw=relief_mw,
         )
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:

@@ -1,4 +1,4 @@
-"""Ties and renewables: what enters a bus other than from a unit."""
+"""Ties, renewables and reliefs: what covers demand or reserve, other than a unit."""
 
 from collections.abc import Sequence
 from dataclasses import replace
@@ -17,7 +17,8 @@ from tieline.solvers.relaxation import Terms
 class Sources:
     """Their variables, and the rows that only they appear in.
 
-    variables  exports [tie, period]; then renewables, [site, period], a site for each bus with any
+    variables  exports [tie, period]; then renewables, [site, period], a site for each bus with any;
+               then reliefs, [relief, period]
     own rows   net export [period]; then the ties' ramps
     """
 
@@ -30,10 +31,18 @@ class Sources:
             [sum_rows_by_index(self._site, each, len(sites)) for each in self._renewable_limits_mw]
         )
         bus = np.append([tie.bus for tie in problem.ties], sites).astype(np.int64)
-        # Where each variable enters a flat [bus, period], and which way.
+        # Where each export and renewable enters a flat [bus, period], and which way.
         self.place = (bus[:, None] * periods + np.arange(periods)).ravel()
         self._exports = len(problem.ties) * periods
         self.sign = np.where(np.arange(len(self.place)) < self._exports, -1.0, 1.0)
+
+        # Relief of demand is spread like the load, so it enters no bus and loads no line.
+        reliefs = problem.reliefs
+        self._most_relief_mw = np.reshape([each.maximum_mw for each in reliefs], (-1, periods))
+        self._relief_prices = np.repeat([float(each.price) for each in reliefs], periods)
+        needs = np.array([each.need for each in reliefs], np.int64)
+        rows = (needs[:, None] * periods + np.arange(periods)).ravel()
+        self.relief_rows = Block.filled(rows, len(self.place) + np.arange(len(rows)), 1)
 
         exports = np.arange(self._exports)
         ramp_rows, self._ramp_limits_mw = _ramps(problem.ties, periods)
@@ -42,12 +51,12 @@ class Sources:
         self.own_row_count = periods + self._ramp_limits_mw.shape[1]
 
     def __len__(self) -> int:
-        return len(self.place)
+        return len(self.place) + self._most_relief_mw.size
 
     def most_mw(self) -> float:
         """Return a bound on what they all move in any period."""
         limits_mw = np.concatenate([self.export_limits_mw, self._site_limits_mw], axis=1)
-        return float(np.abs(limits_mw).sum(axis=(0, 1)).max())
+        return float((np.abs(limits_mw).sum(axis=(0, 1)) + self._most_relief_mw.sum(axis=0)).max())
 
     def curves(self, terms: Terms) -> Curves:
         """Return the curves of the variables."""
@@ -55,6 +64,7 @@ class Sources:
         return Curves.stack(
             _penalty(terms.targets_mw, limits_mw, weights, terms.pin_price, terms.multipliers),
             Curves.linear(*self._site_limits_mw),
+            Curves.linear(0 * self._most_relief_mw, self._most_relief_mw, self._relief_prices),
         )
 
     def row_curves(self, terms: Terms) -> Curves:
@@ -72,11 +82,15 @@ class Sources:
 
     def renewable_mw(self, values: Floats) -> Floats:
         """Share each site's output among its renewables, in proportion to their ranges."""
-        site_mw = values[self._exports : len(self)].reshape(-1, self._periods)
+        site_mw = values[self._exports : len(self.place)].reshape(-1, self._periods)
         low, high = self._site_limits_mw
         used = np.divide(site_mw - low, high - low, out=np.zeros_like(low), where=high > low)
         low, high = self._renewable_limits_mw
         return np.asarray(low + np.clip(used, 0, 1)[self._site] * (high - low))
+
+    def relief_mw(self, values: Floats) -> Floats:
+        used_mw = values[len(self.place) : len(self)].reshape(-1, self._periods)
+        return np.clip(used_mw, 0, self._most_relief_mw)
 
 
 def _limits(items: Sequence[Renewable | TieEnd], periods: int) -> Floats:

@@ -27,6 +27,7 @@ class AreaDispatch:
     output_mw: Floats
     reserve_mw: Floats
     renewable_mw: Floats
+    relief_mw: Floats
 
 
 @dataclass(frozen=True)
@@ -78,6 +79,7 @@ class JointModel:
             output_mw=fleet.output_mw(values),
             reserve_mw=fleet.reserve_mw(values),
             renewable_mw=system.renewable_mw(values),
+            relief_mw=system.relief_mw(values),
         )
 
 

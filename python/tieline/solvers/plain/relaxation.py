@@ -81,4 +81,5 @@ class PlainRelaxation:
             reserve_mw=self._fleet.reserve_mw(values),
             renewable_mw=system.renewable_mw(values),
             shortfall_mw=self._penalty.shortfall_mw(values),
+            relief_mw=system.relief_mw(values),
         )
