@@ -51,6 +51,12 @@ with F = 20,000, lay between 1.03 and 1.44.
 | Files, with F = 2,048 | 2,048 | 804 |
 | Store, under `logins` | 461 MB, from 32 MB | At most 8 MB more, as with the same number of runs alone |
 
+Honest load was 40 what-ifs at once, on two small areas with 80 workers each and F = 2,048. At f540fc5 no limit turned anything
+away. A warm batch took 1.7 s at 60651ae, which has the limits, against 1.6 s at eb95a54. On a busier host it took 2.8 s at
+f540fc5 against 2.2 s at eb95a54 (medians of nine). That comparison includes every other change between the two, and the cause was
+not traced. In that series the count of evaluated what-ifs was 38 or 39 in five batches of 24, in both versions. It counted lines of
+output that 40 commands shared, so it may only be a miscount, which was not checked.
+
 ## What failed, and wrong guesses
 
 - **The three figures in bold miss the aim of 1.5.** All are floods of handshakes from the very address that the honest
