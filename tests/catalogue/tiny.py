@@ -64,6 +64,18 @@ def _start() -> Tiny:
     return _tiny(draft, 3000 + 300 * 10 + 140 * 30)
 
 
+def _shedding() -> Tiny:
+    """The south lacks 100 MW in one period, and the north, which may not shed, can spare 50."""
+    draft = _draft(
+        north=area(PERIODS, (unit_document(0, 130, 10), [80] * PERIODS)),
+        south=area(PERIODS, (unit_document(0, 100, 30), [50, 100, 50, 50])),
+    )
+    add_tie(draft, "north", "south", 200, np.zeros(PERIODS))
+    draft.areas["south"].unserved_mw = np.array([0.0, 100, 0, 0])
+    draft.areas["south"].shortage_prices["shedding_price"] = 1e6
+    return _tiny(draft, 520 * 10 + 100 * 30 + 50 * 1e6)
+
+
 def _draft(**areas: AreaDraft) -> Draft:
     return Draft(Settings(periods=PERIODS), areas, {})
 
@@ -72,4 +84,10 @@ def _tiny(draft: Draft, optimal_cost: float) -> Tiny:
     return Tiny(replace(finish(draft), scenarios={}), optimal_cost)
 
 
-TINY = {"alone": _alone(), "pair": _pair(), "chain": _chain(), "start": _start()}
+TINY = {
+    "alone": _alone(),
+    "pair": _pair(),
+    "chain": _chain(),
+    "start": _start(),
+    "shedding": _shedding(),
+}

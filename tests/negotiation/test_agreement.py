@@ -53,6 +53,14 @@ def test_a_study_solved_by_hand_reaches_its_optimum(
     assert checked_cost(study, run) == pytest.approx(TINY[name].optimal_cost, rel=2e-3)
 
 
+def test_the_gap_is_narrow_even_at_a_shedding_price_that_dwarfs_a_neighbours_costs(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    run = rehearse(written(TINY["shedding"].study, tmp_path), Setting(negotiator))
+    assert run.gap_bound is not None
+    assert run.gap_bound < 1e-3 * TINY["shedding"].optimal_cost
+
+
 @pytest.mark.parametrize("kind", INFEASIBLE_IN_RELAXATION)
 def test_a_study_whose_relaxation_cannot_agree_is_refused_with_the_periods(
     kind: str, negotiator: Path, tmp_path: Path

@@ -25,6 +25,8 @@ class SearchSettings:
     shortfall_in_premiums: float = 10
     # It also uses up every shortage that its file has a price for.
     shortfall_in_relief_prices: float = 10
+    # A neighbour's shedding price may be above all of those, and must not buy a shortfall here.
+    shortfall_in_border_prices: float = 3
 
     # A rounding that costs less than this is not worth trying the other way.
     negligible_share: float = 1e-5

@@ -29,6 +29,7 @@ class Tasks:
             state = State.from_bytes(job.state)
         else:
             state = State.blank(self._engine.decisions, *self._terms.shape)
+        self._terms = self._engine.terms.for_task(job.task, state.bound_multipliers)
         answer: Callable[[Task, State], FinishJobRequest] = {
             "quote": self._quote,
             "price": self._price,

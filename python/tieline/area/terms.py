@@ -1,6 +1,7 @@
 """From the coordinator's tasks to a solver's terms."""
 
 from collections.abc import Sequence
+from copy import copy
 from typing import Self
 
 import numpy as np
@@ -42,6 +43,18 @@ class TermsReader:
 
     def table(self, values: Sequence[float]) -> Floats:
         return np.array(values, dtype=float).reshape(self.shape)
+
+    def for_task(self, task: Task, bound_multipliers: Floats) -> Self:
+        """A reader whose shortfall is also dearer than the prices of the relaxation.
+
+        A task with nothing fixed brings those prices. For any other they are the last bound's. Its
+        own will not do: under a commitment that is short they rise to any price of shortfall.
+        """
+        highest = np.abs([*_relaxed_multipliers(task), *bound_multipliers.flat]).max(initial=0)
+        least = self._settings.shortfall_in_border_prices * float(highest)
+        reader = copy(self)
+        reader._least_shortfall_price = max(self._least_shortfall_price, least)
+        return reader
 
     def shortfall_price(self, task: Task) -> float:
         """A fleet's last MW can cost ten thousand times its typical one. While it fixes its units,
@@ -91,6 +104,15 @@ class TermsReader:
 
     def _price(self, task: Task) -> float:
         return max(task.typical_price, self._own_price or 0) or 1.0
+
+
+def _relaxed_multipliers(task: Task) -> Sequence[float]:
+    """The multipliers of a task that starts with nothing fixed. Any other task has none."""
+    kind = task.WhichOneof("kind")
+    if kind is None or kind in ("fix", "settle", "confirm"):
+        return ()
+    body = getattr(task, kind)
+    return getattr(getattr(body, "terms", body), "multipliers", ())
 
 
 def least_shortfall_price(
