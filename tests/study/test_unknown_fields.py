@@ -81,7 +81,10 @@ def test_notes_names_and_absent_optional_fields_are_allowed(tmp_path: Path) -> N
     load_study(write(tmp_path, documents() | patches), "s")
 
 
-@pytest.mark.parametrize("stray", ["Grid.json", "a.json", "area/a.json"])
+@pytest.mark.parametrize(
+    "stray",
+    ["Grid.json", "a.json", "area/a.json", "grid.jsn", "grid", "areas/a.JSON", "areas/a.json.txt"],
+)
 def test_a_misplaced_patch_is_refused(tmp_path: Path, stray: str) -> None:
     error = rejection(tmp_path, documents() | {f"scenarios/s/{stray}": {}}, "s")
     assert error.file.endswith(stray)

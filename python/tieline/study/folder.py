@@ -89,7 +89,17 @@ def _read_patches(folder: Path, scenario: str) -> dict[str, Source]:
         known = ", ".join(scenario_names(folder)) or "none"
         raise InputError(str(root), "", f"unknown scenario {scenario!r}; the study has {known}")
     paths = [*root.glob("grid.json"), *sorted(root.glob("areas/[!.]*.json"))]
-    for stray in sorted({*root.glob("[!.]*.json"), *root.glob("[!.]*/[!.]*.json")} - {*paths}):
+    _refuse_strays(root, paths)
+    return {path.relative_to(root).as_posix(): Source.read(path) for path in paths}
+
+
+def _refuse_strays(root: Path, patches: list[Path]) -> None:
+    """A patch in the wrong place, or with the wrong ending, would leave its scenario empty."""
+    for stray in sorted({*root.glob("[!.]*.json"), *root.glob("[!.]*/[!.]*.json")} - {*patches}):
         if not stray.relative_to(root).parts[0].startswith(COMMENT_PREFIX):
             raise InputError(str(stray), "", "is neither grid.json nor in the folder areas")
-    return {path.relative_to(root).as_posix(): Source.read(path) for path in paths}
+    for stray in sorted({*root.glob("grid"), *root.glob("grid.*"), *root.glob("areas/[!.]*")}):
+        # Notes may lie beside the patches, and so may an editor's copy of one.
+        is_note = stray.suffix == ".md" or stray.name.startswith(COMMENT_PREFIX)
+        if not is_note and not any(str(stray).startswith(str(patch)) for patch in patches):
+            raise InputError(str(stray), "", "is not read, since a patch's name must end in .json")
