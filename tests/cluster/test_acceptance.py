@@ -80,3 +80,18 @@ def test_an_operator_can_refuse_what_ifs(rig: Rig) -> None:
     assert "what-ifs" in what_if(rig).json(status=3)["reason"]
     assert as_party(rig, BASIN, "what-ifs", "--allow").json()["most"] is None
     assert what_if(rig).json()["outcome"] == "evaluated"
+
+
+def test_a_local_load_replaces_the_public_files_of_a_dispatcher(rig: Rig, tmp_path: Path) -> None:
+    write_json(rig.study / "scenarios/calm/grid.json", {})
+    assert rig("load").status == 0
+    grid = json.loads((rig.study / "grid.json").read_bytes())
+    tie = min(grid["ties"])
+    grid["ties"][tie]["limit_mw"] = 1e6
+    write_json(tmp_path / "grid.json", grid)
+    write_json(tmp_path / "scenarios/calm/grid.json", {"ties": {tie: {"reverse_limit_mw": 1e6}}})
+    as_party(rig, None, "load", tmp_path).json()
+    assert what_if(rig).json(status=3)["refusal"] == "declined"
+
+    assert rig("load").status == 0
+    assert what_if(rig, "--scenario", "calm").json()["outcome"] == "evaluated"

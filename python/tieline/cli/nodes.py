@@ -79,7 +79,7 @@ def load(
         if checked := loading.changed_study(cluster):
             loading.load_checked(cluster, checked)
         else:
-            loading.accept_study(cluster)
+            loading.reload_public_files(cluster)
         loading.load_scenarios(cluster)
         loading.load_restored(cluster)
         study, parts = Path(cluster.settings.study), ["grid", *cluster.areas]

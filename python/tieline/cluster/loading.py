@@ -99,6 +99,22 @@ def accept_study(cluster: Cluster) -> None:
         accepting.accept(cluster.access(), accepting.public_grids(folder))
 
 
+def reload_public_files(cluster: Cluster) -> None:
+    """Loads them although they are unchanged, because a dispatcher may have loaded others since."""
+    from tieline.study import load_study
+
+    folder = Path(cluster.settings.study)
+    if not (folder / "grid.json").exists():
+        return
+    with files.locked(cluster.folder / ".load.lock"):
+        accept_study(cluster)
+        with Coordinator(cluster.endpoint()) as coordinator:
+            coordinator.load_grid(load_study(folder, only=[]).grid.message())
+            for name in _Loaded.read(cluster).scenarios:
+                if (folder / "scenarios" / name).is_dir() and _is_loaded(cluster, name):
+                    coordinator.load_scenario(name, load_study(folder, name, only=[]).grid_patch)
+
+
 def load_scenarios(cluster: Cluster) -> None:
     """Brings every scenario up to date with the study, and warns of those that are unusable."""
     from tieline.study import InputError, scenario_names
