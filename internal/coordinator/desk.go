@@ -138,7 +138,15 @@ func (d Desk) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run
 	if err != nil {
 		return nil, err
 	}
-	return d.Ledger.Accept(ctx, work)
+	if request.Scenario == "" {
+		return d.Ledger.Accept(ctx, work)
+	}
+	// A deletion refuses only the runs that are open by then, so none may be stored after it.
+	run, err := d.Ledger.Accept(ctx, work, store.Exists(scenarioPrefix+request.Scenario))
+	if errors.Is(err, publish.ErrNotFound) {
+		err = unknownScenario(request.Scenario)
+	}
+	return run, err
 }
 
 // draft checks a request, and returns its run and the grid over its horizon.

@@ -91,7 +91,11 @@ func (s *scenario) applyTo(grid *pb.Grid) (*pb.Grid, error) {
 		return nil, input.Errorf("scenario: an earlier release stored %q as a copy of the grid, which may be out of date: "+
 			"load it again with `tieline load`", s.name)
 	}
-	return nil, input.Errorf("scenario: %q is unknown: scenarios/%[1]s has not been loaded", s.name)
+	return nil, unknownScenario(s.name)
+}
+
+func unknownScenario(name string) error {
+	return input.Errorf("scenario: %q is unknown: scenarios/%[1]s has not been loaded", name)
 }
 
 // patched returns the grid as a scenario has it, or an error that names the field at fault.

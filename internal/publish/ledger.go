@@ -49,10 +49,11 @@ type Ledger struct {
 	Store store.Store
 }
 
-// Accept stores a new run and returns it, or returns the run that already has its key.
-func (l Ledger) Accept(ctx context.Context, work *Work) (*pb.Run, error) {
+// Accept stores a new run and returns it, or returns the run that already has its key. If there is
+// none, and one of the further conditions does not hold, it returns ErrNotFound.
+func (l Ledger) Accept(ctx context.Context, work *Work, provided ...store.Condition) (*pb.Run, error) {
 	run := work.Run
-	change := store.Change{If: []store.Condition{store.Absent(runPrefix + run.Id)}, Put: opening(work), NewWork: true}
+	change := store.Change{If: append(provided, store.Absent(runPrefix+run.Id)), Put: opening(work), NewWork: true}
 	if key := run.Request.Key; key != "" {
 		change.If = append(change.If, store.Absent(keyPrefix+key))
 		change.Put = append(change.Put, store.Entry{Key: keyPrefix + key, Value: []byte(run.Id)})

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/store"
 )
 
 func TestSchedulesWithSteadyRevisions(t *testing.T) {
@@ -113,4 +116,32 @@ func TestARunWaitsForAnEarlierOneForHalfItsTimeAtMost(t *testing.T) {
 		s.wantCommitted(s.submit(dayAhead(4*time.Second)), version)
 	}
 	s.wantCommitted(slow, 7)
+}
+
+// interrupted does something just before each write that opens a run.
+type interrupted struct {
+	store.Store
+	meanwhile func()
+}
+
+func (i interrupted) Write(ctx context.Context, change store.Change) (bool, error) {
+	if change.NewWork {
+		i.meanwhile()
+	}
+	return i.Store.Write(ctx, change)
+}
+
+// The deletion finds no open run to refuse, and the areas go on to delete their patches.
+func TestARunIsTurnedAwayIfItsScenarioIsDeletedAsItIsAccepted(t *testing.T) {
+	s := newStory(t, 3)
+	request := dayAhead(time.Minute)
+	request.Scenario = gale
+	s.do(func() {
+		_ = s.desk(&process{}).LoadScenario(ctx, gale, nil)
+		desk := s.desk(&process{})
+		desk.Ledger.Store = interrupted{desk.Ledger.Store, func() { _ = s.desk(&process{}).DeleteScenario(ctx, gale) }}
+		if run, err := desk.Submit(ctx, request); !strings.Contains(fmt.Sprint(err), "unknown") {
+			t.Errorf("got %v, %v", run, err)
+		}
+	})
 }
