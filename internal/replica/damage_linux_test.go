@@ -132,14 +132,18 @@ func TestADamagedCopyIsNotTakenForABackup(t *testing.T) {
 }
 
 func TestDamageThatNothingReadsIsRepairedOnceTheGroupCanSpareTheMember(t *testing.T) {
-	group := damageable(t, "unread", hurryVariable+"=1")
-	group[2].kill()
-	group[0].flip("unread", disktest.Framing)
-	group[0].awaitLog("this replica's disk is damaged")
-	eventually(t, func() error { return group[1].create("meanwhile", "1") })
-	group[2].start()
-	group[0].awaitRestart()
-	group[0].expect("unread", "1")
+	for _, part := range []disktest.Part{disktest.Value, disktest.Framing} {
+		t.Run(string(part), func(t *testing.T) {
+			group := damageable(t, "unread", hurryVariable+"=1")
+			group[2].kill()
+			group[0].flip("unread", part)
+			group[0].awaitLog("this replica's disk is damaged")
+			eventually(t, func() error { return group[1].create("meanwhile", "1") })
+			group[2].start()
+			group[0].awaitRestart()
+			group[0].expect("unread", "1")
+		})
+	}
 }
 
 // The database says how much of the log it has applied. A member that overstated that would seem to

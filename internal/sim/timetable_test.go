@@ -240,6 +240,18 @@ func TestSlotsAreMissedWithoutAMajorityAndRefusedWithoutAnArea(t *testing.T) {
 	}
 }
 
+// The area is back before the slot closes, but within the allowance for skew.
+func TestASlotIsRefusedWhenAnAreaReturnsTooLate(t *testing.T) {
+	s := newStory(t, 1)
+	s.startTimetable()
+	s.runTo(2*period - 100*ms)
+	s.cutOff(s.west, period, period)
+	s.runTo(3*period + storm)
+	if refused := s.wantSlots("CRC")[1]; refused.Version != 1 || !strings.Contains(refused.Reason, "deadline") {
+		t.Errorf("the slot should name the version kept and the deadline: %v", refused)
+	}
+}
+
 func TestARestoredCoordinatorDoesNotStartASlotAgain(t *testing.T) {
 	s := newStory(t, 1)
 	s.startTimetable()
@@ -292,6 +304,22 @@ func TestAFirstSlotIsRefusedWhenAnotherRunGivesItAPast(t *testing.T) {
 	s.runTo(2*period + storm)
 	if refused := s.wantSlots("RC")[0]; !strings.Contains(refused.Reason, "periods that have begun") {
 		t.Errorf("the slot was refused for another reason: %v", refused)
+	}
+}
+
+// Either may win. The slot commits only if it does.
+func TestAFirstSlotRacesARunByHand(t *testing.T) {
+	for lead := -100 * ms; lead <= 100*ms; lead += 20 * ms {
+		t.Run(lead.String(), func(t *testing.T) {
+			s := newStory(t, 3)
+			s.startTimetable()
+			s.runTo(period - lead)
+			byHand := dayAhead(period / 2)
+			byHand.Start = timestamppb.New(dawn)
+			version := s.await(s.submit(byHand)).GetVersion()
+			s.runTo(2*period + storm)
+			s.wantSlots(map[uint64]string{1: "RC", 2: "CC"}[version])
+		})
 	}
 }
 

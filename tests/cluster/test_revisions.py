@@ -30,14 +30,17 @@ def test_a_run_that_is_overtaken_takes_an_outage_that_was_loaded_meanwhile(rig: 
     units = units_of(rig, rig.commit())
     unit = min((name for name, mw in units.items() if mw[-1]), key=lambda name: units[name][-1])
     with rig.paused(f"{NORTH}-worker-0"):
-        slow = rig.start_run("--key", "slow", deadline=600)
+        # On unchanged data it would need one call, which the paused worker may hold already.
+        slow = rig.start_run("--key", "slow", "--scenario", "cold-snap", deadline=600)
         # The north has copied its files by the time that its neighbour has answered.
         eventually(lambda: any(rig.under_way("slow").progress.solves.values()))
         assert rig("outage", unit, "--area", NORTH, "--from", 7).status == 0
         urgent = rig.start_run("--key", "urgent")  # Its deadline is earlier, so it is served first.
         rig.under_way("urgent")
-    for run in (urgent, slow):
-        assert units_of(rig, run.wait().json()["version"])[unit][-1] == 0
+    versions = [run.wait().json()["version"] for run in (urgent, slow)]
+    assert versions == sorted(versions)
+    for version in versions:
+        assert units_of(rig, version)[unit][-1] == 0
     assert rig("outage", unit, "--area", NORTH, "--over").status == 0
 
 

@@ -25,16 +25,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if err := short.run(t.Context(), f); err != nil {
 		t.Error(err)
 	}
-	history, err := record.Read(f.record())
-	if err != nil {
-		t.Fatal(err)
-	}
-	validate := check.Validator(f.study(), f.results())
-	report := check.All(history, validate)
-	delete(report.Broken, check.Prompt)
-	if t.Log(report); !report.Kept() {
-		t.Fatal("a promise was broken")
-	}
+	history, validate := wantPromisesKept(t, f)
 
 	dropUnits(t, history)
 	if check.All(history, validate).Broken["feasible"] == nil {
@@ -49,9 +40,26 @@ func TestRunsCommitDuringPartialPartitions(t *testing.T) {
 	short := trial{areas: 2, workers: 1, daemon: "tielined", Plan: nemesis.Plan{
 		Seed: 1, Stories: []string{"gateway-leader-from-coordinator", "gateway-leader-from-workers", "no-coordinator-reaches-all"},
 	}}
-	if err := short.run(t.Context(), keptOnFailure(t)); err != nil {
+	f := keptOnFailure(t)
+	if err := short.run(t.Context(), f); err != nil {
 		t.Error(err)
 	}
+	wantPromisesKept(t, f)
+}
+
+// wantPromisesKept leaves out the one that depends on the machine's speed.
+func wantPromisesKept(t *testing.T, f folder) (*record.Record, check.Validate) {
+	history, err := record.Read(f.record())
+	if err != nil {
+		t.Fatal(err)
+	}
+	validate := check.Validator(f.study(), f.results())
+	report := check.All(history, validate)
+	delete(report.Broken, check.Prompt)
+	if t.Log(report); !report.Kept() {
+		t.Fatal("a promise was broken")
+	}
+	return history, validate
 }
 
 func keptOnFailure(t *testing.T) folder {
