@@ -15,8 +15,8 @@ SHELL := bash
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
-.PHONY: install demo test simulate fuzz faults faults-day faults-pool faults-clocks faults-partitions planted lint format bench \
-	bench-failover proto requirements page-libraries clean go
+.PHONY: install demo test simulate fuzz faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-slow \
+	planted lint format bench bench-failover proto requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
@@ -62,6 +62,14 @@ faults-partitions: install ## The same with leaders that are cut off on one side
 	go run ./tests/faults run build/faults-partitions --storm 0 --faults 55 --versions 50 \
 		--stories gateway-leader-from-coordinator,gateway-leader-from-workers,coordinator-leader-from-area \
 		--stories no-coordinator-reaches-all,lossy-leader,slow-leader,random-cuts $(ARGS)
+
+faults-events: install ## A day with outages, plain runs and deleted scenarios too
+	rm -rf build/faults-events
+	go run ./tests/faults run build/faults-events --events --faults 300 --versions 100 $(ARGS)
+
+faults-slow: install ## The first kind, with an area whose solver is much slower than the others
+	rm -rf build/faults-slow
+	go run ./tests/faults run build/faults-slow --slow-area 400ms --faults 200 --versions 30 $(ARGS)
 
 planted: install ## Show that the fault harness catches bugs planted in the daemon
 	tests/faults/planted/catch build/planted

@@ -23,6 +23,16 @@ func compressClock(study string) error {
 	})
 }
 
+// liftRamps takes the ramps off a study's ties. The validator knows no outages of ties, and would
+// hold a ramp against a tie that trips.
+func liftRamps(study string) error {
+	return testbed.EditJSON(filepath.Join(study, "grid.json"), func(grid map[string]any) {
+		for _, tie := range grid["ties"].(map[string]any) {
+			delete(tie.(map[string]any), "ramp_mw")
+		}
+	})
+}
+
 // prepareDay makes a folder that has been laid out for separate machines fit for a day of operation.
 func prepareDay(f folder) error {
 	cluster, err := testbed.Open(f.cluster())

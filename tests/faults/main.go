@@ -33,6 +33,9 @@ type trial struct {
 	nemesis.Plan
 	areas, workers int
 	daemon         string
+	events         bool
+	// slowSolves is the least time that each solver call of the first area takes.
+	slowSolves time.Duration
 }
 
 func (t trial) run(ctx context.Context, f folder) (err error) {
@@ -49,6 +52,11 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 			return err
 		}
 	}
+	if t.events {
+		if err := liftRamps(f.study()); err != nil {
+			return err
+		}
+	}
 	log, err := record.Create(f.record())
 	if err != nil {
 		return err
@@ -61,7 +69,11 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	}
 	var day *record.Day
 	if t.Day {
-		day, options.Configure = &shortDay, configureForDay
+		day, options.Configure = new(shortDay), configureForDay
+		day.Events = t.events
+	}
+	if t.slowSolves > 0 {
+		options.Up = append(options.Up, fmt.Sprint("--solve-floor=northmarch=", t.slowSolves.Seconds()))
 	}
 	cluster, err := testbed.Start(options)
 	if err != nil {
@@ -118,6 +130,7 @@ func runCommand() *cobra.Command {
 		Use: "run FOLDER", Short: "Injure a new cluster on this machine, and check the record",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
+			t.Day = t.Day || t.events
 			return errors.Join(t.run(command.Context(), folder(args[0])), judge(folder(args[0])))
 		},
 	}
@@ -129,7 +142,9 @@ func runCommand() *cobra.Command {
 	flags.StringSliceVar(&t.Stories, "stories", nil, "tell only these stories")
 	flags.BoolVar(&t.Day, "day", false, "add a timetable, revisions, an archive, limits and revocations")
 	flags.BoolVar(&t.Pool, "pool", false, "make most runs what-ifs, and injure the workers' solvers too")
-	command.MarkFlagsMutuallyExclusive("day", "pool")
+	flags.BoolVar(&t.events, "events", false, "a day that also has outages, plain runs, and scenarios that are deleted")
+	command.MarkFlagsMutuallyExclusive("day", "events", "pool")
+	flags.DurationVar(&t.slowSolves, "slow-area", 0, "make every solver call of one area take this long")
 	flags.IntVar(&t.areas, "areas", 3, "areas in the study")
 	flags.IntVar(&t.workers, "workers", 2, "workers in each area")
 	flags.StringVar(&t.daemon, "daemon", "tielined", "the daemon to test")
@@ -139,14 +154,15 @@ func runCommand() *cobra.Command {
 func observeCommand() *cobra.Command {
 	var options load.Options
 	var duration time.Duration
-	var isDay bool
+	var isDay, events bool
 	command := &cobra.Command{
 		Use: "observe FOLDER", Short: "Load and record a cluster that runs on other machines",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			if isDay {
+			if isDay || events {
 				options.Day = new(shortDay)
 				options.Day.VersionsKept = 0 // The machines share no folder.
+				options.Day.Events = events
 			}
 			return observe(command.Context(), folder(args[0]), options, duration)
 		},
@@ -154,7 +170,8 @@ func observeCommand() *cobra.Command {
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, "for the load")
 	command.Flags().BoolVar(&isDay, "day", false, "as for run, after prepare-day")
 	command.Flags().BoolVar(&options.Pool, "pool", false, "make most runs what-ifs")
-	command.MarkFlagsMutuallyExclusive("day", "pool")
+	command.Flags().BoolVar(&events, "events", false, "as for run, after prepare-events")
+	command.MarkFlagsMutuallyExclusive("day", "events", "pool")
 	command.Flags().DurationVar(&duration, "for", 10*time.Minute, "when to finish, if not interrupted")
 	return command
 }
@@ -167,6 +184,11 @@ func main() {
 	}, &cobra.Command{
 		Use: "prepare-day FOLDER", Short: "Set up what spread.py has laid out for observe --day", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error { return prepareDay(folder(args[0])) },
+	}, &cobra.Command{
+		Use: "prepare-events FOLDER", Short: "The same for observe --events", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			return errors.Join(prepareDay(folder(args[0])), liftRamps(folder(args[0]).study()))
+		},
 	})
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

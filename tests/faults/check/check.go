@@ -14,9 +14,9 @@ import (
 
 // promise is a row of PROMISES.md.
 type promise struct {
-	name    string
-	check   func(*history, complain)
-	dayOnly bool
+	name                string
+	check               func(*history, complain)
+	dayOnly, eventsOnly bool
 }
 
 func always(name string, check func(*history, complain)) promise {
@@ -25,7 +25,9 @@ func always(name string, check func(*history, complain)) promise {
 
 // promises lists those that the record puts to the test.
 func (h *history) promises() []promise {
-	return slices.DeleteFunc(slices.Clone(promises), func(p promise) bool { return p.dayOnly && h.Setup.Day == nil })
+	return slices.DeleteFunc(slices.Clone(promises), func(p promise) bool {
+		return p.dayOnly && (h.Setup.Day == nil || p.eventsOnly && !h.Setup.Day.Events)
+	})
 }
 
 type complain func(format string, args ...any)
@@ -60,6 +62,9 @@ var promises = []promise{
 	inADay("archived", archived),
 	inADay("admission", admission),
 	inADay("revoked", revoked),
+	withEvents("passed hours", passedHours),
+	withEvents("outages", outages),
+	withEvents("deleted", deleted),
 }
 
 // Report is the verdict on a record.
@@ -147,6 +152,9 @@ func (h *history) summariseDay(text *strings.Builder) {
 		counts["versions archived, in all groups"] += int(shelf.Versions)
 	}
 	counts["files revised"], counts["certificates revoked"] = len(h.answered(record.Revise)), len(h.answered(record.Revoke))
+	if h.Setup.Day.Events {
+		h.summariseEvents(counts)
+	}
 	fmt.Fprintf(text, "%d horizons\n", len(horizons))
 	tally(text, counts)
 }

@@ -159,7 +159,10 @@ func revisions(h *history, complain complain) {
 		if earlier := history[area]; len(earlier) > 0 {
 			// An area has one forecaster, who makes one call at a time.
 			last := earlier[len(earlier)-1]
-			if call.Op == record.Revise && call.Revision != last.Revision+1 ||
+			if command, found := h.outageCommand(area, record.Span{Start: last.End, End: call.Start}); found && call.Revision > last.Revision {
+				// The command does not say which file it loaded, so the read that follows it stands for the load.
+				call.Op, call.Start = record.Revise, command.Start
+			} else if call.Op == record.Revise && call.Revision != last.Revision+1 ||
 				call.Op == record.ReadArea && (call.Revision != last.Revision || call.Body != last.Body) {
 				complain("%s shows revision %d, after %s showed %d", describe(call), call.Revision, describe(last), last.Revision)
 			}

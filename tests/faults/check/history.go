@@ -22,6 +22,8 @@ type history struct {
 	byVersion map[uint64]*run
 	// reads are the successful reads of schedules and plans.
 	reads []record.Call
+	// outageCalls record or end an outage, or try to.
+	outageCalls []record.Call
 	// plans has the digest of each area's plan for a run, as first read.
 	plans  map[*run]map[string]string
 	areas  []string
@@ -59,6 +61,8 @@ func index(r *record.Record, validate Validate) *history {
 			h.addToRun(call)
 		} else if call.Code == "" && call.Op.ReadsVersion() {
 			h.reads = append(h.reads, call)
+		} else if call.Op == record.BeginOutage || call.Op == record.EndOutage {
+			h.outageCalls = append(h.outageCalls, call)
 		}
 	}
 	for _, call := range h.Calls {
@@ -82,6 +86,9 @@ func (h *history) addToRun(call record.Call) {
 		// The timetable is this run's client.
 		r.known.Start = slot.Start.Add(-skew)
 		r.request.Deadline, r.request.FromPeriod = slot.End.Sub(call.Run.Submitted), call.Run.FromPeriod
+	}
+	if call.Request.Plain && call.Run.ID != "" {
+		r.request.FromPeriod = call.Run.FromPeriod // The service chose it, and passedHours judges that.
 	}
 	if call.Run.Outcome != "" && r.known.End.IsZero() {
 		r.known.End = call.End

@@ -22,7 +22,7 @@ const (
 func oneOutcome(h *history, complain complain) {
 	for _, r := range h.runs {
 		// Only a day of operation reaches the limits, and admission judges what it turns away.
-		if r.Outcome == "" && (h.Setup.Day == nil || !r.turnedAway()) {
+		if r.Outcome == "" && (h.Setup.Day == nil || !r.turnedAway() && !h.nothingLeftToPlan(r.calls[len(r.calls)-1])) {
 			complain("%s has no outcome", r)
 		}
 		for _, call := range r.calls {
@@ -48,7 +48,7 @@ func deadline(h *history, complain complain) {
 		if r.Submitted.IsZero() {
 			continue
 		}
-		if given := r.Deadline.Sub(r.Submitted); (given - r.request.Deadline).Abs() > time.Millisecond {
+		if given := r.Deadline.Sub(r.Submitted); (given-r.request.Deadline).Abs() > time.Millisecond && !h.dueWithItsFirstPeriod(r) {
 			complain("%s asked for %s and was given %s", r, r.request.Deadline, given)
 		}
 		if r.Outcome == record.Refused && r.Reason == "" {
@@ -148,7 +148,8 @@ func survives(h *history, complain complain) {
 		switch {
 		case r.Outcome != record.Refused:
 		case r.Refusal == "cancelled" && cancelled:
-		case r.Refusal == "deadline" && r.request.Deadline < record.Patient:
+		case r.Refusal == "deadline" && (r.request.Deadline < record.Patient || h.dueWithItsFirstPeriod(r)):
+		case (r.Refusal == "cancelled" || r.Refusal == "bad input") && h.scenarioDeleted(r):
 		// Every scenario has a schedule, but not from every past.
 		case r.Refusal == "no agreement" && r.request.FromPeriod > 0:
 		// Across a roll even period 0 has a past.

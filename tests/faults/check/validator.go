@@ -77,6 +77,9 @@ func (h *history) results() []Result {
 			FromPeriod: r.request.FromPeriod, Flows: h.flows(r.Flows), Plans: map[string]json.RawMessage{},
 			GapBound: r.GapBound, Start: r.Start, Files: map[string]json.RawMessage{},
 		}
+		if strings.HasPrefix(result.Scenario, record.Fleeting) {
+			result.Scenario = ""
+		}
 		for _, call := range r.calls {
 			if call.Op == record.ReadInputs && call.Code == "" {
 				result.Base, result.Files[h.group(call)] = call.Base, h.Bodies[call.Body]

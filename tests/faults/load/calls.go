@@ -59,7 +59,7 @@ func (l *Load) aboutRun(op record.Op, node *testbed.Node, r record.Request, id s
 		case record.Submit:
 			reply, err = node.Coordinator.SubmitRun(ctx, &pb.SubmitRunRequest{
 				Key: r.Key, Deadline: durationpb.New(r.Deadline),
-				Scenario: r.Scenario, FromPeriod: r.FromPeriod, RewritePast: true, WhatIf: r.WhatIf,
+				Scenario: r.Scenario, FromPeriod: r.FromPeriod, RewritePast: !r.Plain, WhatIf: r.WhatIf,
 			})
 		case record.Follow:
 			reply, err = node.Coordinator.GetRun(ctx,

@@ -176,6 +176,12 @@ func (l *Load) keepRevising(area string, random *rand.Rand) {
 		})
 	}
 	for turn, revision := 0, read().Revision; l.working(); turn, revision = turn+1, read().Revision {
+		if l.day.Events && turn%5 == 4 {
+			l.overlapOutages(random, record.Outage{Name: smallestRunningUnit(file), Area: area}, func(op record.Op, outage record.Outage) {
+				l.changeUnit(op, outage)
+				revision = read().Revision
+			})
+		}
 		changeMW := []float64{1, 1, 1, -2.999}[turn%4]
 		for period, mw := range file["demand"].([]any) {
 			file["demand"].([]any)[period] = mw.(float64) + changeMW

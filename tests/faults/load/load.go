@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -27,6 +28,7 @@ type Load struct {
 	log       *record.Writer
 	seed      uint64
 	scenarios []string
+	ties      []string
 	periods   int
 	// day is nil unless this is a day of operation.
 	day        *record.Day
@@ -81,6 +83,9 @@ func Start(ctx context.Context, cluster *testbed.Layout, study string, o Options
 	if l.day != nil {
 		// The timetable takes the place of the steady dispatcher, who would overtake every slot.
 		clients = append(slices.Clone(dispatchers[1:]), crowd)
+		if l.day.Events {
+			clients = append(clients, eventDispatchers...)
+		}
 		l.beginDay()
 	}
 	for _, d := range clients {
@@ -99,7 +104,7 @@ func (l *Load) readStudy(study string) error {
 	for _, scenario := range scenarios {
 		l.scenarios = append(l.scenarios, scenario.Name())
 	}
-	l.periods = grid.Periods
+	l.ties, l.periods = slices.Sorted(maps.Keys(grid.Ties)), grid.Periods
 	setup := record.Setup{Seed: l.seed, Ties: grid.Ties, Periods: l.periods, Day: l.day, Pool: l.pool, Groups: map[string]string{}}
 	for _, node := range l.cluster.Replicas() {
 		setup.Groups[node.Name] = node.Group()

@@ -10,6 +10,8 @@ type Day struct {
 	RunningWhatIfs, QueuedWhatIfs int
 	// VersionsKept stay in a group's store, and the rest go to its archive. With 0 it has none.
 	VersionsKept int
+	// Events adds outages, plain runs, and scenarios that are deleted.
+	Events bool `json:",omitempty"`
 }
 
 // What clients ask for in a day of operation, and in no other record.

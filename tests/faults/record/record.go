@@ -83,6 +83,9 @@ type Call struct {
 	Asked uint64 `json:",omitempty"`
 	// Holder is the guest who calls, or whose certificate is revoked.
 	Holder string `json:",omitempty"`
+	// Outage and Scenario are what the call records, ends, loads or deletes.
+	Outage   Outage `json:",omitzero"`
+	Scenario string `json:",omitempty"`
 
 	// Code is empty on success. Otherwise it is an RPC code, NoReply, or a command's exit status.
 	Code  string `json:",omitempty"`
@@ -103,10 +106,11 @@ type Call struct {
 
 // The codes that the checker tells apart.
 const (
-	NotFound    = "not_found"
-	NoReply     = "no reply"
-	ExitRefused = "exit status 3"
-	ExitUnknown = "exit status 4"
+	NotFound     = "not_found"
+	NoReply      = "no reply"
+	ExitBadInput = "exit status 2"
+	ExitRefused  = "exit status 3"
+	ExitUnknown  = "exit status 4"
 )
 
 // Definite reports whether a call succeeded or was rejected, so that there is no use in repeating it.
@@ -125,6 +129,8 @@ type Request struct {
 	Scenario   string `json:",omitempty"`
 	FromPeriod uint32 `json:",omitempty"`
 	WhatIf     bool   `json:",omitempty"`
+	// Plain leaves it to the service to keep the periods that have begun.
+	Plain bool `json:",omitempty"`
 	// Slot is set if the timetable started the run, and the client only follows it.
 	Slot Span `json:",omitzero"`
 }

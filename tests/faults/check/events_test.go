@@ -1,0 +1,87 @@
+package check_test
+
+import (
+	"testing"
+	"time"
+
+	"tieline/tests/faults/record"
+)
+
+// faithfulEvents adds to the faithful day. Its periods last 10 s, and version 3 plans from second 40.
+// Outages of the tie and of a northern unit, from second 50 to 60, are recorded by second 26. Run "2" is a
+// plain one, and a scenario is deleted under a run at second 91.
+func faithfulEvents() *story {
+	s := faithfulDay()
+	s.Setup.Day.Events = true
+	s.Bodies["flows 3"] = []byte(`{"ns": [20, 5, 5, 5, 5, 0]}`)
+	s.Bodies["plan 3"] = []byte(`{"flows": {"ns": [20, 5, 5, 5, 5, 0]}, "thermal": {"coal": {"mw": [9, 9, 9, 9, 9, 0]}}}`)
+	s.makePlain(2, 30)
+	s.run(record.Request{Key: "gone", Scenario: record.Fleeting, Deadline: record.Patient}, 90, refused("bad input", 3))
+	s.Calls = append(s.Calls, []record.Call{
+		{Span: span(24, 25), Op: record.BeginOutage, Outage: record.Outage{Span: span(50, 60), Name: "ns"}},
+		{Span: span(25, 26), Op: record.BeginOutage, Outage: record.Outage{Span: span(50, 60), Name: "coal", Area: "north"}},
+		{Span: span(90.5, 91), Op: record.DeleteScenario, Scenario: record.Fleeting},
+		{Span: span(91, 92), Op: record.SubmitDeleted, Scenario: record.Fleeting, Code: record.BadInput},
+	}...)
+	return s
+}
+
+// makePlain has the service choose the first period and the deadline of run "2", which is submitted at second 20.
+func (s *story) makePlain(fromPeriod uint32, due float64) {
+	for i := range s.Calls {
+		if call := &s.Calls[i]; call.Request.Key == "2" {
+			call.Request.Plain, call.Run.FromPeriod, call.Run.Deadline = true, fromPeriod, at(due)
+		}
+	}
+}
+
+// recordOutage adds one that version 3 ignores.
+func (s *story) recordOutage(when record.Span, name, area string) record.Outage {
+	outage := record.Outage{Span: span(45, 46), Name: name, Area: area}
+	s.add(record.Call{Span: when, Op: record.BeginOutage, Outage: outage})
+	return outage
+}
+
+func TestDoctoredEventsBreakExactlyTheirPromises(t *testing.T) {
+	turnAway := func(second float64) func(*story) {
+		return func(s *story) {
+			s.add(record.Call{Span: span(second, second+1), Op: record.Submit, Request: record.Request{Key: "late", Plain: true}, Code: record.BadInput})
+		}
+	}
+	expect(t, faithfulEvents, []doctoring{
+		{"nothing", func(*story) {}, nil},
+		{"an outage is recorded after the run was submitted", func(s *story) { s.recordOutage(span(30, 31), "ns", "") }, nil},
+		{"an outage was ended", func(s *story) {
+			s.add(record.Call{Span: span(28, 29), Op: record.EndOutage, Outage: s.recordOutage(span(26, 27), "ns", "")})
+		}, nil},
+		{"a plain run has nothing left to plan", turnAway(151), nil},
+
+		{"a tie flows in its outage", func(s *story) { s.recordOutage(span(26, 27), "ns", "") }, []string{"outages"}},
+		{"a unit runs in its outage", func(s *story) { s.recordOutage(span(26, 27), "coal", "north") }, []string{"outages"}},
+		{"ending one outage ends another", func(s *story) {
+			s.recordOutage(span(26, 27), "ns", "")
+			s.add(record.Call{Span: span(28, 29), Op: record.EndOutage, Outage: s.first(record.BeginOutage).Outage})
+		}, []string{"outages"}},
+		{"a version drops an outage that bound the one before", func(s *story) {
+			s.add(record.Call{Span: span(5, 5.1), Op: record.Submit, Request: record.Request{Key: "2", Deadline: record.Patient, Plain: true}, Code: record.NoReply})
+			s.add(record.Call{Span: span(7, 8), Op: record.BeginOutage, Outage: record.Outage{Span: span(0, 30), Name: "ns"}})
+			s.Bodies["flows 1"], s.Bodies["plan 1"] = []byte(`{"ns": [0, 0, 0]}`), []byte(`{"flows": {"ns": [0, 0, 0]}}`)
+			s.Bodies["flows 2"], s.Bodies["plan 2"] = []byte(`{"ns": [0, 0, 7]}`), []byte(`{"flows": {"ns": [0, 0, 7]}}`)
+		}, []string{"outages"}},
+		{"a plain run rewrites the past", func(s *story) { s.makePlain(1, 20) }, []string{"deadline", "passed hours"}},
+		{"a plain run keeps too much", func(s *story) { s.makePlain(4, 50) }, []string{"passed hours"}},
+		{"a plain run may outlast its first period", func(s *story) { s.makePlain(2, 20+(10*time.Minute).Seconds()) }, []string{"passed hours"}},
+		{"a plain run is given too little time", func(s *story) { s.makePlain(2, 25) }, []string{"deadline"}},
+		{"a plain run is turned away with periods left", turnAway(100), []string{"honest errors", "one outcome"}},
+		{"a deleted scenario is accepted", func(s *story) { s.first(record.SubmitDeleted).Code = "" }, []string{"deleted"}},
+		{"a deleted scenario commits", func(s *story) {
+			for i := range s.Calls {
+				if call := &s.Calls[i]; call.Request.Key == "2" {
+					call.Request.Scenario = "old"
+				}
+			}
+			s.add(record.Call{Span: span(21, 22), Op: record.DeleteScenario, Scenario: "old"})
+		}, []string{"deleted"}},
+		{"a scenario is lost before its deletion", func(s *story) { s.first(record.DeleteScenario).Span = span(95, 96) }, []string{"survives"}},
+	})
+}
