@@ -133,11 +133,13 @@ func rolling(h *history, complain complain) {
 }
 
 // rolledPast reports whether a version had committed that the run cannot follow: one with a later
-// horizon or, for a slot that opened with too little past to keep, one that gave it more.
+// horizon or, for a slot or a plain run that began with too little past to keep, one that gave it more.
 func (h *history) rolledPast(r *run) bool {
-	kept := h.byVersion[r.Latest]
-	return kept != nil && (kept.Start.After(r.Start) ||
-		h.plansFrom(r).Before(r.request.Slot.End) && kept.known.Overlaps(r.known))
+	kept, keepsUntil := h.byVersion[r.Latest], r.request.Slot.End
+	if r.request.Plain {
+		keepsUntil = slices.MaxFunc([]time.Time{r.Submitted, r.Decided.Add(-h.period())}, time.Time.Compare)
+	}
+	return kept != nil && (kept.Start.After(r.Start) || h.plansFrom(r).Before(keepsUntil) && kept.known.Overlaps(r.known))
 }
 
 func (h *history) period() time.Duration {

@@ -76,7 +76,8 @@ func whole(h *history, complain complain) {
 			complain("%s returned version %d", describe(call), call.Version)
 		}
 		read := content{call.Version, h.group(call), call.Body}
-		if call.Op == record.ReadDetail {
+		// Before the first version the detail is the grid in force, which an outage changes.
+		if call.Op == record.ReadDetail && (call.Version > 0 || len(h.outageCalls) == 0) {
 			if details[call.Version] = cmp.Or(details[call.Version], call.Detail); call.Detail != details[call.Version] {
 				complain("%s is a second detail of version %d", describe(call), call.Version)
 			}
