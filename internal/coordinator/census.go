@@ -22,7 +22,7 @@ type Census struct {
 func (l *Leader) Census() Census {
 	c := Census{LatestVersion: l.latest.Version.GetNumber()}
 	for _, r := range l.runs {
-		if r.queued {
+		if r.phase == queued {
 			c.Queued++
 		}
 		if r.Request.WhatIf {

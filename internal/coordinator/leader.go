@@ -245,10 +245,12 @@ func (l *Leader) learn(base publish.Base) {
 }
 
 // drop forgets runs. It copies the list, which an errand may be reading.
-func (l *Leader) drop(over func(*run) bool) {
+func (l *Leader) drop(decided func(*run) bool) {
 	l.runs = slices.DeleteFunc(slices.Clone(l.runs), func(r *run) bool {
-		r.over = over(r)
-		return r.over
+		if decided(r) {
+			r.phase = over
+		}
+		return r.phase == over
 	})
 }
 

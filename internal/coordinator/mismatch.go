@@ -9,7 +9,7 @@ import (
 // refuseForMismatch refuses a run at once if an area that it waits for cannot work with this build.
 // Waiting for the deadline would hide the reason, and an upgrade takes longer than a run.
 func (l *Leader) refuseForMismatch(r *run) {
-	if l.Mismatch == nil || r.refusal != nil {
+	if l.Mismatch == nil || !r.asksAreas() {
 		return
 	}
 	var areas, reasons []string

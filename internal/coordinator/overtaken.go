@@ -42,7 +42,7 @@ func (l *Leader) followBase(r *run) {
 	if r.Request.WhatIf {
 		return
 	}
-	if r.proposal != nil && r.proposal.Key.BaseVersion != latest {
+	if r.proposes() && r.proposal.Key.BaseVersion != latest {
 		r.withdraw()
 	}
 	if l.awaitsGrid(r) {
@@ -86,7 +86,7 @@ func (l *Leader) readGridAgain(r *run) {
 		work, err := Desk{Ledger: l.Ledger}.updateGrid(ctx, r.Id, latest)
 		return func() {
 			switch {
-			case r.refusal != nil || r.deciding:
+			case r.phase == refusing || r.busy:
 			case errors.As(err, &input.Error{}):
 				r.refuse(pb.Run_REFUSAL_BAD_INPUT, err.Error())
 			case err != nil:
@@ -139,7 +139,7 @@ func (d Desk) gridInForce(ctx context.Context, run *pb.Run, latest publish.Base)
 // a stream of quicker runs would otherwise send back for ever. It spends at most half of its time so,
 // which leaves it enough to negotiate again. The timetable's runs never wait.
 func (l *Leader) waitsItsTurn(r *run) bool {
-	if isWhatIf(r) || r.Slot != nil || r.proposal != nil || 2*l.left(r) <= r.Request.Deadline.AsDuration() {
+	if isWhatIf(r) || r.Slot != nil || r.phase != negotiating || 2*l.left(r) <= r.Request.Deadline.AsDuration() {
 		return false
 	}
 	return slices.ContainsFunc(l.runs, func(other *run) bool { return other.Id < r.Id && l.isStarving(other) })
@@ -147,6 +147,6 @@ func (l *Leader) waitsItsTurn(r *run) bool {
 
 // isStarving reports whether a run has had to start again, and has been overtaken more than once.
 func (l *Leader) isStarving(r *run) bool {
-	hopeful := r.refusal == nil && r.ownRounds() < hardRunRounds
+	hopeful := r.phase != refusing && r.ownRounds() < hardRunRounds
 	return r.renegotiated && l.latest.Version.Number >= r.firstBase+2 && hopeful
 }

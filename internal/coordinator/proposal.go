@@ -13,15 +13,11 @@ import (
 	"tieline/internal/publish"
 )
 
-func (r *run) withdraw() {
-	r.proposal, r.prepared, r.sealed = nil, nil, false
-	clear(r.orders)
-}
-
 // propose asks each area that has not yet done so to prepare its plan for the agreement.
 func (l *Leader) propose(r *run, agreement *method.Agreement) {
 	r.progress.Stage, r.progress.WaitingFor = pb.Progress_STAGE_PUBLISH, nil
-	if r.proposal == nil {
+	if r.phase == negotiating {
+		r.enter(preparing)
 		key := &pb.PlanKey{
 			Run: r.Id, Epoch: l.Epoch, Digest: publish.Digest(agreement.Flows), BaseVersion: l.latest.Version.Number,
 			StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(),
@@ -47,7 +43,9 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 			l.order(r, area, &pb.Order{Want: &pb.Order_Prepare{Prepare: prepare}})
 		}
 	}
-	r.sealed = len(r.progress.WaitingFor) == 0
+	if len(r.progress.WaitingFor) == 0 {
+		r.enter(publishing)
+	}
 }
 
 // count takes an area's vote on the proposal.
@@ -76,7 +74,7 @@ func (l *Leader) publish(r *run) {
 }
 
 func (l *Leader) refuse(r *run) {
-	record, refusal := proto.CloneOf(r.Run), *r.refusal
+	record, refusal := proto.CloneOf(r.Run), r.refusal
 	record.Progress = r.progress
 	now := l.Clock
 	if refusal.Kind == pb.Run_REFUSAL_DEADLINE {
@@ -90,18 +88,18 @@ func (l *Leader) refuse(r *run) {
 // decide tries to record an outcome. If it cannot tell whether it has, the next tick tries again,
 // and the ledger then returns whatever was recorded first.
 func (l *Leader) decide(r *run, record func(context.Context) (*records.Run, error)) {
-	r.deciding = true
+	r.busy = true
 	l.Host.Go(func(ctx context.Context) func() {
 		outcome, err := record(ctx)
 		return func() {
-			r.deciding = false
+			r.busy = false
 			switch {
 			case err == nil:
 				l.conclude(r, outcome)
 			case errors.Is(err, publish.ErrBaseMoved):
 				l.Refresh()
 			case errors.Is(err, errNotDue):
-				r.refusal = nil
+				r.retractRefusal()
 				l.Refresh() // This corrects timeOfDay.
 			default:
 				l.warn("cannot record an outcome", err, "run", r.Id)

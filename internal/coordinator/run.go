@@ -31,6 +31,10 @@ const (
 type run struct {
 	// Run is the record as it was read. It never changes, so errands may read it.
 	*pb.Run
+	phase phase
+	// busy is set while an errand has the run: one that steps its negotiation, or records its outcome.
+	busy bool
+
 	// submittedGrid is the scenario's grid, and grid the one being negotiated: see gridAfter.
 	submittedGrid, grid *pb.Grid
 	// backTo is zero unless the run goes back to an earlier version: see pastOf.
@@ -38,6 +42,9 @@ type run struct {
 	overtaking
 
 	negotiation Negotiation
+	// inbox has the answers for its next step, which is due at nextStep if none come.
+	inbox    []arrival
+	nextStep time.Time
 	// base is the version that the negotiation started from.
 	base uint64
 	// earlier counts the rounds and solves of negotiations that were given up. The rounds of this
@@ -48,30 +55,22 @@ type run struct {
 	nextRound uint32
 	orders    orders
 
-	// proposal is set while the areas prepare, and sealed once they are known to have done so.
+	// proposal and prepared count only while the run is preparing or publishing.
 	proposal *records.Proposal
 	prepared map[string]bool
-	sealed   bool
-	// refusal is set once the leader has made up its mind.
-	refusal  *publish.Refusal
-	deciding bool
+	// refusal and refusedIn count only while it is refusing.
+	refusal   publish.Refusal
+	refusedIn phase
 
+	// unsaved is set if the run has moved on since its checkpoint, which for a what-if was begun at saved.
 	unsaved bool
+	saved   time.Time
 	saving  machine.Chore
-	// over is set once the leader has dropped the run.
-	over bool
-
-	// The rest is for a what-if. While it is queued it has no grid and no negotiation.
-	queued bool
-	// While it is stepping, its negotiation belongs to an errand and answers wait in the inbox.
-	stepping        bool
-	inbox           []arrival
-	nextStep, saved time.Time
 }
 
 func newRun(record *pb.Run) *run {
 	return &run{
-		Run: record, queued: true,
+		Run: record, phase: queued,
 		earlier: &pb.Progress{}, progress: record.Progress, orders: orders{},
 	}
 }
@@ -98,11 +97,6 @@ func (r *run) refuseForPanic() {
 	r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, "the coordinator met an internal error, which its log describes")
 }
 
-func (r *run) refuse(kind pb.Run_Refusal, reason string, areas ...string) {
-	r.refusal = &publish.Refusal{Kind: kind, Reason: reason, Areas: areas}
-	clear(r.orders)
-}
-
 // left is the time that the run still has to get its proposal on disk.
 func (l *Leader) left(r *run) time.Duration {
 	return r.Deadline.AsTime().Sub(l.timeOfDay()) - publish.SkewAllowance
@@ -110,7 +104,8 @@ func (l *Leader) left(r *run) time.Duration {
 
 // takeUp ends a run's time in the queue.
 func (l *Leader) takeUp(r *run, work *publish.Work) {
-	r.queued, r.submittedGrid, r.grid, r.backTo = false, work.Grid, work.Grid, work.BackTo
+	r.enter(negotiating)
+	r.submittedGrid, r.grid, r.backTo = work.Grid, work.Grid, work.BackTo
 	r.gridReadAfter, r.firstBase = work.GridReadAfter, l.latest.Version.Number
 	l.Log.Info("taking up a run", "run", r.Id, "round", r.progress.GetRound())
 	l.guard(r, func() { l.resume(r, work) })
@@ -123,8 +118,8 @@ func (l *Leader) resume(r *run, work *publish.Work) {
 	} else if work.Checkpoint.GetBaseVersion() < work.GridChangedAfter || !l.restore(r, work.Checkpoint) {
 		l.negotiate(r, l.inherited(r))
 	}
-	if work.Proposal != nil {
-		r.proposal, r.sealed = work.Proposal, true
+	if r.proposal = work.Proposal; r.proposal != nil && r.phase == negotiating {
+		r.enter(publishing)
 	}
 	l.advance(r)
 }
@@ -170,26 +165,18 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 }
 
 func (l *Leader) tick(r *run) {
-	if isWhatIf(r) {
-		l.tickWhatIf(r)
-		return
+	l.refuseForMismatch(r)
+	if r.phase != negotiating {
+		l.advance(r)
+	} else if !l.Host.Now().Before(r.nextStep) {
+		l.step(r)
 	}
-	if r.refusal == nil && r.proposal == nil {
-		r.negotiation.Tick(l.left(r))
-	}
-	l.advance(r)
-}
-
-// arrival is an answer that the negotiation has yet to see.
-type arrival struct {
-	call   method.CallName
-	answer *pb.Answer
-	left   time.Duration
 }
 
 // receive takes an area's reply to its open order.
 func (l *Leader) receive(r *run, area string, open *pb.Instruction, report *pb.Report) {
 	order := open.GetOrder()
+	r.unsaved = true
 	switch {
 	case report.GetDecline().GetCause() == pb.Decline_CAUSE_FILES_UNCONFIRMED:
 		r.refuse(pb.Run_REFUSAL_FILES_UNCONFIRMED, awaitsConfirmation(area, "its operator"), area)
@@ -198,52 +185,39 @@ func (l *Leader) receive(r *run, area string, open *pb.Instruction, report *pb.R
 	case order.GetTask() != nil && report.GetAnswer() != nil:
 		r.orders.remove(area, open)
 		call := method.CallName{Area: area, Branch: order.Branch, Round: order.Round - r.earlier.GetRound()}
-		if a := (arrival{call, report.GetAnswer(), l.left(r)}); isWhatIf(r) {
-			r.inbox = append(r.inbox, a)
-			l.step(r)
-		} else {
-			l.answer(r, a)
-		}
+		r.inbox = append(r.inbox, arrival{call, report.GetAnswer(), l.left(r)})
+		l.step(r)
+		return
 	case order.GetPrepare() != nil:
 		r.count(area, report.GetVote())
 	}
-	r.unsaved = true
 	l.advance(r)
 }
 
-// answer hands an answer to the negotiation. One that is rejected counts as a failure of the area's
-// solver: waiting for a better one would be in vain, since a gateway answers an order only one way.
-func (l *Leader) answer(r *run, a arrival) {
-	if err := r.negotiation.Receive(a.call, a.answer, a.left); err != nil {
-		l.Log.Warn("rejected an answer", "run", r.Id, "area", a.call.Area, "branch", a.call.Branch,
-			"round", r.earlier.GetRound()+a.call.Round, "error", err)
-		// This fails only if the negotiation no longer asks the question.
-		_ = r.negotiation.Receive(a.call, &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}, a.left)
-	}
-}
-
-// advance does whatever the run's state calls for. Calling it again does no harm.
+// advance does whatever the run's phase calls for. Each part may change the phase for the next.
+// Calling it again does no harm.
 func (l *Leader) advance(r *run) {
-	if r.deciding || r.over || r.unsettled() {
+	if r.phase == over || r.unsettled() {
 		return
 	}
-	if r.refusal == nil {
+	if r.asksAreas() || r.phase == publishing {
 		l.followBase(r)
 	}
-	if r.refusal == nil && !r.sealed && !r.queued && !l.awaitsGrid(r) {
+	if r.asksAreas() && !l.awaitsGrid(r) {
 		l.askAreas(r)
-		l.refuseForMismatch(r)
 	}
-	if r.refusal == nil && !l.timeOfDay().Before(r.Deadline.AsTime()) {
+	if r.phase != refusing && !l.timeOfDay().Before(r.Deadline.AsTime()) {
 		r.refuse(pb.Run_REFUSAL_DEADLINE, missedDeadline(r.progress))
 	}
-	switch {
-	case r.refusal != nil:
+	switch r.phase {
+	case refusing:
 		l.refuse(r)
-	case r.sealed:
+	case publishing:
 		l.publish(r)
-	case !isWhatIf(r) && !l.awaitsGrid(r):
-		l.save(r, checkpointInterval)
+	case negotiating, preparing:
+		if !isWhatIf(r) && !l.awaitsGrid(r) { // See saveWhatIf.
+			l.save(r, checkpointInterval)
+		}
 	}
 }
 
@@ -262,6 +236,7 @@ func (l *Leader) askAreas(r *run) {
 	case failure != nil:
 		r.refuse(failure.Refusal, failure.Reason, failure.Areas...)
 	case agreement != nil && l.waitsItsTurn(r):
+		r.withdraw()
 	case agreement != nil:
 		l.propose(r, agreement)
 	default:

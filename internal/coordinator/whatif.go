@@ -7,8 +7,9 @@ import (
 	"time"
 )
 
-// What-ifs get what publishing runs leave of the leader. They are taken up one at a time, their
-// negotiations step outside its events, and they share one slow stream of checkpoints.
+// What-ifs go through the same phases as publishing runs, but get what those leave of the leader.
+// They are taken up one at a time, their negotiations step outside its events, and they share one slow
+// stream of checkpoints.
 const (
 	whatIfTickInterval = 500 * time.Millisecond
 	// The pause between any two what-ifs' checkpoints, and that while a run publishes.
@@ -25,7 +26,7 @@ func isWhatIf(r *run) bool { return r.Request.WhatIf }
 func byTurn(a, b *run) int {
 	class := func(r *run) uint32 {
 		switch {
-		case r.queued:
+		case r.phase == queued:
 			return 1 << 31
 		case isWhatIf(r):
 			return 1 + r.progress.GetRound()/turnRounds
@@ -40,9 +41,9 @@ func (l *Leader) admit() {
 	var next *run
 	running := 0
 	for _, r := range l.runs {
-		if isWhatIf(r) && !r.queued {
+		if isWhatIf(r) && r.phase != queued {
 			running++
-		} else if r.queued && r.refusal == nil && (next == nil || byTurn(r, next) < 0) {
+		} else if r.phase == queued && (next == nil || byTurn(r, next) < 0) {
 			next = r
 		}
 	}
@@ -55,7 +56,7 @@ func (l *Leader) admit() {
 			switch {
 			case err != nil:
 				l.Log.Warn("cannot read a what-if", "run", next.Id, "error", err)
-			case len(works) == 0 || next.over || next.refusal != nil: // The next refresh drops it.
+			case len(works) == 0 || next.phase != queued: // The next refresh drops it.
 			default:
 				l.takeUp(next, works[0])
 				l.admit()
@@ -63,46 +64,6 @@ func (l *Leader) admit() {
 		}
 	})
 }
-
-// tickWhatIf is tick for a what-if.
-func (l *Leader) tickWhatIf(r *run) {
-	if r.queued || r.refusal != nil || r.proposal != nil {
-		l.advance(r)
-	} else if !l.Host.Now().Before(r.nextStep) {
-		l.step(r)
-	}
-}
-
-// step has a what-if's negotiation take its answers and the time. That is an errand, one for all
-// what-ifs at a time, so no event of a publishing run waits for a what-if's mathematics.
-func (l *Leader) step(r *run) {
-	if r.stepping || r.over || r.refusal != nil || r.proposal != nil || !l.steps.Enter(r) {
-		return
-	}
-	arrivals, left := r.inbox, l.left(r)
-	r.inbox, r.stepping, r.nextStep = nil, true, l.Host.Now().Add(whatIfTickInterval)
-	l.Host.Go(func(context.Context) func() {
-		failed := l.panics(r, func() {
-			for _, a := range arrivals {
-				l.answer(r, a)
-			}
-			r.negotiation.Tick(left)
-		})
-		return func() {
-			if r.stepping = false; failed {
-				r.refuseForPanic()
-			}
-			l.guard(r, func() { l.advance(r) })
-			l.steps.Leave(l.step)
-			if len(r.inbox) > 0 {
-				l.step(r)
-			}
-		}
-	})
-}
-
-// unsettled reports whether the negotiation is out on an errand, or has answers to see first.
-func (r *run) unsettled() bool { return r.stepping || len(r.inbox) > 0 && r.refusal == nil }
 
 // saveWhatIf checkpoints the what-if that has gone without for longest.
 func (l *Leader) saveWhatIf() {
@@ -112,7 +73,7 @@ func (l *Leader) saveWhatIf() {
 	}
 	var next *run
 	for _, r := range l.runs {
-		due := isWhatIf(r) && r.unsaved && r.refusal == nil && !r.sealed && !r.unsettled() && r.saving.Due(now)
+		due := isWhatIf(r) && r.unsaved && r.asksAreas() && !r.unsettled() && r.saving.Due(now)
 		if due && (next == nil || r.saved.Before(next.saved)) {
 			next = r
 		}
