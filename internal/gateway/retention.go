@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 
 	records "tieline/internal/gen/tieline/records/v1"
@@ -17,11 +16,6 @@ const (
 	// mostExpired keeps one write small when many old states are released at once.
 	mostExpired = 8
 )
-
-// byAge orders the results that a new leader reads, whose keys are random.
-func byAge(a, b *records.Result) int {
-	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Round, b.Round))
-}
 
 // statesInUse lists the states that are kept however old they are.
 func (r *run) statesInUse() []uint64 {

@@ -134,7 +134,6 @@ func (l *Leader) join(r *run, b *branch) {
 		if errors.Is(err, store.ErrFull) {
 			return decline(pb.Decline_CAUSE_STORE_FULL), nil
 		}
-		slices.SortStableFunc(results, byAge)
 		return func() { r.joined, r.inputsKey, r.results = true, publish.InputsKey(brief), results }, err
 	})
 }
