@@ -19,6 +19,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
+from tieline.api.trace import Round
 from tieline.area.responder import Responder
 from tieline.area.search_settings import SearchSettings
 from tieline.area.solver_choice import load_solver
@@ -42,17 +43,6 @@ def _no_floor(_area: str, _seconds: float) -> float:
 
 
 @dataclass(frozen=True)
-class Moment:
-    """Where a run stood once it had taken in one area's answer."""
-
-    seconds: float
-    area: str
-    round: int
-    stage: str
-    mismatch_mw: float
-
-
-@dataclass(frozen=True)
 class Rehearsal:
     """How a run ended: with a result, or with the reason for its refusal."""
 
@@ -64,7 +54,7 @@ class Rehearsal:
     processor_seconds: float
     rounds: int
     solves: dict[str, int]
-    history: list[Moment]
+    history: list[Round]
 
 
 @dataclass(frozen=True)
@@ -145,14 +135,9 @@ class _Stage:
                 standing["Failure"] = {"Reason": OUT_OF_PROCESSOR_TIME}
                 break
             self._solve(standing["Calls"] or [])
-            event, before = self._next_event(), standing["Progress"]
-            standing = self._tell(event | {"SecondsLeft": self._left_s()})
-            if event:
-                stage = Progress.Stage.Name(before["stage"]).removeprefix("STAGE_").lower()
-                mismatch_mw = standing["Progress"].get("mismatch_mw", 0)
-                history.append(
-                    Moment(self._now_s, event["Area"], before["round"], stage, mismatch_mw)
-                )
+            standing = self._tell(self._next_event() | {"SecondsLeft": self._left_s()})
+            for line in standing["Progress"].get("history", []):
+                history.append(Round.from_message(Progress.Sample(**line, elapsed_s=self._now_s)))
         agreement = standing["Agreement"] or {}
         return Rehearsal(
             result=self._result(study, agreement) if agreement else None,

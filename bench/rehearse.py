@@ -50,7 +50,7 @@ def report(study: Study, run: Rehearsal, objected: list[str]) -> int:
 
 def main(arguments: argparse.Namespace) -> int:
     if arguments.plot:
-        from bench.convergence import plot  # before the run, in case matplotlib is missing
+        from tieline.api.trace_plot import plot_rounds  # now, in case matplotlib is missing
     try:
         study = load_study(arguments.study, arguments.scenario)
         floors_s = solve_floors(arguments.solve_floor)
@@ -68,5 +68,6 @@ def main(arguments: argparse.Namespace) -> int:
             write_result(result := Path(scratch, "result"), run.result)
             objected = objections(arguments.checker, arguments.study, result, arguments.scenario)
     if arguments.plot:
-        plot(run.history, named, arguments.plot)
+        figure = plot_rounds(run.history, arguments.study.name, against_time=bool(named))
+        figure.savefig(arguments.plot, dpi=110)
     return report(study, run, objected)

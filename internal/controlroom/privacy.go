@@ -47,6 +47,11 @@ func redact(area string, response proto.Message) {
 			if isOther(m.WaitedFor) {
 				m.WaitedFor = ""
 			}
+			// These are sums or medians over the areas. An operator that took out its own area's share would
+			// have the others' optimality residuals and prices: with two areas, exactly its neighbour's.
+			m.PrimalResidual, m.DualResidual, m.GapBound, m.NetWeight, m.TieWeight = 0, 0, nil, 0, 0
+		case *pb.GetTraceResponse:
+			m.Redacted = true
 		case *pb.Run:
 			redactReason(area, m)
 		case *pb.Slot:

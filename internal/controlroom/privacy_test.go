@@ -34,6 +34,16 @@ func TestAnAreaSeesOnlyItsOwnEntries(t *testing.T) {
 	}
 }
 
+func TestAnAreaSeesNoSumOverTheAreasInATrace(t *testing.T) {
+	gap := float32(3)
+	line := &pb.Progress_Sample{Round: 7, MismatchMw: 1, PrimalResidual: 3, DualResidual: 3, GapBound: &gap, NetWeight: 3, TieWeight: 3, WaitedFor: "north"}
+	trace := &pb.GetTraceResponse{Samples: []*pb.Progress_Sample{line}}
+	redact("north", trace)
+	if text := prototext.Format(line); strings.Contains(text, "3") || !trace.Redacted || line.WaitedFor != "north" || line.MismatchMw != 1 {
+		t.Errorf("the north is shown %s", text)
+	}
+}
+
 // A field that is added to Progress or its trace fails here until somebody has decided who may see it.
 func TestEveryTextInProgressIsRedactedOrKnownToNameNoArea(t *testing.T) {
 	public := []protoreflect.Name{"task"}

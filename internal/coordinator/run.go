@@ -51,6 +51,8 @@ type run struct {
 	// one are numbered from there, so that no round's name gets a second content.
 	earlier  *pb.Progress
 	progress *pb.Progress
+	// pagedLines is how much of the run's trace is known to be stored in pages.
+	pagedLines uint32
 	// nextRound is above every round that has been ordered.
 	nextRound uint32
 	orders    orders
@@ -107,6 +109,7 @@ func (l *Leader) takeUp(r *run, work *publish.Work) {
 	r.enter(negotiating)
 	r.submittedGrid, r.grid, r.backTo = work.Grid, work.Grid, work.BackTo
 	r.gridReadAfter, r.firstBase = work.GridReadAfter, l.latest.Version.Number
+	r.pagedLines = work.Checkpoint.GetPagedLines()
 	l.Log.Info("taking up a run", "run", r.Id, "round", r.progress.GetRound())
 	l.guard(r, func() { l.resume(r, work) })
 }
@@ -165,7 +168,6 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 }
 
 func (l *Leader) tick(r *run) {
-	l.refuseForMismatch(r)
 	if r.phase != negotiating {
 		l.advance(r)
 	} else if !l.Host.Now().Before(r.nextStep) {
@@ -205,6 +207,7 @@ func (l *Leader) advance(r *run) {
 	}
 	if r.asksAreas() && !l.awaitsGrid(r) {
 		l.askAreas(r)
+		l.refuseForMismatch(r)
 	}
 	if r.phase != refusing && !l.timeOfDay().Before(r.Deadline.AsTime()) {
 		r.refuse(pb.Run_REFUSAL_DEADLINE, missedDeadline(r.progress))
@@ -229,7 +232,7 @@ func (l *Leader) askAreas(r *run) {
 	for _, sample := range r.negotiation.TakeTrace() {
 		sample.Round += r.earlier.GetRound()
 		sample.ElapsedS = float32(l.timeOfDay().Sub(r.Submitted.AsTime()).Seconds())
-		progress.History = extend(progress.History, sample)
+		progress.History = extend(progress.History, sample, r.pagedLines)
 	}
 	r.progress = progress
 	switch {
@@ -280,13 +283,14 @@ func (l *Leader) save(r *run, interval time.Duration) {
 	}
 	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier}
 	interval = max(interval, interval*time.Duration(len(checkpoint.Negotiation))/usualCheckpointBytes)
-	progress := r.progress
-	r.unsaved = false
+	progress, page := r.progress, nextPage(r.progress.GetHistory(), r.pagedLines)
+	checkpoint.PagedLines, r.unsaved = max(r.pagedLines, lastLine(page)), false
 	r.saving.Start(l.Host, interval, func(ctx context.Context) func() {
-		err := l.Ledger.Save(ctx, r.Id, checkpoint, progress)
+		err := l.Ledger.Save(ctx, r.Id, checkpoint, progress, page)
 		if err != nil {
 			l.Log.Warn("cannot save a checkpoint", "run", r.Id, "error", err)
+			return func() { r.unsaved = true }
 		}
-		return func() { r.unsaved = r.unsaved || err != nil }
+		return func() { r.pagedLines = checkpoint.PagedLines }
 	})
 }

@@ -227,12 +227,16 @@ func (l Ledger) UpdateGrid(ctx context.Context, work *Work, grid *pb.Grid, readA
 	return l.Store.Write(ctx, change)
 }
 
-// Save stores where a run stands, unless it has been decided.
-func (l Ledger) Save(ctx context.Context, id string, checkpoint *records.Checkpoint, progress *pb.Progress) error {
-	_, err := l.Store.Write(ctx, store.Change{
+// Save stores where a run stands, with the next page of its trace if one is due, unless it has been decided.
+func (l Ledger) Save(ctx context.Context, id string, checkpoint *records.Checkpoint, progress *pb.Progress, page []*pb.Progress_Sample) error {
+	change := store.Change{
 		If:  []store.Condition{store.Exists(OpenKey(id))},
 		Put: []store.Entry{store.Record(checkpointKey(id), checkpoint), store.Record(progressKey(id), progress)},
-	})
+	}
+	if len(page) > 0 {
+		change.Put = append(change.Put, pageEntry(id, page))
+	}
+	_, err := l.Store.Write(ctx, change)
 	return err
 }
 
@@ -258,6 +262,9 @@ func (l Ledger) Prune(ctx context.Context, keep int) error {
 		if err != nil {
 			return err
 		}
+	}
+	if err := l.prunePages(ctx, min(keep, longTracesKept)); err != nil {
+		return err
 	}
 	return l.pruneDetails(ctx)
 }

@@ -5,8 +5,10 @@ import shutil
 import subprocess
 from collections.abc import Iterator
 from datetime import timedelta
+from pathlib import Path
 
 import pytest
+from tieline import Client
 from tieline.client import Coordinator, Gateway
 from tieline.client.protocol import HEADER, PROTOCOL
 from tieline.cluster import Cluster
@@ -206,3 +208,25 @@ def test_a_scenario_patches_the_grid_in_force_until_it_is_deleted(rig: Rig) -> N
     rig.run(*what_if).assert_bad_input("closed", "unknown")
     tieline("run", *dispatcher, "--deadline", 60, *what_if).assert_bad_input("closed", "unknown")
     assert "closed" not in rig("scenarios", "--json").json()["scenarios"]
+
+
+def test_a_trace_explains_each_round(rig: Rig, tmp_path: Path) -> None:
+    report = rig.run("--what-if", "--scenario", "cold-snap").json()
+    run = report["run"]
+    rounds = rig("trace", run, "--json").json()["trace"]
+    assert [line["round"] for line in rounds if not line["branch"]][:2] == [1, 2]
+    assert max(line["round"] for line in rounds) == report["rounds"]
+    assert {line["waited_for"] for line in rounds} <= {NORTH, BASIN, None}
+    for name in ("primal_residual", "dual_residual", "gap_bound", "tie_penalty", "waited_for"):
+        assert any(line[name] for line in rounds), name
+
+    heading, *lines = rig("trace").stdout.splitlines()
+    assert "waited for" in heading
+    assert [int(line.split()[0]) for line in lines[: len(rounds)]] == [r["round"] for r in rounds]
+    assert Client(rig.folder).trace(run).table.to_dict("list")["task"] == [
+        line["task"] for line in rounds
+    ]
+    assert rig("trace", run, "--plot", tmp_path / "trace.png").status == 0
+    assert (tmp_path / "trace.png").read_bytes().startswith(b"\x89PNG")
+    rig("trace", run, "--plot", tmp_path / "absent/trace.png").assert_bad_input("--plot")
+    rig("trace", "no-such-run").assert_bad_input("no-such-run")

@@ -48,6 +48,7 @@ AT_COORDINATOR = {
     "CoordinatorService/SetTimetable": DISPATCHERS,
     "CoordinatorService/GetTimetable": VIEWERS,
     "CoordinatorService/GetRun": VIEWERS,
+    "CoordinatorService/GetTrace": VIEWERS,
     "CoordinatorService/ListRuns": VIEWERS,
     "CoordinatorService/GetSchedule": READERS,
     "CoordinatorService/GetStatus": READERS,

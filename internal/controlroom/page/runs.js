@@ -104,7 +104,8 @@ function whatIfRow(run) {
 }
 
 /** The widest mismatch on any tie after each round, against the tolerance that it must reach. */
-function convergence(history) {
+function convergence(samples) {
+  const history = samples.filter((sample) => !sample.branch); // Side branches repeat its rounds.
   const rounds = history.map((sample) => sample.round);
   const mismatches = history.map((sample) => Math.max(FLOOR_MW, sample.mismatchMw ?? 0));
   const ends = [0, ...rounds, Math.max(10, rounds.at(-1) + 1)];

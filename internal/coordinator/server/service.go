@@ -56,6 +56,7 @@ var (
 		api.CoordinatorServiceSetTimetableProcedure:     dispatchers,
 		api.CoordinatorServiceGetTimetableProcedure:     viewers,
 		api.CoordinatorServiceGetRunProcedure:           viewers,
+		api.CoordinatorServiceGetTraceProcedure:         viewers,
 		api.CoordinatorServiceListRunsProcedure:         viewers,
 		api.CoordinatorServiceGetScheduleProcedure:      readers,
 		api.CoordinatorServiceGetStatusProcedure:        readers,
@@ -190,6 +191,14 @@ func (s *Service) GetRun(ctx context.Context, request *pb.GetRunRequest) (*pb.Ge
 		case <-waiting.Done():
 		}
 	}
+}
+
+func (s *Service) GetTrace(ctx context.Context, request *pb.GetTraceRequest) (*pb.GetTraceResponse, error) {
+	const linesPerRecord = 100
+	trace, err := s.desk.Ledger.Trace(ctx, request.Run)
+	// These have been read already, so the caller must not escape the charge by hanging up.
+	_ = rpc.Charge(context.WithoutCancel(ctx), len(trace.GetSamples())/linesPerRecord)
+	return trace, err
 }
 
 func (s *Service) ListRuns(ctx context.Context, request *pb.ListRunsRequest) (*pb.ListRunsResponse, error) {

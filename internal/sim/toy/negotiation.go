@@ -45,6 +45,8 @@ type negotiation struct {
 	RoundsLeft int
 	LevelMW    float64
 	Failure    *method.Failure
+
+	trace []*pb.Progress_Sample
 }
 
 type area struct {
@@ -121,6 +123,9 @@ func (n *negotiation) Receive(call method.CallName, answer *pb.Answer, _ time.Du
 		n.Round++
 		a.Asked, a.State = n.Round, 0
 	}
+	if len(n.waiting()) == 0 {
+		n.trace = append(n.trace, &pb.Progress_Sample{Round: n.Round, Stage: pb.Progress_STAGE_PRICE, WaitedFor: a.Name})
+	}
 	if len(n.waiting()) == 0 && n.RoundsLeft > 0 {
 		for _, a := range n.Areas {
 			n.LevelMW = math.Mod(n.LevelMW+a.ExcessMW, 1000)
@@ -159,7 +164,10 @@ func (n *negotiation) Progress() *pb.Progress {
 	return progress
 }
 
-func (n *negotiation) TakeTrace() []*pb.Progress_Sample { return nil }
+func (n *negotiation) TakeTrace() (trace []*pb.Progress_Sample) {
+	trace, n.trace = n.trace, nil
+	return trace
+}
 
 func (n *negotiation) Tick(time.Duration) {}
 

@@ -10,6 +10,7 @@ from tempfile import TemporaryDirectory
 from typing import TYPE_CHECKING, Self
 
 from tieline.api.schedule import Schedule
+from tieline.api.trace import Trace
 from tieline.client import Access, ControlRoom, Coordinator, Gateway, results
 from tieline.cluster import Cluster, Settings, loading
 from tieline.v1.coordinator_pb2 import Run
@@ -81,6 +82,11 @@ class Client:
         """A version, by default the latest, or the schedule of a run such as a what-if."""
         with ControlRoom(self.access.endpoint()) as room:
             return Schedule.from_message(room.detail(version, run))
+
+    def trace(self, run: str) -> Trace:
+        """The rounds that a run has finished, whether it is open, refused or has a schedule."""
+        with Coordinator(self.access.endpoint()) as coordinator:
+            return Trace.from_message(coordinator.trace(run))
 
     def report(self, schedule: Schedule | None = None, area: str | None = None) -> Report:
         """An area's own view of a schedule, by default the latest. It takes that area's keys."""

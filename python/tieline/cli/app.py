@@ -18,6 +18,7 @@ from tieline.cli import (
     schedules,
     studies,
     timetable,
+    trace,
     views,
 )
 
@@ -30,7 +31,7 @@ app = typer.Typer(
 )
 
 PANELS: dict[str, tuple[Callable[..., None], ...]] = {
-    "Runs": (runs.run, runs.follow, runs.runs, runs.cancel, login.login),
+    "Runs": (runs.run, runs.follow, runs.runs, trace.trace, runs.cancel, login.login),
     "Schedules": (schedules.schedule, views.diff, views.export, views.report),
     "Daily operation": (
         timetable.timetable,

@@ -87,9 +87,7 @@ def follow(
     options.check_out(out)
     access = Access.open(folder)
     with Coordinator(access.endpoint()) as coordinator:
-        if not (run_id := run_id or next((run.id for run in coordinator.runs(1)), None)):
-            raise BadRequestError("no run has been submitted")
-        decided = _see_through(coordinator, coordinator.run(run_id), out)
+        decided = _see_through(coordinator, coordinator.run(run_id or newest(coordinator)), out)
     _conclude(decided, *_collect(access, decided, out), as_json=as_json)
 
 
@@ -100,13 +98,13 @@ def runs(
 ) -> None:
     """List the newest runs."""
     with Coordinator(Access.open(folder).endpoint()) as coordinator:
-        newest = coordinator.runs(limit)
+        listed = coordinator.runs(limit)
     if as_json:
-        print(json.dumps({"runs": [report_of(run) for run in newest]}))
+        print(json.dumps({"runs": [report_of(run) for run in listed]}))
     else:
         from tieline.cli import screen
 
-        screen.show_runs(newest)
+        screen.show_runs(listed)
 
 
 def cancel(
@@ -121,6 +119,13 @@ def cancel(
         _conclude(decided, Status.DONE, "", as_json=as_json)
     too_late = f"too late: the run is already {outcome_of(decided)}"
     _conclude(decided, Status.REFUSED, too_late, as_json=as_json)
+
+
+def newest(coordinator: Coordinator) -> str:
+    """The id of the newest run."""
+    for run in coordinator.runs(1):
+        return run.id
+    raise BadRequestError("no run has been submitted")
 
 
 def await_outcome(coordinator: Coordinator, submitted: Run) -> Run:

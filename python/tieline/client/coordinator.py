@@ -124,6 +124,11 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         request = pb.GetRunRequest(run=run_id)
         return self.call(lambda stub: stub.GetRun, request, self._patience_s).run
 
+    def trace(self, run_id: str) -> pb.GetTraceResponse:
+        """A line for each round that the run has finished."""
+        request = pb.GetTraceRequest(run=run_id)
+        return self.call(lambda stub: stub.GetTrace, request, self._patience_s)
+
     def cancel(self, run_id: str) -> pb.Run:
         """Refuses the run, unless it already has an outcome."""
         request = pb.CancelRunRequest(run=run_id)

@@ -270,6 +270,7 @@ class Progress(_message.Message):
         WAITED_FOR_FIELD_NUMBER: _builtins.int
         TASK_FIELD_NUMBER: _builtins.int
         BRANCH_FIELD_NUMBER: _builtins.int
+        LINE_FIELD_NUMBER: _builtins.int
         round: _builtins.int
         stage: Global___Progress.Stage.ValueType
         mismatch_mw: _builtins.float
@@ -292,6 +293,8 @@ class Progress(_message.Message):
         """What the areas were asked for: the name of one of Task's kinds."""
         branch: _builtins.int
         """A run can try several things side by side. Its main line is branch 0."""
+        line: _builtins.int
+        """Counts a run's samples from 1, in the order in which their rounds ended."""
         def __init__(
             self,
             *,
@@ -307,10 +310,11 @@ class Progress(_message.Message):
             waited_for: _builtins.str = ...,
             task: _builtins.str = ...,
             branch: _builtins.int = ...,
+            line: _builtins.int = ...,
         ) -> None: ...
         _HasFieldArgType: _TypeAlias = _typing.Literal["_gap_bound", b"_gap_bound", "gap_bound", b"gap_bound"]  # noqa: Y015
         def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["_gap_bound", b"_gap_bound", "branch", b"branch", "dual_residual", b"dual_residual", "elapsed_s", b"elapsed_s", "gap_bound", b"gap_bound", "mismatch_mw", b"mismatch_mw", "net_weight", b"net_weight", "primal_residual", b"primal_residual", "round", b"round", "stage", b"stage", "task", b"task", "tie_weight", b"tie_weight", "waited_for", b"waited_for"]  # noqa: Y015
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["_gap_bound", b"_gap_bound", "branch", b"branch", "dual_residual", b"dual_residual", "elapsed_s", b"elapsed_s", "gap_bound", b"gap_bound", "line", b"line", "mismatch_mw", b"mismatch_mw", "net_weight", b"net_weight", "primal_residual", b"primal_residual", "round", b"round", "stage", b"stage", "task", b"task", "tie_weight", b"tie_weight", "waited_for", b"waited_for"]  # noqa: Y015
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         _WhichOneofReturnType__gap_bound: _TypeAlias = _typing.Literal["gap_bound"]  # noqa: Y015
         _WhichOneofArgType__gap_bound: _TypeAlias = _typing.Literal["_gap_bound", b"_gap_bound"]  # noqa: Y015
@@ -339,7 +343,7 @@ class Progress(_message.Message):
 
     @_builtins.property
     def history(self) -> _containers.RepeatedCompositeFieldContainer[Global___Progress.Sample]:
-        """Every round so far, thinned evenly beyond 200. ListRuns leaves it out."""
+        """Every round so far, thinned beyond 200. GetTrace has them all, and ListRuns none."""
 
     def __init__(
         self,
@@ -1039,6 +1043,59 @@ class GetRunResponse(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___GetRunResponse: _TypeAlias = GetRunResponse  # noqa: Y015
+
+@_typing.final
+class GetTraceRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    RUN_FIELD_NUMBER: _builtins.int
+    run: _builtins.str
+    def __init__(
+        self,
+        *,
+        run: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["run", b"run"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetTraceRequest: _TypeAlias = GetTraceRequest  # noqa: Y015
+
+@_typing.final
+class GetTraceResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    RUN_FIELD_NUMBER: _builtins.int
+    SAMPLES_FIELD_NUMBER: _builtins.int
+    THINNED_FIELD_NUMBER: _builtins.int
+    REDACTED_FIELD_NUMBER: _builtins.int
+    thinned: _builtins.bool
+    """Some rounds are missing, because the run is very long, or both long and old."""
+    redacted: _builtins.bool
+    """The caller is an area's operator, who is not shown the residuals, the gaps, the weights or other areas' names."""
+    @_builtins.property
+    def run(self) -> Global___Run:
+        """Without its flows and history."""
+
+    @_builtins.property
+    def samples(self) -> _containers.RepeatedCompositeFieldContainer[Global___Progress.Sample]: ...
+    def __init__(
+        self,
+        *,
+        run: Global___Run | None = ...,
+        samples: _abc.Iterable[Global___Progress.Sample] | None = ...,
+        thinned: _builtins.bool = ...,
+        redacted: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["run", b"run"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["redacted", b"redacted", "run", b"run", "samples", b"samples", "thinned", b"thinned"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetTraceResponse: _TypeAlias = GetTraceResponse  # noqa: Y015
 
 @_typing.final
 class ListRunsRequest(_message.Message):

@@ -80,6 +80,11 @@ class CoordinatorServiceStub:
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.GetRunRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetRunResponse.FromString,
                 _registered_method=True)
+        self.GetTrace = channel.unary_unary(
+                '/tieline.v1.CoordinatorService/GetTrace',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.GetTraceRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetTraceResponse.FromString,
+                _registered_method=True)
         self.ListRuns = channel.unary_unary(
                 '/tieline.v1.CoordinatorService/ListRuns',
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.ListRunsRequest.SerializeToString,
@@ -178,6 +183,13 @@ class CoordinatorServiceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def GetTrace(self, request, context):
+        """GetTrace reads a line for each round that a run has finished, whether or not it has an outcome.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def ListRuns(self, request, context):
         """Missing associated documentation comment in .proto file."""
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
@@ -267,6 +279,11 @@ def add_CoordinatorServiceServicer_to_server(servicer, server):
                     servicer.GetRun,
                     request_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetRunRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_coordinator__pb2.GetRunResponse.SerializeToString,
+            ),
+            'GetTrace': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetTrace,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetTraceRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.GetTraceResponse.SerializeToString,
             ),
             'ListRuns': grpc.unary_unary_rpc_method_handler(
                     servicer.ListRuns,
@@ -543,6 +560,33 @@ class CoordinatorService:
             '/tieline.v1.CoordinatorService/GetRun',
             tieline_dot_v1_dot_coordinator__pb2.GetRunRequest.SerializeToString,
             tieline_dot_v1_dot_coordinator__pb2.GetRunResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def GetTrace(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.CoordinatorService/GetTrace',
+            tieline_dot_v1_dot_coordinator__pb2.GetTraceRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.GetTraceResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -51,6 +51,8 @@ class CoordinatorServiceStub:
     """SubmitRun accepts a run durably. The same key again returns the same run and starts no other."""
     GetRun: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetRunRequest, _coordinator_pb2.GetRunResponse]
     """GetRun reads a run. With `wait` it returns at the outcome, or with the progress after that long."""
+    GetTrace: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetTraceRequest, _coordinator_pb2.GetTraceResponse]
+    """GetTrace reads a line for each round that a run has finished, whether or not it has an outcome."""
     ListRuns: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListRunsRequest, _coordinator_pb2.ListRunsResponse]
     CancelRun: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.CancelRunRequest, _coordinator_pb2.CancelRunResponse]
     """CancelRun refuses a run, unless it already has an outcome."""
@@ -88,6 +90,8 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
     """SubmitRun accepts a run durably. The same key again returns the same run and starts no other."""
     GetRun: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetRunRequest, _coordinator_pb2.GetRunResponse]  # type: ignore[assignment]
     """GetRun reads a run. With `wait` it returns at the outcome, or with the progress after that long."""
+    GetTrace: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetTraceRequest, _coordinator_pb2.GetTraceResponse]  # type: ignore[assignment]
+    """GetTrace reads a line for each round that a run has finished, whether or not it has an outcome."""
     ListRuns: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListRunsRequest, _coordinator_pb2.ListRunsResponse]  # type: ignore[assignment]
     CancelRun: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.CancelRunRequest, _coordinator_pb2.CancelRunResponse]  # type: ignore[assignment]
     """CancelRun refuses a run, unless it already has an outcome."""
@@ -176,6 +180,14 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.GetRunResponse, _abc.Awaitable[_coordinator_pb2.GetRunResponse]]:
         """GetRun reads a run. With `wait` it returns at the outcome, or with the progress after that long."""
+
+    @_abc_1.abstractmethod
+    def GetTrace(
+        self,
+        request: _coordinator_pb2.GetTraceRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.GetTraceResponse, _abc.Awaitable[_coordinator_pb2.GetTraceResponse]]:
+        """GetTrace reads a line for each round that a run has finished, whether or not it has an outcome."""
 
     @_abc_1.abstractmethod
     def ListRuns(

@@ -701,7 +701,7 @@ type Progress struct {
 	// Whether the run is building on an earlier version's prices. It may give them up once, and then
 	// returns to STAGE_PRICE.
 	Warm bool `protobuf:"varint,6,opt,name=warm,proto3" json:"warm,omitempty"`
-	// Every round so far, thinned evenly beyond 200. ListRuns leaves it out.
+	// Every round so far, thinned beyond 200. GetTrace has them all, and ListRuns none.
 	History       []*Progress_Sample `protobuf:"bytes,7,rep,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2016,6 +2016,121 @@ func (x *GetRunResponse) GetRun() *Run {
 	return nil
 }
 
+type GetTraceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTraceRequest) Reset() {
+	*x = GetTraceRequest{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTraceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTraceRequest) ProtoMessage() {}
+
+func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTraceRequest.ProtoReflect.Descriptor instead.
+func (*GetTraceRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *GetTraceRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+type GetTraceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without its flows and history.
+	Run     *Run               `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Samples []*Progress_Sample `protobuf:"bytes,2,rep,name=samples,proto3" json:"samples,omitempty"`
+	// Some rounds are missing, because the run is very long, or both long and old.
+	Thinned bool `protobuf:"varint,3,opt,name=thinned,proto3" json:"thinned,omitempty"`
+	// The caller is an area's operator, who is not shown the residuals, the gaps, the weights or other areas' names.
+	Redacted      bool `protobuf:"varint,4,opt,name=redacted,proto3" json:"redacted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTraceResponse) Reset() {
+	*x = GetTraceResponse{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTraceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTraceResponse) ProtoMessage() {}
+
+func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTraceResponse.ProtoReflect.Descriptor instead.
+func (*GetTraceResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *GetTraceResponse) GetRun() *Run {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *GetTraceResponse) GetSamples() []*Progress_Sample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+func (x *GetTraceResponse) GetThinned() bool {
+	if x != nil {
+		return x.Thinned
+	}
+	return false
+}
+
+func (x *GetTraceResponse) GetRedacted() bool {
+	if x != nil {
+		return x.Redacted
+	}
+	return false
+}
+
 type ListRunsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest this many, or 100.
@@ -2026,7 +2141,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2153,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2166,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListRunsRequest) GetLimit() uint32 {
@@ -2070,7 +2185,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2197,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2210,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -2114,7 +2229,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2241,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2254,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -2158,7 +2273,7 @@ type CancelRunResponse struct {
 
 func (x *CancelRunResponse) Reset() {
 	*x = CancelRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2285,7 @@ func (x *CancelRunResponse) String() string {
 func (*CancelRunResponse) ProtoMessage() {}
 
 func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2298,7 @@ func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunResponse.ProtoReflect.Descriptor instead.
 func (*CancelRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CancelRunResponse) GetRun() *Run {
@@ -2203,7 +2318,7 @@ type GetScheduleRequest struct {
 
 func (x *GetScheduleRequest) Reset() {
 	*x = GetScheduleRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2330,7 @@ func (x *GetScheduleRequest) String() string {
 func (*GetScheduleRequest) ProtoMessage() {}
 
 func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2343,7 @@ func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*GetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetScheduleRequest) GetVersion() uint64 {
@@ -2247,7 +2362,7 @@ type GetScheduleResponse struct {
 
 func (x *GetScheduleResponse) Reset() {
 	*x = GetScheduleResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2374,7 @@ func (x *GetScheduleResponse) String() string {
 func (*GetScheduleResponse) ProtoMessage() {}
 
 func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2387,7 @@ func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleResponse.ProtoReflect.Descriptor instead.
 func (*GetScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetScheduleResponse) GetSchedule() *Schedule {
@@ -2292,7 +2407,7 @@ type SetTimetableRequest struct {
 
 func (x *SetTimetableRequest) Reset() {
 	*x = SetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2419,7 @@ func (x *SetTimetableRequest) String() string {
 func (*SetTimetableRequest) ProtoMessage() {}
 
 func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2432,7 @@ func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*SetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetTimetableRequest) GetTimetable() *Timetable {
@@ -2335,7 +2450,7 @@ type SetTimetableResponse struct {
 
 func (x *SetTimetableResponse) Reset() {
 	*x = SetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2462,7 @@ func (x *SetTimetableResponse) String() string {
 func (*SetTimetableResponse) ProtoMessage() {}
 
 func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2475,7 @@ func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*SetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 type GetTimetableRequest struct {
@@ -2375,7 +2490,7 @@ type GetTimetableRequest struct {
 
 func (x *GetTimetableRequest) Reset() {
 	*x = GetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2502,7 @@ func (x *GetTimetableRequest) String() string {
 func (*GetTimetableRequest) ProtoMessage() {}
 
 func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2515,7 @@ func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*GetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetTimetableRequest) GetLimit() uint32 {
@@ -2430,7 +2545,7 @@ type GetTimetableResponse struct {
 
 func (x *GetTimetableResponse) Reset() {
 	*x = GetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2557,7 @@ func (x *GetTimetableResponse) String() string {
 func (*GetTimetableResponse) ProtoMessage() {}
 
 func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2570,7 @@ func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*GetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetTimetableResponse) GetTimetable() *Timetable {
@@ -2487,7 +2602,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2614,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2627,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
 }
 
 type GetStatusResponse struct {
@@ -2539,7 +2654,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2666,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2679,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetStatusResponse) GetNode() string {
@@ -2656,7 +2771,7 @@ type StoreHealth struct {
 
 func (x *StoreHealth) Reset() {
 	*x = StoreHealth{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2783,7 @@ func (x *StoreHealth) String() string {
 func (*StoreHealth) ProtoMessage() {}
 
 func (x *StoreHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2796,7 @@ func (x *StoreHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHealth.ProtoReflect.Descriptor instead.
 func (*StoreHealth) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StoreHealth) GetUsedBytes() uint64 {
@@ -2749,14 +2864,16 @@ type Progress_Sample struct {
 	// What the areas were asked for: the name of one of Task's kinds.
 	Task string `protobuf:"bytes,11,opt,name=task,proto3" json:"task,omitempty"`
 	// A run can try several things side by side. Its main line is branch 0.
-	Branch        uint32 `protobuf:"varint,12,opt,name=branch,proto3" json:"branch,omitempty"`
+	Branch uint32 `protobuf:"varint,12,opt,name=branch,proto3" json:"branch,omitempty"`
+	// Counts a run's samples from 1, in the order in which their rounds ended.
+	Line          uint32 `protobuf:"varint,13,opt,name=line,proto3" json:"line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress_Sample) Reset() {
 	*x = Progress_Sample{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2885,7 @@ func (x *Progress_Sample) String() string {
 func (*Progress_Sample) ProtoMessage() {}
 
 func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,6 +2985,13 @@ func (x *Progress_Sample) GetBranch() uint32 {
 	return 0
 }
 
+func (x *Progress_Sample) GetLine() uint32 {
+	if x != nil {
+		return x.Line
+	}
+	return 0
+}
+
 // Link is one of this replica's own, as its probes of the last few seconds found it.
 type GetStatusResponse_Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2881,7 +3005,7 @@ type GetStatusResponse_Link struct {
 
 func (x *GetStatusResponse_Link) Reset() {
 	*x = GetStatusResponse_Link{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +3017,7 @@ func (x *GetStatusResponse_Link) String() string {
 func (*GetStatusResponse_Link) ProtoMessage() {}
 
 func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +3030,7 @@ func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse_Link.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse_Link) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *GetStatusResponse_Link) GetTo() string {
@@ -2963,7 +3087,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\x12\x16\n" +
-	"\x06absent\x18\x05 \x01(\bR\x06absent\"\xfa\x06\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absent\"\x8e\a\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +
@@ -2976,7 +3100,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\ahistory\x18\a \x03(\v2\x1b.tieline.v1.Progress.SampleR\ahistory\x1a9\n" +
 	"\vSolvesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a\x95\x03\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a\xa9\x03\n" +
 	"\x06Sample\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x120\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x1f\n" +
@@ -2994,7 +3118,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"waited_for\x18\n" +
 	" \x01(\tR\twaitedFor\x12\x12\n" +
 	"\x04task\x18\v \x01(\tR\x04task\x12\x16\n" +
-	"\x06branch\x18\f \x01(\rR\x06branchB\f\n" +
+	"\x06branch\x18\f \x01(\rR\x06branch\x12\x12\n" +
+	"\x04line\x18\r \x01(\rR\x04lineB\f\n" +
 	"\n" +
 	"_gap_bound\"\x8b\x01\n" +
 	"\x05Stage\x12\x15\n" +
@@ -3110,7 +3235,14 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12-\n" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"3\n" +
 	"\x0eGetRunResponse\x12!\n" +
-	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\"'\n" +
+	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\"#\n" +
+	"\x0fGetTraceRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\"\xa2\x01\n" +
+	"\x10GetTraceResponse\x12!\n" +
+	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x125\n" +
+	"\asamples\x18\x02 \x03(\v2\x1b.tieline.v1.Progress.SampleR\asamples\x12\x18\n" +
+	"\athinned\x18\x03 \x01(\bR\athinned\x12\x1a\n" +
+	"\bredacted\x18\x04 \x01(\bR\bredacted\"'\n" +
 	"\x0fListRunsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\"7\n" +
 	"\x10ListRunsResponse\x12#\n" +
@@ -3162,7 +3294,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x04full\x18\x05 \x01(\bR\x04full\x12\x16\n" +
 	"\x06damage\x18\x06 \x01(\tR\x06damageB\f\n" +
 	"\n" +
-	"_days_left2\xc4\t\n" +
+	"_days_left2\x8b\n" +
+	"\n" +
 	"\x12CoordinatorService\x12E\n" +
 	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12Q\n" +
 	"\fLoadScenario\x12\x1f.tieline.v1.LoadScenarioRequest\x1a .tieline.v1.LoadScenarioResponse\x12W\n" +
@@ -3173,6 +3306,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\fConfirmFiles\x12\x1f.tieline.v1.ConfirmFilesRequest\x1a .tieline.v1.ConfirmFilesResponse\x12H\n" +
 	"\tSubmitRun\x12\x1c.tieline.v1.SubmitRunRequest\x1a\x1d.tieline.v1.SubmitRunResponse\x12?\n" +
 	"\x06GetRun\x12\x19.tieline.v1.GetRunRequest\x1a\x1a.tieline.v1.GetRunResponse\x12E\n" +
+	"\bGetTrace\x12\x1b.tieline.v1.GetTraceRequest\x1a\x1c.tieline.v1.GetTraceResponse\x12E\n" +
 	"\bListRuns\x12\x1b.tieline.v1.ListRunsRequest\x1a\x1c.tieline.v1.ListRunsResponse\x12H\n" +
 	"\tCancelRun\x12\x1c.tieline.v1.CancelRunRequest\x1a\x1d.tieline.v1.CancelRunResponse\x12N\n" +
 	"\vGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12Q\n" +
@@ -3196,7 +3330,7 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Progress_Stage)(0),              // 0: tieline.v1.Progress.Stage
 	(Run_Outcome)(0),                 // 1: tieline.v1.Run.Outcome
@@ -3230,116 +3364,122 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(*SubmitRunResponse)(nil),        // 29: tieline.v1.SubmitRunResponse
 	(*GetRunRequest)(nil),            // 30: tieline.v1.GetRunRequest
 	(*GetRunResponse)(nil),           // 31: tieline.v1.GetRunResponse
-	(*ListRunsRequest)(nil),          // 32: tieline.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),         // 33: tieline.v1.ListRunsResponse
-	(*CancelRunRequest)(nil),         // 34: tieline.v1.CancelRunRequest
-	(*CancelRunResponse)(nil),        // 35: tieline.v1.CancelRunResponse
-	(*GetScheduleRequest)(nil),       // 36: tieline.v1.GetScheduleRequest
-	(*GetScheduleResponse)(nil),      // 37: tieline.v1.GetScheduleResponse
-	(*SetTimetableRequest)(nil),      // 38: tieline.v1.SetTimetableRequest
-	(*SetTimetableResponse)(nil),     // 39: tieline.v1.SetTimetableResponse
-	(*GetTimetableRequest)(nil),      // 40: tieline.v1.GetTimetableRequest
-	(*GetTimetableResponse)(nil),     // 41: tieline.v1.GetTimetableResponse
-	(*GetStatusRequest)(nil),         // 42: tieline.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 43: tieline.v1.GetStatusResponse
-	(*StoreHealth)(nil),              // 44: tieline.v1.StoreHealth
-	nil,                              // 45: tieline.v1.Progress.SolvesEntry
-	(*Progress_Sample)(nil),          // 46: tieline.v1.Progress.Sample
-	(*GetStatusResponse_Link)(nil),   // 47: tieline.v1.GetStatusResponse.Link
-	(*Tie)(nil),                      // 48: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil),    // 49: google.protobuf.Timestamp
-	(*Flow)(nil),                     // 50: tieline.v1.Flow
-	(*durationpb.Duration)(nil),      // 51: google.protobuf.Duration
-	(*Expiry)(nil),                   // 52: tieline.v1.Expiry
+	(*GetTraceRequest)(nil),          // 32: tieline.v1.GetTraceRequest
+	(*GetTraceResponse)(nil),         // 33: tieline.v1.GetTraceResponse
+	(*ListRunsRequest)(nil),          // 34: tieline.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),         // 35: tieline.v1.ListRunsResponse
+	(*CancelRunRequest)(nil),         // 36: tieline.v1.CancelRunRequest
+	(*CancelRunResponse)(nil),        // 37: tieline.v1.CancelRunResponse
+	(*GetScheduleRequest)(nil),       // 38: tieline.v1.GetScheduleRequest
+	(*GetScheduleResponse)(nil),      // 39: tieline.v1.GetScheduleResponse
+	(*SetTimetableRequest)(nil),      // 40: tieline.v1.SetTimetableRequest
+	(*SetTimetableResponse)(nil),     // 41: tieline.v1.SetTimetableResponse
+	(*GetTimetableRequest)(nil),      // 42: tieline.v1.GetTimetableRequest
+	(*GetTimetableResponse)(nil),     // 43: tieline.v1.GetTimetableResponse
+	(*GetStatusRequest)(nil),         // 44: tieline.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 45: tieline.v1.GetStatusResponse
+	(*StoreHealth)(nil),              // 46: tieline.v1.StoreHealth
+	nil,                              // 47: tieline.v1.Progress.SolvesEntry
+	(*Progress_Sample)(nil),          // 48: tieline.v1.Progress.Sample
+	(*GetStatusResponse_Link)(nil),   // 49: tieline.v1.GetStatusResponse.Link
+	(*Tie)(nil),                      // 50: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),    // 51: google.protobuf.Timestamp
+	(*Flow)(nil),                     // 52: tieline.v1.Flow
+	(*durationpb.Duration)(nil),      // 53: google.protobuf.Duration
+	(*Expiry)(nil),                   // 54: tieline.v1.Expiry
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	48, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	49, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	50, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	51, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
 	6,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
-	49, // 3: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
-	49, // 4: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	51, // 3: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	51, // 4: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
 	8,  // 5: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
-	48, // 6: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	50, // 7: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	49, // 8: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	50, // 6: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	52, // 7: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	51, // 8: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
 	0,  // 9: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	45, // 10: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	46, // 11: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	47, // 10: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	48, // 11: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
 	28, // 12: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	49, // 13: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	49, // 14: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	49, // 15: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	51, // 13: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	51, // 14: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	51, // 15: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
 	10, // 16: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
 	1,  // 17: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
 	2,  // 18: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	50, // 19: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	49, // 20: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	52, // 19: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	51, // 20: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
 	13, // 21: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
-	51, // 22: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	51, // 23: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	51, // 24: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	51, // 25: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	53, // 22: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	53, // 23: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	53, // 24: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	53, // 25: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
 	3,  // 26: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	49, // 27: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	49, // 28: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	51, // 27: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	51, // 28: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
 	4,  // 29: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
 	5,  // 30: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
 	7,  // 31: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
 	6,  // 32: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
 	6,  // 33: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
 	6,  // 34: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	49, // 35: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	51, // 36: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	49, // 37: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	51, // 35: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	53, // 36: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	51, // 37: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
 	11, // 38: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	51, // 39: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	53, // 39: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
 	11, // 40: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	11, // 41: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	11, // 42: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	9,  // 43: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	12, // 44: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	12, // 45: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	13, // 46: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	13, // 47: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	47, // 48: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	52, // 49: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	44, // 50: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	0,  // 51: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	14, // 52: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	16, // 53: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	18, // 54: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	20, // 55: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	22, // 56: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	24, // 57: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	26, // 58: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	28, // 59: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	30, // 60: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	32, // 61: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	34, // 62: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	36, // 63: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	38, // 64: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	40, // 65: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	42, // 66: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	15, // 67: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	17, // 68: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	19, // 69: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	21, // 70: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	23, // 71: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	25, // 72: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	27, // 73: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	29, // 74: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	31, // 75: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	33, // 76: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	35, // 77: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	37, // 78: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	39, // 79: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	41, // 80: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	43, // 81: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	67, // [67:82] is the sub-list for method output_type
-	52, // [52:67] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	11, // 41: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
+	48, // 42: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	11, // 43: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	11, // 44: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	9,  // 45: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	12, // 46: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	12, // 47: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	13, // 48: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	13, // 49: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	49, // 50: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	54, // 51: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	46, // 52: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	0,  // 53: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	14, // 54: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	16, // 55: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	18, // 56: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	20, // 57: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	22, // 58: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	24, // 59: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	26, // 60: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	28, // 61: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	30, // 62: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	32, // 63: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	34, // 64: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	36, // 65: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	38, // 66: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	40, // 67: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	42, // 68: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	44, // 69: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	15, // 70: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	17, // 71: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	19, // 72: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	21, // 73: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	23, // 74: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	25, // 75: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	27, // 76: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	29, // 77: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	31, // 78: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	33, // 79: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	35, // 80: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	37, // 81: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	39, // 82: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	41, // 83: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	43, // 84: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	45, // 85: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	70, // [70:86] is the sub-list for method output_type
+	54, // [54:70] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -3349,15 +3489,15 @@ func file_tieline_v1_coordinator_proto_init() {
 	}
 	file_tieline_v1_border_proto_init()
 	file_tieline_v1_trust_proto_init()
-	file_tieline_v1_coordinator_proto_msgTypes[39].OneofWrappers = []any{}
 	file_tieline_v1_coordinator_proto_msgTypes[41].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

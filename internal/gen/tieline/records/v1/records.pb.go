@@ -384,7 +384,9 @@ type Checkpoint struct {
 	BaseVersion uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	Negotiation []byte                 `protobuf:"bytes,2,opt,name=negotiation,proto3" json:"negotiation,omitempty"`
 	// The rounds and solves of the run's earlier negotiations, whose base version moved.
-	Earlier       *v1.Progress `protobuf:"bytes,3,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier *v1.Progress `protobuf:"bytes,3,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	// The run's trace is stored in pages up to this line.
+	PagedLines    uint32 `protobuf:"varint,4,opt,name=paged_lines,json=pagedLines,proto3" json:"paged_lines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +442,58 @@ func (x *Checkpoint) GetEarlier() *v1.Progress {
 	return nil
 }
 
+func (x *Checkpoint) GetPagedLines() uint32 {
+	if x != nil {
+		return x.PagedLines
+	}
+	return 0
+}
+
+// TracePage has consecutive lines of a long run's trace. It never changes.
+type TracePage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Samples       []*v1.Progress_Sample  `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TracePage) Reset() {
+	*x = TracePage{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TracePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TracePage) ProtoMessage() {}
+
+func (x *TracePage) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TracePage.ProtoReflect.Descriptor instead.
+func (*TracePage) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TracePage) GetSamples() []*v1.Progress_Sample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
 // Login lets a browser read the control room. It is stored under a hash of its secret.
 type Login struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -452,7 +506,7 @@ type Login struct {
 
 func (x *Login) Reset() {
 	*x = Login{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +518,7 @@ func (x *Login) String() string {
 func (*Login) ProtoMessage() {}
 
 func (x *Login) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +531,7 @@ func (x *Login) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Login.ProtoReflect.Descriptor instead.
 func (*Login) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Login) GetCertificatesDer() [][]byte {
@@ -507,7 +561,7 @@ type Inputs struct {
 
 func (x *Inputs) Reset() {
 	*x = Inputs{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +573,7 @@ func (x *Inputs) String() string {
 func (*Inputs) ProtoMessage() {}
 
 func (x *Inputs) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +586,7 @@ func (x *Inputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inputs.ProtoReflect.Descriptor instead.
 func (*Inputs) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Inputs) GetAreaGzip() []byte {
@@ -566,7 +620,7 @@ type WhatIfStarts struct {
 
 func (x *WhatIfStarts) Reset() {
 	*x = WhatIfStarts{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +632,7 @@ func (x *WhatIfStarts) String() string {
 func (*WhatIfStarts) ProtoMessage() {}
 
 func (x *WhatIfStarts) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +645,7 @@ func (x *WhatIfStarts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhatIfStarts.ProtoReflect.Descriptor instead.
 func (*WhatIfStarts) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WhatIfStarts) GetUnixMs() []int64 {
@@ -618,7 +672,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +684,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +697,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetJob() string {
@@ -706,7 +760,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +772,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +785,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Prepared) GetHolding() *v1.Holding {
@@ -776,12 +830,16 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x1b\n" +
 	"\tgap_bound\x18\x03 \x01(\x01R\bgapBound\x12/\n" +
 	"\x05basis\x18\x04 \x01(\v2\x19.tieline.records.v1.BasisR\x05basis\x120\n" +
-	"\bprogress\x18\x05 \x01(\v2\x14.tieline.v1.ProgressR\bprogress\"\x81\x01\n" +
+	"\bprogress\x18\x05 \x01(\v2\x14.tieline.v1.ProgressR\bprogress\"\xa2\x01\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12 \n" +
 	"\vnegotiation\x18\x02 \x01(\fR\vnegotiation\x12.\n" +
-	"\aearlier\x18\x03 \x01(\v2\x14.tieline.v1.ProgressR\aearlier\"h\n" +
+	"\aearlier\x18\x03 \x01(\v2\x14.tieline.v1.ProgressR\aearlier\x12\x1f\n" +
+	"\vpaged_lines\x18\x04 \x01(\rR\n" +
+	"pagedLines\"B\n" +
+	"\tTracePage\x125\n" +
+	"\asamples\x18\x01 \x03(\v2\x1b.tieline.v1.Progress.SampleR\asamples\"h\n" +
 	"\x05Login\x12)\n" +
 	"\x10certificates_der\x18\x01 \x03(\fR\x0fcertificatesDer\x124\n" +
 	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"m\n" +
@@ -817,7 +875,7 @@ func file_tieline_records_v1_records_proto_rawDescGZIP() []byte {
 	return file_tieline_records_v1_records_proto_rawDescData
 }
 
-var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*Counter)(nil),               // 0: tieline.records.v1.Counter
 	(*Presence)(nil),              // 1: tieline.records.v1.Presence
@@ -826,44 +884,47 @@ var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*Basis)(nil),                 // 4: tieline.records.v1.Basis
 	(*Proposal)(nil),              // 5: tieline.records.v1.Proposal
 	(*Checkpoint)(nil),            // 6: tieline.records.v1.Checkpoint
-	(*Login)(nil),                 // 7: tieline.records.v1.Login
-	(*Inputs)(nil),                // 8: tieline.records.v1.Inputs
-	(*WhatIfStarts)(nil),          // 9: tieline.records.v1.WhatIfStarts
-	(*Result)(nil),                // 10: tieline.records.v1.Result
-	(*Prepared)(nil),              // 11: tieline.records.v1.Prepared
-	(*v1.Run)(nil),                // 12: tieline.v1.Run
-	(*v1.PlanKey)(nil),            // 13: tieline.v1.PlanKey
-	(*v1.Timetable)(nil),          // 14: tieline.v1.Timetable
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
-	(*v1.Grid)(nil),               // 16: tieline.v1.Grid
-	(*v1.Price)(nil),              // 17: tieline.v1.Price
-	(*v1.Flow)(nil),               // 18: tieline.v1.Flow
-	(*v1.Progress)(nil),           // 19: tieline.v1.Progress
-	(*v1.Brief)(nil),              // 20: tieline.v1.Brief
-	(*v1.Answer)(nil),             // 21: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 22: tieline.v1.Holding
+	(*TracePage)(nil),             // 7: tieline.records.v1.TracePage
+	(*Login)(nil),                 // 8: tieline.records.v1.Login
+	(*Inputs)(nil),                // 9: tieline.records.v1.Inputs
+	(*WhatIfStarts)(nil),          // 10: tieline.records.v1.WhatIfStarts
+	(*Result)(nil),                // 11: tieline.records.v1.Result
+	(*Prepared)(nil),              // 12: tieline.records.v1.Prepared
+	(*v1.Run)(nil),                // 13: tieline.v1.Run
+	(*v1.PlanKey)(nil),            // 14: tieline.v1.PlanKey
+	(*v1.Timetable)(nil),          // 15: tieline.v1.Timetable
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*v1.Grid)(nil),               // 17: tieline.v1.Grid
+	(*v1.Price)(nil),              // 18: tieline.v1.Price
+	(*v1.Flow)(nil),               // 19: tieline.v1.Flow
+	(*v1.Progress)(nil),           // 20: tieline.v1.Progress
+	(*v1.Progress_Sample)(nil),    // 21: tieline.v1.Progress.Sample
+	(*v1.Brief)(nil),              // 22: tieline.v1.Brief
+	(*v1.Answer)(nil),             // 23: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 24: tieline.v1.Holding
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
-	12, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
-	13, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	14, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
-	15, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
-	16, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	17, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	13, // 6: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	18, // 7: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	13, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
+	14, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
+	15, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	16, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	17, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	18, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	14, // 6: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	19, // 7: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
 	4,  // 8: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	19, // 9: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	19, // 10: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	15, // 11: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	20, // 12: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	21, // 13: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	22, // 14: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 9: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	20, // 10: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	21, // 11: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	16, // 12: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	22, // 13: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	23, // 14: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	24, // 15: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
@@ -877,7 +938,7 @@ func file_tieline_records_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_records_v1_records_proto_rawDesc), len(file_tieline_records_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -62,6 +62,9 @@ const (
 	// CoordinatorServiceGetRunProcedure is the fully-qualified name of the CoordinatorService's GetRun
 	// RPC.
 	CoordinatorServiceGetRunProcedure = "/tieline.v1.CoordinatorService/GetRun"
+	// CoordinatorServiceGetTraceProcedure is the fully-qualified name of the CoordinatorService's
+	// GetTrace RPC.
+	CoordinatorServiceGetTraceProcedure = "/tieline.v1.CoordinatorService/GetTrace"
 	// CoordinatorServiceListRunsProcedure is the fully-qualified name of the CoordinatorService's
 	// ListRuns RPC.
 	CoordinatorServiceListRunsProcedure = "/tieline.v1.CoordinatorService/ListRuns"
@@ -101,6 +104,8 @@ type CoordinatorServiceClient interface {
 	SubmitRun(context.Context, *v1.SubmitRunRequest) (*v1.SubmitRunResponse, error)
 	// GetRun reads a run. With `wait` it returns at the outcome, or with the progress after that long.
 	GetRun(context.Context, *v1.GetRunRequest) (*v1.GetRunResponse, error)
+	// GetTrace reads a line for each round that a run has finished, whether or not it has an outcome.
+	GetTrace(context.Context, *v1.GetTraceRequest) (*v1.GetTraceResponse, error)
 	ListRuns(context.Context, *v1.ListRunsRequest) (*v1.ListRunsResponse, error)
 	// CancelRun refuses a run, unless it already has an outcome.
 	CancelRun(context.Context, *v1.CancelRunRequest) (*v1.CancelRunResponse, error)
@@ -180,6 +185,12 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("GetRun")),
 			connect.WithClientOptions(opts...),
 		),
+		getTrace: connect.NewClient[v1.GetTraceRequest, v1.GetTraceResponse](
+			httpClient,
+			baseURL+CoordinatorServiceGetTraceProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("GetTrace")),
+			connect.WithClientOptions(opts...),
+		),
 		listRuns: connect.NewClient[v1.ListRunsRequest, v1.ListRunsResponse](
 			httpClient,
 			baseURL+CoordinatorServiceListRunsProcedure,
@@ -230,6 +241,7 @@ type coordinatorServiceClient struct {
 	confirmFiles     *connect.Client[v1.ConfirmFilesRequest, v1.ConfirmFilesResponse]
 	submitRun        *connect.Client[v1.SubmitRunRequest, v1.SubmitRunResponse]
 	getRun           *connect.Client[v1.GetRunRequest, v1.GetRunResponse]
+	getTrace         *connect.Client[v1.GetTraceRequest, v1.GetTraceResponse]
 	listRuns         *connect.Client[v1.ListRunsRequest, v1.ListRunsResponse]
 	cancelRun        *connect.Client[v1.CancelRunRequest, v1.CancelRunResponse]
 	getSchedule      *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
@@ -319,6 +331,15 @@ func (c *coordinatorServiceClient) GetRun(ctx context.Context, req *v1.GetRunReq
 	return nil, err
 }
 
+// GetTrace calls tieline.v1.CoordinatorService.GetTrace.
+func (c *coordinatorServiceClient) GetTrace(ctx context.Context, req *v1.GetTraceRequest) (*v1.GetTraceResponse, error) {
+	response, err := c.getTrace.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListRuns calls tieline.v1.CoordinatorService.ListRuns.
 func (c *coordinatorServiceClient) ListRuns(ctx context.Context, req *v1.ListRunsRequest) (*v1.ListRunsResponse, error) {
 	response, err := c.listRuns.CallUnary(ctx, connect.NewRequest(req))
@@ -392,6 +413,8 @@ type CoordinatorServiceHandler interface {
 	SubmitRun(context.Context, *v1.SubmitRunRequest) (*v1.SubmitRunResponse, error)
 	// GetRun reads a run. With `wait` it returns at the outcome, or with the progress after that long.
 	GetRun(context.Context, *v1.GetRunRequest) (*v1.GetRunResponse, error)
+	// GetTrace reads a line for each round that a run has finished, whether or not it has an outcome.
+	GetTrace(context.Context, *v1.GetTraceRequest) (*v1.GetTraceResponse, error)
 	ListRuns(context.Context, *v1.ListRunsRequest) (*v1.ListRunsResponse, error)
 	// CancelRun refuses a run, unless it already has an outcome.
 	CancelRun(context.Context, *v1.CancelRunRequest) (*v1.CancelRunResponse, error)
@@ -467,6 +490,12 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		connect.WithSchema(coordinatorServiceMethods.ByName("GetRun")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorServiceGetTraceHandler := connect.NewUnaryHandlerSimple(
+		CoordinatorServiceGetTraceProcedure,
+		svc.GetTrace,
+		connect.WithSchema(coordinatorServiceMethods.ByName("GetTrace")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coordinatorServiceListRunsHandler := connect.NewUnaryHandlerSimple(
 		CoordinatorServiceListRunsProcedure,
 		svc.ListRuns,
@@ -523,6 +552,8 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceSubmitRunHandler.ServeHTTP(w, r)
 		case CoordinatorServiceGetRunProcedure:
 			coordinatorServiceGetRunHandler.ServeHTTP(w, r)
+		case CoordinatorServiceGetTraceProcedure:
+			coordinatorServiceGetTraceHandler.ServeHTTP(w, r)
 		case CoordinatorServiceListRunsProcedure:
 			coordinatorServiceListRunsHandler.ServeHTTP(w, r)
 		case CoordinatorServiceCancelRunProcedure:
@@ -578,6 +609,10 @@ func (UnimplementedCoordinatorServiceHandler) SubmitRun(context.Context, *v1.Sub
 
 func (UnimplementedCoordinatorServiceHandler) GetRun(context.Context, *v1.GetRunRequest) (*v1.GetRunResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.GetRun is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) GetTrace(context.Context, *v1.GetTraceRequest) (*v1.GetTraceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.GetTrace is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) ListRuns(context.Context, *v1.ListRunsRequest) (*v1.ListRunsResponse, error) {
