@@ -31,6 +31,9 @@ const (
 	missedForRestore = "the coordinator was restored from a backup that is older than the slot, so it may have had a run"
 )
 
+// errSlotInDoubt lasts until the slowest of the agreeing clocks has reached the slot too. Clients try again.
+var errSlotInDoubt = errors.New("a slot is opening just now, and the replicas' clocks differ on whether it has")
+
 // SetTimetable replaces the timetable for the slots that have yet to open. Nil stops it. If the
 // timetable has run ahead of the time, setting it opens those slots again.
 func (d Desk) SetTimetable(ctx context.Context, message *pb.Timetable) error {
@@ -54,9 +57,12 @@ func (d Desk) SetTimetable(ctx context.Context, message *pb.Timetable) error {
 			return err
 		}
 		var set bool
-		if len(opened(read, now, "")) > 0 {
+		switch {
+		case len(opened(read, now, "")) > 0:
 			_, err = d.FollowTimetable(ctx) // The old timetable's slots must not go unrecorded.
-		} else {
+		case len(opened(read, confirmed.Latest, "")) > 0:
+			err = errSlotInDoubt
+		default:
 			set, err = d.Ledger.SetTimetable(ctx, read, message, now)
 		}
 		if set || err != nil {
