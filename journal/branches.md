@@ -55,5 +55,9 @@ runs. So the main line's answer can wait for one store write of a side branch, t
   plans rightly deleted. The check now applies to undecided runs.
 - The first bug that was planted to test the new checks, a side branch that keeps its old job for a new task, did not give a
   wrong answer: a job is named by its content. A result that is named by its round alone does, and is caught at seed 2.
-- A new gateway leader may give a job to an idle worker before the worker that holds it has called. Both then solve it.
-  That was so before, but a side branch could now have taken the one that was further along. The pool now recognises it.
+- A new gateway leader gave a job to an idle worker before the worker that held it had called, so that a story counted ten
+  solves for nine calls. That race was there before, but now it takes a worker from a side branch. For its first 0.75 s a leader
+  therefore starts no run that is under way on a cold worker, and it recognises the jobs that its predecessor gave out.
+- These changes shifted the simulator's random numbers, and seed 100 of the schedules with a wrong clock and a timetable found an
+  unrelated bug. With one clock 0.4 s behind, stopping the timetable just after a slot had opened left that slot unrecorded.
+  The call now has the client try again until all the agreeing clocks have reached the slot.

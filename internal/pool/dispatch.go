@@ -18,9 +18,13 @@ const (
 // need them. Call it after each change, and a few times a second.
 func (p *Pool) Dispatch() {
 	live, now := p.live(), p.Now()
+	if p.began.IsZero() {
+		p.began = now
+	}
 	p.place(live, now)
 	for _, w := range live {
 		switch owner := w.owner; {
+		case owner != nil && p.awaitsHolder(w, owner, now):
 		case owner != nil && w.neededBy(owner, live):
 			if w.deliver != nil {
 				p.start(w, owner)
@@ -31,7 +35,7 @@ func (p *Pool) Dispatch() {
 			w.interrupt()
 		case w.deliver == nil, owner != nil && owner.active(now):
 		default:
-			if r := cmp.Or(w.nextGuest(live, now), w.relieve(live, now)); r != nil {
+			if r := cmp.Or(w.nextGuest(live, now), w.relieve(live, now)); r != nil && !p.awaitsHolder(w, r, now) {
 				p.start(w, r)
 			}
 		}
@@ -39,6 +43,12 @@ func (p *Pool) Dispatch() {
 			w.foreground = w.owner
 		}
 	}
+}
+
+// awaitsHolder reports whether it is too early to start a job cold. A new leader may have yet to hear from
+// the worker that is warm for it, and that may well be solving it already.
+func (p *Pool) awaitsHolder(w *worker, r *Branch, now time.Time) bool {
+	return now.Sub(p.began) < late && r.job.GetTask().GetFromState() != 0 && r.warm == nil && !slices.Contains(w.warmFor, r.id)
 }
 
 func (p *Pool) start(w *worker, r *Branch) {

@@ -28,8 +28,8 @@ type Pool struct {
 	// runs has the main lines, and sides the side branches, each in order of rank.
 	runs, sides []*Branch
 	workers     []*worker
-	// lastOwned is when any of them last had an owner.
-	lastOwned time.Time
+	// began is the time of the first Dispatch, and lastOwned when any worker last had an owner.
+	began, lastOwned time.Time
 }
 
 // Branch is the place in the pool of an open run's main line, or of one of its side branches.
