@@ -11,7 +11,8 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-from tieline.party.party import Party
+from tieline.party.cards import read_signatures
+from tieline.party.party import CARD, Party
 
 FIRST_PORT = 7400
 
@@ -34,6 +35,10 @@ def found_locally(folder: Path, seed: int) -> None:
         subprocess.run(["tieline", "down", "--dir", cluster], check=True)
 
 
+def send_card(sender: Party, receiver: Party) -> None:
+    receiver.admit(sender.card, read_signatures(sender.folder / CARD))
+
+
 def spread(cluster: Path, hosts: list[str], data_root: Path) -> None:
     nodes = read(cluster / "cluster.json")["nodes"]
     nodes.sort(key=lambda node: node["role"] == "worker")
@@ -49,9 +54,9 @@ def spread(cluster: Path, hosts: list[str], data_root: Path) -> None:
             node["address"] = f"{host}:{next(ports)}"
             parties[node["area"]].move(node["name"], node["address"])
     for area in parties.keys() - {None}:
-        parties[None].admit(parties[area].card)
+        send_card(parties[area], parties[None])
     for area in parties.keys() - {None}:
-        parties[area].admit(parties[None].card)
+        send_card(parties[None], parties[area])
     for node in nodes:
         shutil.rmtree(folder := Path(node["config"]).parent)
         settings = {"data_dir": str(data_root / node["name"])} if node["address"] else {}
