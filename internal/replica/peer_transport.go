@@ -77,8 +77,8 @@ func (c impatientConn) Read(p []byte) (int, error) {
 
 // routeEtcd has etcd make its calls through our routes. Its own dialler reads the authorities once
 // and checks no revocation, and raft's messages arrive on the streams that it dials. It has no hook
-// for this, so its three transports are found by reflection: see journal/trust.md. If a release of
-// etcd renames one, every test of this package panics.
+// for this, so its three transports are found by reflection: see journal/trust.md.
+// TestEtcdsPrivateFields fails if a release of etcd changes what this relies on.
 func routeEtcd(server *etcdserver.EtcdServer, node *config.Node) {
 	fields := reflect.ValueOf(server).Elem()
 	raft := fields.FieldByName("r").FieldByName("transport").Elem().Elem()

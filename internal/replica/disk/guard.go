@@ -19,8 +19,8 @@ import (
 //
 // Checking in our own reads is not enough. Each member evaluates a write's conditions on its own
 // database, so one with a damaged record would silently apply something else than the others. etcd
-// has no hook for this, so its store is replaced by reflection. If a release of etcd renames a
-// field, every test of package replica panics.
+// has no hook for this, so its store is replaced by reflection. TestEtcdsPrivateFields, in package
+// replica, fails if a release of etcd changes what this relies on.
 func Guard(server *etcdserver.EtcdServer, fail func(error)) {
 	fields := reflect.ValueOf(server).Elem()
 	settable(fields, "kv").Set(reflect.ValueOf(guardedStore{server.KV(), fail}))
