@@ -19,7 +19,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
-from tieline.api.trace import Round
+from tieline.api.trace_round import Round
 from tieline.area.responder import Responder
 from tieline.area.search_settings import SearchSettings
 from tieline.area.solver_choice import load_solver

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/gridpatch"
 	"tieline/internal/input"
 	"tieline/internal/publish"
 	"tieline/internal/store"
@@ -100,7 +99,7 @@ func unknownScenario(name string) error {
 
 // patched returns the grid as a scenario has it, or an error that names the field at fault.
 func patched(grid *pb.Grid, name string, patch *pb.GridPatch) (*pb.Grid, error) {
-	grid, err := gridpatch.Apply(grid, patch)
+	grid, err := patchGrid(grid, patch)
 	if err == nil {
 		err = checkGrid(grid)
 	}

@@ -22,7 +22,7 @@ from tieline.cluster import processes
 from tieline.v1 import worker_pb2 as pb
 from tieline.v1.border_pb2 import Answer
 from tieline.v1.worker_pb2_grpc import WorkerServiceServicer, add_WorkerServiceServicer_to_server
-from tieline.worker.beacons import Beacons
+from tieline.worker.beacons import ActivityFiles
 from tieline.worker.config import WorkerConfig
 from tieline.worker.vigil import Thread, Vigil
 
@@ -269,17 +269,17 @@ def test_a_floor_does_not_pass_while_its_call_is_pre_empted(rig: Rig) -> None:
     assert time.monotonic() - started >= 2 * FLOOR_S
 
 
-def test_a_background_solver_is_paused_while_beacons_take_half_the_machine(
+def test_a_background_solver_is_paused_while_others_take_half_the_machine(
     rig: Rig, tmp_path: Path
 ) -> None:
-    others = [Beacons(tmp_path / "beacons") for _ in os.sched_getaffinity(0)]
+    others = [ActivityFiles(tmp_path / "beacons") for _ in os.sched_getaffinity(0)]
     rig.gateway.give("first", background=True)
     rig.gateway.finished.get(timeout=PATIENCE_S)
     solver = rig.solver("background")
 
     def paused_by_the_others() -> bool:
         for other in others:
-            other.light()
+            other.mark_busy()
         if rig.gateway.jobs.empty():
             rig.gateway.give("later", background=True)
         return processes.is_paused(solver)
@@ -288,13 +288,13 @@ def test_a_background_solver_is_paused_while_beacons_take_half_the_machine(
     eventually(lambda: not processes.is_paused(solver))
 
 
-def test_each_beacon_takes_a_processor_from_the_half_that_is_left(
+def test_each_busy_worker_takes_a_processor_from_the_half_that_is_left(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(8)))
-    monkeypatch.setattr("tieline.worker.beacons._LIT_S", 30)
+    monkeypatch.setattr("tieline.worker.beacons._BUSY_S", 30)
     rooms = []
-    for beacons in [Beacons(tmp_path / "beacons") for _ in range(6)]:
-        rooms.append(len(beacons.room()))
-        beacons.light()
+    for worker in [ActivityFiles(tmp_path / "beacons") for _ in range(6)]:
+        rooms.append(len(worker.room()))
+        worker.mark_busy()
     assert rooms == [8, 3, 2, 1, 0, 0]

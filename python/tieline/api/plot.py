@@ -3,17 +3,17 @@
 import matplotlib.pyplot as plt
 from matplotlib.figure import Figure
 
-from tieline.api.schedule import Schedule
+from tieline.api.schedule_data import ScheduleData
 
 _MOST_NAMED_AREAS = 20  # as many as there are colours
 
 
-def plot_schedule(schedule: Schedule) -> Figure:
+def plot_schedule(schedule: ScheduleData) -> Figure:
     with plt.rc_context({"date.converter": "concise"}):
         return _draw(schedule)
 
 
-def _draw(schedule: Schedule) -> Figure:
+def _draw(schedule: ScheduleData) -> Figure:
     figure, (above, below) = plt.subplots(
         2, sharex=True, figsize=(9, 5.5), height_ratios=(3, 2), layout="constrained"
     )

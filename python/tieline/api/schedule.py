@@ -1,127 +1,18 @@
-"""All that is public about a version or a what-if."""
+"""A schedule as the client returns it: its data, and the forms in which it can be shown."""
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
-from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import TYPE_CHECKING, Self
+from typing import TYPE_CHECKING
 
-from tieline.client import BadRequestError
-from tieline.v1.border_pb2 import Tie
-from tieline.v1.control_room_pb2 import GetDetailResponse
-from tieline.v1.coordinator_pb2 import Run, Slot
+from tieline.api.schedule_data import ScheduleData
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
-    from pandas import DataFrame
 
 
-@dataclass(frozen=True, repr=False)
-class Schedule:
-    """The agreed flows, and the prices behind them. Tables have a row for each period."""
-
-    version: int | None  # None for a what-if
-    run: str
-    decided: datetime
-    gap_bound: float  # it costs at most this much more than the central optimum
-    start: datetime | None  # of period 0, if the run was given a time
-    periods: int
-    period_minutes: float
-    from_period: int  # the periods before this one were kept from the version before
-    intraday: bool  # the timetable's day-ahead runs keep some periods too
-    areas: Sequence[str]
-    ties: Mapping[str, Tie]
-    flows_mw: Mapping[str, Sequence[float]]
-    prices_per_mwh: Mapping[str, Sequence[float]]  # an area gets its own ties' only
-
-    @classmethod
-    def from_message(cls, detail: GetDetailResponse) -> Self:
-        run, grid = detail.run, detail.grid
-        _check(detail)
-        flows_mw = {flow.tie: list(flow.mw) for flow in detail.flows}
-        return cls(
-            version=run.version or None,
-            run=run.id,
-            decided=run.decided.ToDatetime(UTC),
-            gap_bound=run.gap_bound,
-            start=grid.start.ToDatetime(UTC) if grid.HasField("start") else None,
-            periods=grid.periods,
-            period_minutes=grid.period_minutes,
-            from_period=run.request.from_period,
-            intraday=bool(run.request.from_period) and run.slot.kind != Slot.KIND_DAY_AHEAD,
-            areas=list(grid.areas),
-            ties={tie.name: tie for tie in grid.ties},
-            flows_mw=flows_mw,
-            prices_per_mwh={price.tie: list(price.per_mwh) for price in detail.prices},
-        )
-
-    def __repr__(self) -> str:
-        return f"<Schedule: {self.name}, {len(self.ties)} ties, {self.periods} periods>"
-
-    @property
-    def name(self) -> str:
-        return f"version {self.version}" if self.version else f"what-if {self.run}"
-
-    @property
-    def period_hours(self) -> float:
-        return self.period_minutes / 60
-
-    def time_of(self, period: int) -> datetime:
-        if self.start is None:
-            raise BadRequestError(f"--start: is needed, because {self.name} has no time")
-        return self.start + timedelta(minutes=period * self.period_minutes)
-
-    def starting(self, start: datetime) -> Self:
-        """Gives a time to a schedule that has none. A time without a zone is UTC."""
-        start = start.astimezone(UTC) if start.tzinfo else start.replace(tzinfo=UTC)
-        if self.start not in (None, start):
-            raise BadRequestError(f"--start: {self.name} starts at {self.start:%Y-%m-%dT%H:%MZ}")
-        return replace(self, start=start)
-
-    def of_area(self, area: str) -> Self:
-        """The ties that end in one area."""
-        if area not in self.areas:
-            raise BadRequestError(f"--area: must be one of {', '.join(self.areas)}")
-        ties = {n: tie for n, tie in self.ties.items() if area in (tie.from_area, tie.to_area)}
-        return replace(
-            self,
-            areas=[area],
-            ties=ties,
-            flows_mw={name: self.flows_mw[name] for name in ties},
-            prices_per_mwh={n: prices for n, prices in self.prices_per_mwh.items() if n in ties},
-        )
-
-    @property
-    def flows(self) -> DataFrame:
-        """MW by tie, positive from its `from_area` to its `to_area`."""
-        return self.table(self.flows_mw, "tie")
-
-    @property
-    def prices(self) -> DataFrame:
-        """The border price of a MWh, by tie."""
-        return self.table(self.prices_per_mwh, "tie")
-
-    @property
-    def net_exports(self) -> DataFrame:
-        """MW by area."""
-        flows = self.flows
-        exports = self.table({area: [0.0] * self.periods for area in self.areas}, "area")
-        for name, tie in self.ties.items():
-            for area, sign in ((tie.from_area, 1), (tie.to_area, -1)):
-                if area in exports:
-                    exports[area] += sign * flows[name]
-        return exports
-
-    def table(self, columns: Mapping[str, Sequence[float]], heading: str) -> DataFrame:
-        """Labels some series with this schedule's times in UTC, or failing those its periods."""
-        import pandas as pd
-
-        index: pd.Index = pd.RangeIndex(self.periods, name="period")
-        if self.start:
-            index = pd.DatetimeIndex([self.time_of(k) for k in range(self.periods)], name="start")
-        return pd.DataFrame(dict(columns), index).rename_axis(columns=heading)
+class Schedule(ScheduleData):
+    """The agreed flows and their prices, which can be plotted and exported."""
 
     def plot(self) -> Figure:
         """Each area's net export, and the border prices."""
@@ -140,14 +31,3 @@ class Schedule:
         from tieline.exports.market_document import market_document
 
         return market_document(self, area, RegisteredCodes(Path(codes)) if codes else Codes())
-
-
-def _check(detail: GetDetailResponse) -> None:
-    run = detail.run
-    if not run.id and not run.version:
-        raise BadRequestError("no version has been committed")
-    if run.id and run.outcome not in (Run.OUTCOME_COMMITTED, Run.OUTCOME_EVALUATED):
-        why = "was refused" if run.outcome else "has no outcome yet"
-        raise BadRequestError(f"run {run.id} {why}, and so has no schedule")
-    if not detail.grid.periods:
-        raise BadRequestError(f"the grid and prices of run {run.id} are no longer kept")

@@ -11,7 +11,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
 if TYPE_CHECKING:
-    from tieline.api.trace import Round
+    from tieline.api.trace_round import Round
 
 _PROMISED_MW = 0.5
 _LEAST_MW = 1e-3  # a logarithmic axis has no zero

@@ -7,7 +7,8 @@ from typing import Annotated
 
 from typer import Argument, Option
 
-from tieline.api.trace import Round, Trace
+from tieline.api.trace import Trace
+from tieline.api.trace_round import Round
 from tieline.cli import options
 from tieline.cli.outcome import report_of, stage_of, summary_of
 from tieline.cli.runs import newest

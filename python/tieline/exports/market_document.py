@@ -13,7 +13,7 @@ from tieline.client import BadRequestError
 from tieline.exports.codes import Codes
 
 if TYPE_CHECKING:
-    from tieline.api.schedule import Schedule
+    from tieline.api.schedule_data import ScheduleData
 
 NAMESPACE = "urn:iec62325.351:tc57wg16:451-2:scheduledocument:5:2"
 
@@ -29,7 +29,7 @@ FIXED_BLOCKS = "A01"
 EIC = "A01"
 
 
-def market_document(schedule: Schedule, area: str, codes: Codes) -> str:
+def market_document(schedule: ScheduleData, area: str, codes: Codes) -> str:
     """From the coordinator to an area's operator. The same version always gives the same text."""
     _check(schedule)
     root = _header(schedule, area, codes)
@@ -42,14 +42,14 @@ def market_document(schedule: Schedule, area: str, codes: Codes) -> str:
     return f'<?xml version="1.0" encoding="UTF-8"?>\n{tostring(root, "unicode")}\n'
 
 
-def _check(schedule: Schedule) -> None:
+def _check(schedule: ScheduleData) -> None:
     if schedule.version is None:
         raise BadRequestError("a what-if is not in force, and so has no market document")
     if schedule.period_minutes % 1 or schedule.time_of(0).timestamp() % 60:
         raise BadRequestError("a market document needs periods that start on whole minutes")
 
 
-def _header(schedule: Schedule, area: str, codes: Codes) -> Element:
+def _header(schedule: ScheduleData, area: str, codes: Codes) -> Element:
     root, domain = Element("Schedule_MarketDocument", xmlns=NAMESPACE), codes.of("areas", area)
     # A revision number ends at 999, so each version is a document of its own.
     _add(root, "mRID", f"{domain}-{schedule.version}")
@@ -84,7 +84,7 @@ def _series(root: Element, tie: str, exporter: str, importer: str, codes: Codes)
     return series
 
 
-def _period(series: Element, schedule: Schedule, flows_mw: Iterable[float]) -> None:
+def _period(series: Element, schedule: ScheduleData, flows_mw: Iterable[float]) -> None:
     period = SubElement(series, "Period")
     _interval(period, "timeInterval", schedule, 0)
     _add(period, "resolution", f"PT{schedule.period_minutes:.0f}M")
@@ -94,7 +94,7 @@ def _period(series: Element, schedule: Schedule, flows_mw: Iterable[float]) -> N
         _add(point, "quantity", f"{max(0.0, mw):.3f}")
 
 
-def _interval(parent: Element, name: str, schedule: Schedule, from_period: int) -> None:
+def _interval(parent: Element, name: str, schedule: ScheduleData, from_period: int) -> None:
     interval = SubElement(parent, name)
     for end, period in (("start", from_period), ("end", schedule.periods)):
         _add(interval, end, f"{schedule.time_of(period):%Y-%m-%dT%H:%MZ}")

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from tieline.api.schedule import Schedule
+    from tieline.api.schedule_data import ScheduleData
     from tieline.area.plan import Plan
 
 SCHEDULE_COLUMNS = "version", "tie", "from_area", "to_area", "period", "start", "mw", "price"
@@ -17,16 +17,16 @@ PLAN_COLUMNS = "version", "kind", "name", "period", "start", "mw", "on", "reserv
 Row = tuple[object, ...]
 
 
-def schedule_csv(schedule: Schedule) -> str:
+def schedule_csv(schedule: ScheduleData) -> str:
     return _csv(SCHEDULE_COLUMNS, _schedule_rows(schedule))
 
 
-def plan_csv(plan: Plan, schedule: Schedule) -> str:
+def plan_csv(plan: Plan, schedule: ScheduleData) -> str:
     """The schedule gives the plan its version and its times."""
     return _csv(PLAN_COLUMNS, _plan_rows(plan, schedule))
 
 
-def _schedule_rows(schedule: Schedule) -> Iterator[Row]:
+def _schedule_rows(schedule: ScheduleData) -> Iterator[Row]:
     starts = _starts(schedule)
     for name, tie in schedule.ties.items():
         prices = schedule.prices_per_mwh.get(name)
@@ -35,7 +35,7 @@ def _schedule_rows(schedule: Schedule) -> Iterator[Row]:
             yield schedule.version, name, tie.from_area, tie.to_area, *when, mw, price
 
 
-def _plan_rows(plan: Plan, schedule: Schedule) -> Iterator[Row]:
+def _plan_rows(plan: Plan, schedule: ScheduleData) -> Iterator[Row]:
     items = [
         *(
             ("thermal", n, u.output_mw, u.on.astype(int), u.reserve_mw)
@@ -52,7 +52,7 @@ def _plan_rows(plan: Plan, schedule: Schedule) -> Iterator[Row]:
             yield schedule.version, kind, name, period, starts[period], *values
 
 
-def _starts(schedule: Schedule) -> list[str]:
+def _starts(schedule: ScheduleData) -> list[str]:
     if schedule.start is None:
         return [""] * schedule.periods
     return [f"{schedule.time_of(k):%Y-%m-%dT%H:%M:%SZ}" for k in range(schedule.periods)]

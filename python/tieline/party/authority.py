@@ -12,13 +12,13 @@ from typing import Self
 from urllib.parse import quote
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from tieline import files
 from tieline.client import BadRequestError
+from tieline.client.signatures import ECDSA
 from tieline.client.trust import Card, Trust, compact
 
 Key = ec.EllipticCurvePrivateKey
@@ -26,7 +26,6 @@ PEM = serialization.Encoding.PEM
 
 _AUTHORITY_DAYS = 3650
 _CLOCK_SLACK = timedelta(days=1)
-_ECDSA = ec.ECDSA(hashes.SHA256())
 
 
 def new_key() -> Key:
@@ -97,30 +96,13 @@ class Authority:
         return _as_authority(builder).sign(self.key, hashes.SHA256())
 
     def signature(self, message: bytes) -> bytes:
-        return self.key.sign(message, _ECDSA)
+        return self.key.sign(message, ECDSA)
 
     def sign(self, own: Card, partners: tuple[Card, ...]) -> Trust:
         cards = {"own": asdict(own), "partners": [asdict(card) for card in partners]}
         signature = base64.b64encode(self.signature(compact(cards))).decode()
         document = json.dumps({"trust": cards, "signature": signature}, indent=2) + "\n"
         return Trust(own, partners, document.encode())
-
-
-def is_signed(trust: Trust, by: Card) -> bool:
-    """Whether one of a card's authorities has signed a trust file."""
-    envelope = json.loads(trust.document)
-    return has_signed(by, compact(envelope["trust"]), envelope["signature"])
-
-
-def has_signed(by: Card, message: bytes, signature: str) -> bool:
-    """Whether a signature, in base64, is that of one of a card's authorities."""
-    for pem in by.authorities:
-        key = x509.load_pem_x509_certificate(pem.encode()).public_key()
-        assert isinstance(key, ec.EllipticCurvePublicKey)
-        with suppress(InvalidSignature, ValueError):
-            key.verify(base64.b64decode(signature), message, _ECDSA)
-            return True
-    return False
 
 
 def common_name(text: str) -> x509.Name:

@@ -13,8 +13,8 @@ from pydantic import TypeAdapter, ValidationError
 
 from tieline import files
 from tieline.client import BadRequestError
+from tieline.client.signatures import has_signed
 from tieline.client.trust import Card, compact
-from tieline.party import authority
 from tieline.party.authority import Authority
 
 T = TypeVar("T")
@@ -68,7 +68,7 @@ def authority_keys(card: Card) -> list[object]:
 
 
 def _check_update(card: Card, signatures: Iterable[str], known: Card) -> None:
-    if not any(authority.has_signed(known, _message(card), s) for s in signatures):
+    if not any(has_signed(known, _message(card), s) for s in signatures):
         raise BadRequestError(
             f"the card names {card.title}, but is not signed by the authority that was admitted "
             "under that name. If that party has told you that it has lost its key, run "

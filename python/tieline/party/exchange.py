@@ -40,7 +40,7 @@ def take_latest(folder: Path, replies: Replies) -> Trust:
     trust = Trust.read(folder)
     for name, reply in replies.items():
         if reply.trust_json:
-            from tieline.party.authority import is_signed  # slow to import, and seldom needed
+            from tieline.client.signatures import is_signed  # slow to import, and seldom needed
 
             offered = Trust.parse(reply.trust_json, name)
             if offered.own.serial > trust.own.serial and is_signed(offered, trust.own):

@@ -2,8 +2,8 @@
 
 Priority settles who gets a processor, and no more. Solvers on the other processors still compete
 for the caches, the memory bus and the second thread of each core: see journal/scheduling.md.
-So each such worker lights a beacon, and background solvers keep to what those workers leave of
-half the processors, which may be nothing.
+So each such worker keeps touching a file in a shared folder, and background solvers keep to what
+those workers leave of half the processors, which may be nothing.
 """
 
 import os
@@ -12,16 +12,16 @@ import uuid
 from contextlib import suppress
 from pathlib import Path
 
-# How often a worker tends its beacon and looks at the others.
+# How often a worker touches its own file and looks at the others.
 WATCH_S = 0.05
-# A beacon stays lit between the rounds of a run.
-_LIT_S = 0.5
-# One that has been out for so long is cleared away.
-_FORSAKEN_S = 60.0
+# A worker counts as busy for this long after a touch, which spans the pause between two rounds.
+_BUSY_S = 0.5
+# A file that has not been touched for this long is removed.
+_STALE_S = 60.0
 _SUFFIX = ".beacon"
 
 
-class Beacons:
+class ActivityFiles:
     """A folder of empty files, whose times of modification are all that the workers share.
 
     Without it they merely get in each other's way, so no error with it stops a worker.
@@ -31,7 +31,7 @@ class Beacons:
         self._folder, self._own = folder, folder / f"{uuid.uuid4().hex}{_SUFFIX}"
         self._processors = sorted(os.sched_getaffinity(0), key=_core_of)
 
-    def light(self) -> None:
+    def mark_busy(self) -> None:
         with suppress(OSError):
             if not self._folder.exists():
                 self._folder.mkdir()
@@ -40,19 +40,19 @@ class Beacons:
 
     def room(self) -> list[int]:
         """The processors that a background solver may use just now."""
-        lit = 0
+        busy = 0
         with suppress(OSError):
-            lit = sum(map(_is_lit, self._folder.glob(f"*{_SUFFIX}")))
-        spare = max(0, len(self._processors) // 2 - lit)
-        return self._processors[len(self._processors) - spare :] if lit else self._processors
+            busy = sum(map(_is_busy, self._folder.glob(f"*{_SUFFIX}")))
+        spare = max(0, len(self._processors) // 2 - busy)
+        return self._processors[len(self._processors) - spare :] if busy else self._processors
 
 
-def _is_lit(beacon: Path) -> bool:
+def _is_busy(file: Path) -> bool:
     with suppress(OSError):
-        age_s = abs(time.time() - beacon.stat().st_mtime)
-        if age_s > _FORSAKEN_S:
-            beacon.unlink()
-        return age_s < _LIT_S
+        age_s = abs(time.time() - file.stat().st_mtime)
+        if age_s > _STALE_S:
+            file.unlink()
+        return age_s < _BUSY_S
     return False
 
 

@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 from tieline.client import BadRequestError, MismatchError, UnavailableError
 from tieline.v1 import worker_pb2 as pb
 from tieline.worker import monitor, probes, renewal
-from tieline.worker.beacons import WATCH_S, Beacons
+from tieline.worker.beacons import WATCH_S, ActivityFiles
 from tieline.worker.config import WorkerConfig
 from tieline.worker.lane import Lane
 from tieline.worker.lease import Lease
@@ -38,7 +38,7 @@ class Worker:
     def __init__(self, config: WorkerConfig) -> None:
         self._config = config
         self._gateway = renewal.connect(config)
-        self._beacons = Beacons(config.beacons)
+        self._activity = ActivityFiles(config.beacons)
         self._job_began = threading.Event()
         self._foreground = Lane(config.solver, Priority.FOREGROUND, self._read_inputs)
         self._background = Lane(config.solver, Priority.BACKGROUND, self._read_inputs)
@@ -120,10 +120,10 @@ class Worker:
     def _share_machine(self) -> None:
         """Pauses our background solver while the other works, and else gives it what is spare."""
         if self._foreground.busy():
-            self._beacons.light()
+            self._activity.mark_busy()
             self._background.confine([])
         elif self._background.busy():
-            self._background.confine(self._beacons.room())
+            self._background.confine(self._activity.room())
 
     def _read_inputs(self, job: pb.Job) -> pb.GetInputsResponse:
         request = pb.GetInputsRequest(run=job.run, inputs=job.inputs)

@@ -1,6 +1,4 @@
-// Package gridpatch applies a scenario's public patch to a grid. The result is what the JSON Merge
-// Patch (RFC 7386) behind the message gives on the grid.json behind the grid.
-package gridpatch
+package coordinator
 
 import (
 	"errors"
@@ -14,8 +12,10 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 )
 
-// Apply returns a patched copy of a grid, with its ties sorted. It does not check the numbers.
-func Apply(grid *pb.Grid, patch *pb.GridPatch) (*pb.Grid, error) {
+// patchGrid returns a copy of a grid with a scenario's public patch applied and its ties sorted. The
+// result is what the JSON Merge Patch (RFC 7386) behind the message gives on the grid.json behind
+// the grid. It does not check the numbers.
+func patchGrid(grid *pb.Grid, patch *pb.GridPatch) (*pb.Grid, error) {
 	grid, ties := proto.CloneOf(grid), map[string]*pb.Tie{}
 	for _, tie := range grid.Ties {
 		if !slices.Contains(grid.StatedReverseLimits, tie.Name) && slices.Equal(tie.LimitMw, tie.ReverseLimitMw) {
@@ -24,7 +24,7 @@ func Apply(grid *pb.Grid, patch *pb.GridPatch) (*pb.Grid, error) {
 		ties[tie.Name] = tie
 	}
 	for _, change := range proto.CloneOf(patch).GetTies() {
-		if err := apply(ties, change); err != nil {
+		if err := patchTie(ties, change); err != nil {
 			return nil, fmt.Errorf("ties.%s: %w", change.Tie.GetName(), err)
 		}
 	}
@@ -35,7 +35,7 @@ func Apply(grid *pb.Grid, patch *pb.GridPatch) (*pb.Grid, error) {
 	return grid, nil
 }
 
-func apply(ties map[string]*pb.Tie, change *pb.TiePatch) error {
+func patchTie(ties map[string]*pb.Tie, change *pb.TiePatch) error {
 	name := change.Tie.GetName()
 	if change.Remove {
 		delete(ties, name)
