@@ -89,10 +89,10 @@ func (c *certificate) describe(r *Run, m *market) string {
 	add(short, "%s is short", "%s are short", "%d areas are short", func(t int) bool {
 		return slices.ContainsFunc(m.Areas, func(a *area) bool { return a.shortIn(t) })
 	})
-	add(ties, "tie %s", "ties %s", "%d ties", func(t int) bool {
+	add(ties, "tie %s", "ties %s", "supply and demand cannot be balanced across %d ties", func(t int) bool {
 		return slices.ContainsFunc(blamed, func(row []float64) bool { return row[t] > 0 })
 	})
-	return "no agreement exists, even with fractional commitments: " + strings.Join(findings, "; this concerns ")
+	return "no agreement exists, even with fractional commitments: " + strings.Join(findings, "; ")
 }
 
 // mostListed is how many names, or ranges of periods, a reason lists. It counts any more.

@@ -42,15 +42,17 @@ def shortage(settings: Settings) -> Draft:
 def priced_shortage(settings: Settings) -> Draft:
     """The same day, with each area's own prices for shedding load and for holding less reserve.
 
-    About one area in four has no price for reserve, and so sheds load to keep all of it.
+    Giving up reserve is cheaper, and mostly enough. So that load is shed too, about half of the
+    studies put no price on reserve.
     """
     draft, random = shortage(settings), settings.random("shortage prices")
+    reserve_is_priced = random.random() < 0.5
     for area in draft.areas.values():
         price = np.round(random.uniform(*SHEDDING_PRICE_PER_MWH), -2).item()
         price *= settings.period_hours * settings.money_scale
         area.shortage_prices["shedding_price"] = price
         share = round(random.uniform(*RESERVE_PRICE_SHARE), 2)
-        if random.random() < 0.75:
+        if reserve_is_priced:
             area.shortage_prices["reserve_shortfall_price"] = share * price
     return draft
 
