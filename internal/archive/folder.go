@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"tieline/internal/durable"
 )
@@ -24,8 +25,35 @@ func (f Folder) path(key string) string {
 	return filepath.Join(string(f), kind, url.PathEscape(name)+".gz")
 }
 
-// Get reads a value. The error is fs.ErrNotExist if there is no such file.
+// readPatience leaves a replica time to say that it is unavailable, within the 4 s that a call has.
+const readPatience = 3 * time.Second
+
+// reading bounds the threads that a folder which hangs can hold, since a read cannot be interrupted.
+var reading = make(chan struct{}, 64)
+
+// Get reads a value. The error is fs.ErrNotExist if there is no such file. It gives up on a folder
+// that hangs, as a network mount does when its server is gone.
 func (f Folder) Get(key string) ([]byte, error) {
+	var value []byte
+	timeout, done := time.After(readPatience), make(chan error, 1)
+	for turn := reading; ; turn = nil {
+		select {
+		case turn <- struct{}{}:
+			go func() {
+				defer func() { <-reading }()
+				var err error
+				value, err = f.read(key)
+				done <- err
+			}()
+		case err := <-done:
+			return value, err
+		case <-timeout:
+			return nil, fmt.Errorf("%s could not be read within %s", f.path(key), readPatience)
+		}
+	}
+}
+
+func (f Folder) read(key string) ([]byte, error) {
 	file, err := os.Open(f.path(key))
 	if err != nil {
 		return nil, err
