@@ -110,3 +110,14 @@ func (w *Watch) BestGuess() time.Time {
 	}
 	return w.group.Own().Add(-w.dispute.Ahead())
 }
+
+// FreshGuess is BestGuess after asking the other replicas now, so that it allows for a recent jump.
+func (w *Watch) FreshGuess(ctx context.Context) time.Time {
+	own, group := w.group.Own(), w.group
+	group.Own = func() time.Time { return own } // The correction fits this reading, and not a later one.
+	_, err := group.Now(ctx)
+	if doubt, _ := errors.AsType[*Doubt](err); doubt != nil && doubt.Outvoted() {
+		return own.Add(-doubt.Ahead())
+	}
+	return own
+}

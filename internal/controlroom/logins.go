@@ -35,10 +35,12 @@ const (
 // logins issues and checks logins. They are in the store, so every replica knows them. A login is
 // "<organisation's tag>.<secret>", and only a hash of the secret is kept.
 type logins struct {
-	store   store.Store
-	verify  func([]*x509.Certificate) (identity.Identity, error)
-	now     func() time.Time
-	guesses *connlimit.Pace
+	store  store.Store
+	verify func([]*x509.Certificate) (identity.Identity, error)
+	now    func() time.Time
+	// freshNow asks the other replicas first, in case the clock has only just jumped.
+	freshNow func(context.Context) time.Time
+	guesses  *connlimit.Pace
 
 	mu    sync.Mutex
 	known map[string]session // by key
@@ -46,7 +48,7 @@ type logins struct {
 
 func newLogins(s store.Store, verify func([]*x509.Certificate) (identity.Identity, error), now func() time.Time) *logins {
 	return &logins{
-		store: s, verify: verify, now: now,
+		store: s, verify: verify, now: now, freshNow: func(context.Context) time.Time { return now() },
 		guesses: connlimit.NewPace(guessesPerSecond), known: map[string]session{},
 	}
 }
@@ -78,7 +80,7 @@ func (s *Service) CreateLogin(ctx context.Context, request *pb.CreateLoginReques
 func (l *logins) create(
 	ctx context.Context, holder identity.Identity, chain []*x509.Certificate, lifetime time.Duration,
 ) (login string, expires time.Time, err error) {
-	expires = slices.MinFunc([]time.Time{l.now().Add(lifetime), chain[0].NotAfter}, time.Time.Compare)
+	expires = slices.MinFunc([]time.Time{l.freshNow(ctx).Add(lifetime), chain[0].NotAfter}, time.Time.Compare)
 	record := &records.Login{Expires: timestamppb.New(expires)}
 	for _, certificate := range chain {
 		record.CertificatesDer = append(record.CertificatesDer, certificate.Raw)

@@ -94,6 +94,22 @@ func TestALoginHoldsAtEveryReplicaUntilItExpires(t *testing.T) {
 	g.expect(login, time.Millisecond, errNoLogin)
 }
 
+func TestAClockThatHasJustJumpedNeitherEndsNorLengthensALogin(t *testing.T) {
+	for _, jump := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		g := newGroup(t)
+		for _, replica := range []*logins{g.one, g.other} {
+			replica.freshNow = func(context.Context) time.Time { return g.now }
+		}
+		g.one.now = func() time.Time { return g.now.Add(jump) }
+		login := g.logIn(north, time.Minute)
+		if _, err := g.one.check(t.Context(), "honest", login); err != nil {
+			t.Errorf("with a clock that is %v ahead: %v", jump, err)
+		}
+		g.expect(login, 0, nil)
+		g.expect(login, time.Minute, errNoLogin)
+	}
+}
+
 func TestALoginEndsWithItsCertificate(t *testing.T) {
 	g := newGroup(t)
 	chain := g.chain(north)

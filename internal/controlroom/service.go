@@ -60,6 +60,7 @@ func NewService(replica Replica) *Service {
 		Replica: replica, peers: map[string]api.ControlRoomServiceClient{},
 		logins: newLogins(replica.Ledger.Store, node.Credentials.Verify, replica.Clock.BestGuess),
 	}
+	s.logins.freshNow = replica.Clock.FreshGuess
 	clients := rpc.CoordinatorClients(node)
 	for i, member := range node.Group() {
 		if member.Name != node.Name {

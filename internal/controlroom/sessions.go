@@ -56,7 +56,13 @@ func (l *logins) check(ctx context.Context, source, login string) (s session, er
 			return session{}, err
 		}
 	}
-	if s.expired(now) {
+	if !s.expired(now) {
+		return s, nil
+	}
+	if l.guesses.Wait(ctx, source, 1) != nil { // Asking the other replicas is as dear as a read.
+		return session{}, errBusy
+	}
+	if s.expired(l.freshNow(ctx)) {
 		return session{}, errNoLogin
 	}
 	return s, nil
