@@ -117,9 +117,12 @@ func obliging(task *pb.Task) *pb.Answer {
 		return answer
 	}
 	targetsMW, multipliers := toy.Terms(task)
-	answer.Integral, answer.ExportsMw = true, targetsMW
+	answer.ExportsMw = targetsMW
 	answer.Multipliers = slices.Repeat([]float64{-30}, len(targetsMW))
 	copy(answer.Multipliers, multipliers)
+	if task.GetPlan() != nil {
+		answer.RelaxedExportsMw, answer.Bounded = targetsMW, true
+	}
 	return answer
 }
 

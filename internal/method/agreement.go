@@ -15,49 +15,35 @@ type agreement struct {
 	MismatchMW float64
 	// Score ranks agreements. One that leans on the tolerance must be clearly cheaper to win.
 	Score float64
-	// IsBase says that these are the base version's flows and plans.
-	IsBase bool
+	// Held says that these are the base version's flows.
+	Held bool
 }
 
-// agreement reads one off the areas' confirmed answers. It takes the mean of each tie's two ends: both
-// keep the tie's limits and ramps, so their mean does.
-func (m *market) agreement() *agreement {
-	found := &agreement{GapBound: m.gap(), MismatchMW: m.mismatchMW()}
-	found.Score = found.GapBound + m.settings.Improve.MismatchPrices*m.TypicalPrice*m.totalMismatchMW()
+// consider reads an agreement off the confirmed answers in a market, and makes it the run's best unless
+// it has a better one. It takes the mean of each tie's two ends: both keep the tie's limits and ramps, so
+// their mean does.
+func (r *Run) consider(b *branch, m *market) {
+	found := &agreement{GapBound: m.gap(), MismatchMW: m.mismatchMW(), Held: holding(b)}
+	found.Score = found.GapBound + r.Settings.Improve.MismatchPrices*m.TypicalPrice*m.totalMismatchMW()
 	found.FlowsMW = m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] / 2 })
 	for _, a := range m.Areas {
 		found.States = append(found.States, a.State)
 	}
-	return found
-}
-
-// consider makes an agreement the run's best, unless it has a better one. The base version yields only
-// to one that is cheaper whatever the rounding of the residuals.
-func (r *Run) consider(found *agreement) {
-	best := r.Best
-	if best == nil || found.Score < best.Score && (!best.IsBase || found.GapBound < best.GapBound/roundingFactor) {
+	if holding(b) {
+		// The base's flows yield only for a saving that is worth it, whatever the rounding of the residuals.
+		found.Score = min(found.GapBound/roundingFactor, found.GapBound-r.Settings.Warm.GoodEnoughGap/2*r.Equilibrium.ValueTraded)
+		if b.Stage.name() == keepStage || m.FlowsMW.Map(func(k, t int) float64 { return found.FlowsMW[k][t] - r.Base.FlowsMW[k][t] }).Largest() <= exactMW {
+			found.FlowsMW = r.Base.FlowsMW
+		}
+	} else {
+		r.Budget.noteAgreement()
+	}
+	if r.Best == nil || found.GapBound < r.LeastGap {
+		r.LeastGap = found.GapBound
+	}
+	if r.Best == nil || found.Score < r.Best.Score {
 		r.Best = found
 	}
-}
-
-func (r *Run) narrow(gap float64) bool {
-	return gap <= r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded
-}
-
-// worthAnotherAttempt weighs the gap against the wait. Much of a wide gap may be the relaxation's own,
-// so the run cannot know that there is anything to gain. Without an agreement it never gives up.
-func worthAnotherAttempt(b *branch) bool {
-	r, s := b.run, b.run.Settings.Improve
-	if r.Best == nil {
-		return true
-	}
-	if r.Budget.late() || r.Budget.anySlow() {
-		return false
-	}
-	gap := r.Best.GapBound / r.Equilibrium.ValueTraded
-	unnoticed := r.Budget.elapsed() < min(s.UnnoticedWait, r.Budget.Span/4)
-	return gap > s.WideGap && unnoticed && r.Attempts < s.MostAttempts ||
-		gap > s.VeryWideGap*float64(r.Attempts*r.Attempts) && r.Attempts < s.MostAttempts/2
 }
 
 // publishable extends the best agreement over the past, and adds what later runs and readers need.

@@ -14,7 +14,7 @@ type branch struct {
 	// Stage is nil once the branch is over.
 	Stage  stage
 	Market *market
-	// Calls has the open calls, by the index of their area. They all belong to the present stage.
+	// Calls has the open calls, by the index of their area. A stage steps only when there are none.
 	Calls map[int]*call
 	// Round counts the times that calls were opened, and StageRounds those in the present stage.
 	Round       uint32
@@ -35,53 +35,62 @@ type call struct {
 	Failures int
 }
 
-// advance steps through the stages until one of them has to wait.
+func (b *branch) isMain() bool { return b.Number == 0 }
+
+// fork starts a side branch from this one's market. Its rounds are above all that the run has had, so
+// that no call's name comes twice although the branch's number may.
+func (b *branch) fork() *branch {
+	r := b.run
+	side := &branch{Number: uint32(len(r.Branches)), Market: b.Market.copy(), Round: r.Round}
+	r.Branches = append(r.Branches, side)
+	r.link()
+	return side
+}
+
+// advance steps through the stages until one of them has opened a round.
 func (b *branch) advance() {
-	for b.Stage != nil && !b.mustWait() {
-		e := b.Stage.step(b)
-		if e == pending {
-			return
+	b.withdrawOverdueCalls()
+	for b.Stage != nil && len(b.Calls) == 0 {
+		if e := b.Stage.step(b); e != pending {
+			b.follow(e)
 		}
-		b.follow(e)
 	}
 }
 
-// follow takes the transition for an event. Calls that are still open are withdrawn.
+// follow takes the transition for an event.
 func (b *branch) follow(e event) {
 	b.endRound()
-	clear(b.Calls)
 	b.Stage, b.StageRounds = next(b, e), 0
 }
 
+// stop withdraws the open calls. A side branch's may never have had a worker, so that round is no news.
 func (b *branch) stop() {
+	if !b.isMain() && len(b.Calls) > 0 {
+		b.Tracing = nil
+	}
 	b.endRound()
+	clear(b.Calls)
 	b.Stage = nil
 }
 
-// mustWait reports whether an answer is still worth waiting for. A slow area's is not, until the
-// others have played so many rounds against its last curve.
-func (b *branch) mustWait() bool {
-	budget := b.run.Budget
+// withdrawOverdueCalls stops waiting for an area that is plainly slow, in the stages that can go on
+// without it. It will be asked for a plan instead.
+func (b *branch) withdrawOverdueCalls() {
+	r := b.run
 	for i, open := range b.Calls {
-		overdue := open.Left != 0 && budget.holdsOthersUp(open.Left-budget.Left)
-		if !overdue && !budget.slow(i) || b.Round >= open.Round+b.run.Settings.SlowAreas.MostStaleness {
-			return true
+		task, taken := open.Task.task, open.Left-r.Budget.Left
+		dispensable := task.GetQuote() != nil || task.GetPrice() != nil && b.Stage.name() == priceStage
+		if dispensable && open.Left != 0 && r.standInsAllowed() && r.Budget.overdue(taken) {
+			delete(b.Calls, i)
+			r.Budget.record(i, task, 2*taken) // It would have taken longer still.
 		}
 	}
-	return false
 }
 
-func (b *branch) idle() bool { return len(b.Calls) == 0 }
-
-func (b *branch) busy(a *area) bool { return b.Calls[a.Index] != nil }
-
-// ask opens a round. Each area without an open call gets the task made for it, unless that is nil.
+// ask opens a round. Each area gets the task made for it, unless that is nil.
 func (b *branch) ask(taskFor func(*area) *pb.Task) {
 	var last *pb.Task
 	for _, a := range b.Market.Areas {
-		if b.busy(a) {
-			continue
-		}
 		if task := taskFor(a); task != nil {
 			task.FromState, task.TypicalPrice = a.State, b.Market.TypicalPrice
 			if searches(task) {
@@ -97,4 +106,6 @@ func (b *branch) ask(taskFor func(*area) *pb.Task) {
 }
 
 // searches reports whether a task may have the area search among unit commitments.
-func searches(task *pb.Task) bool { return task.GetFix() != nil || task.GetConfirm() != nil }
+func searches(task *pb.Task) bool {
+	return task.GetFix() != nil || task.GetConfirm() != nil || task.GetPlan() != nil
+}

@@ -1,6 +1,7 @@
 package method
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,11 +15,12 @@ type budget struct {
 	// Left and Span are the time until the deadline: now, and when the run was first told.
 	Left, Span time.Duration
 	Paces      []pace
+	// FirstAgreement is how long it took to reach one, or zero.
+	FirstAgreement time.Duration
 }
 
-// A pace is what has been observed of one area's calls.
+// A pace is what has been observed of one area's calls, in this run or the one before.
 type pace struct {
-	Answers uint32
 	// Last is how long its last call took. Counted is what its last two count for.
 	Last    time.Duration
 	Counted [2]time.Duration
@@ -29,80 +31,90 @@ func (p pace) usual() time.Duration { return min(p.Counted[0], p.Counted[1]) }
 
 func (b *budget) setClock(left time.Duration) { b.Left, b.Span = left, max(b.Span, left) }
 
-// record takes note of an answer. A search among unit commitments is many solves, and takes no less
-// for being asked in fewer calls. So a brief one is not held against the area.
+// record takes note of a call. A search among unit commitments is many solves, and takes no less for
+// being asked in fewer calls. So a brief one is not held against the area.
 func (b *budget) record(area int, task *pb.Task, took time.Duration) {
 	p := &b.Paces[area]
-	p.Answers, p.Last = p.Answers+1, took
-	if searches(task) && took <= b.settings.SlowAreas.BriefCall {
+	p.Last = max(took, 1)
+	if searches(task) && task.GetPlan() == nil && took <= b.settings.SlowAreas.BriefCall {
 		took = min(took, p.usual())
 	}
 	p.Counted = [2]time.Duration{took, p.Counted[0]}
 }
 
-// slow reports whether the run must plan round an area, because its last two calls were both long.
-func (b *budget) slow(area int) bool {
-	s, usual := b.settings.SlowAreas, b.Paces[area].usual()
-	affordable := min(b.Span/time.Duration(s.CallsToNegotiate), max(b.spare(), 0)/time.Duration(s.CallsToEnd))
-	return usual > affordable || b.holdsOthersUp(usual)
-}
+// wasSlow reports whether an area's last call held the others up, and slow whether its last two did.
+func (b *budget) wasSlow(area int) bool { return b.holdsOthersUp(b.Paces[area].Last) }
+
+func (b *budget) slow(area int) bool { return b.holdsOthersUp(b.Paces[area].usual()) }
 
 func (b *budget) anySlow() bool {
-	for area := range b.Paces {
-		if b.slow(area) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(b.Paces, func(p pace) bool { return b.holdsOthersUp(p.Last) })
 }
 
-// holdsOthersUp reports whether a call that takes so long is far slower than most areas' are.
+// overdue reports whether a call has been open for too long to be waited for.
+func (b *budget) overdue(taken time.Duration) bool {
+	return taken >= 2*b.settings.SlowAreas.BriefCall && b.holdsOthersUp(taken)
+}
+
+// holdsOthersUp reports whether a call that takes so long is far slower than most areas' are. An area
+// that has never answered may be as slow as that. So at least half of the areas are never slow.
 func (b *budget) holdsOthersUp(taken time.Duration) bool {
 	s := b.settings.SlowAreas
-	if taken <= min(s.BriefCall, b.Span/time.Duration(s.BriefCallsInRun)) {
+	if taken <= s.BriefCall && (b.Span == 0 || taken <= b.Span/time.Duration(s.BriefCallsInRun)) {
 		return false
 	}
 	last := make([]time.Duration, len(b.Paces))
 	for i, p := range b.Paces {
-		if last[i] = p.Last; p.Answers == 0 {
-			last[i] = taken
-		}
+		last[i] = cmp.Or(p.Last, taken)
 	}
 	return taken > time.Duration(s.Factor)*median(last)
-}
-
-func (b *budget) share(share float64) time.Duration { return time.Duration(share * float64(b.Span)) }
-
-func (b *budget) elapsed() time.Duration { return b.Span - b.Left }
-
-// spare is the time left, less the reserve.
-func (b *budget) spare() time.Duration { return b.Left - b.share(b.settings.Time.Reserve) }
-
-// late reports whether the run must now do without what it can.
-func (b *budget) late() bool { return b.elapsed() > b.share(b.settings.Time.Late) }
-
-// mustPublish reports whether a run that has an agreement must stop looking for a better one.
-func (b *budget) mustPublish() bool { return b.spare() < b.share(b.settings.Time.Reserve) }
-
-// hurried reports whether pricing must end now, for the later stages to fit before the deadline.
-func (b *budget) hurried() bool {
-	s := b.settings.Time
-	slowest := slices.MaxFunc(b.Paces, func(p, q pace) int { return int(p.usual() - q.usual()) }).usual()
-	return b.spare() < time.Duration(s.LaterCalls)*slowest+min(time.Duration(s.LaterRounds)*b.roundTime(), b.Span/2)
 }
 
 // roundTime is what a round takes among the areas that are waited for.
 func (b *budget) roundTime() time.Duration {
 	longest := time.Millisecond
 	for area, p := range b.Paces {
-		if !b.slow(area) {
+		if !b.wasSlow(area) {
 			longest = max(longest, p.usual())
 		}
 	}
 	return longest
 }
 
-func (b *budget) affordableRounds() int { return int(b.spare() / b.roundTime()) }
+// dear reports whether calls take long enough for a user to care how many there are.
+func (b *budget) dear() bool { return b.roundTime() >= b.settings.Time.DearRound || b.anySlow() }
+
+// haste is the factor by which the tests that only save money are widened.
+func (b *budget) haste() float64 {
+	if b.dear() {
+		return b.settings.Price.MostLeniency
+	}
+	return 1
+}
+
+func (b *budget) elapsed() time.Duration { return b.Span - b.Left }
+
+func (b *budget) reserve() time.Duration {
+	return time.Duration(b.settings.Time.Reserve * float64(b.Span))
+}
+
+// spare is the time left, less the reserve.
+func (b *budget) spare() time.Duration { return b.Left - b.reserve() }
+
+// affords reports whether there is time for so many more rounds.
+func (b *budget) affords(rounds int) bool { return b.rounds() >= rounds }
+
+func (b *budget) rounds() int { return int(b.spare() / b.roundTime()) }
+
+// late reports whether the run must now do without what it can, because half of its time has gone.
+func (b *budget) late() bool { return b.elapsed() > b.Span/2 }
+
+// hurried reports whether pricing must end now, for the later stages to fit before the deadline.
+func (b *budget) hurried() bool {
+	s := b.settings.Time
+	slowest := slices.MaxFunc(b.Paces, func(p, q pace) int { return cmp.Compare(p.usual(), q.usual()) }).usual()
+	return b.spare() < time.Duration(s.LaterCalls)*slowest+min(time.Duration(s.LaterRounds)*b.roundTime(), b.Span/2)
+}
 
 // searchSeconds limits a search so that an orderly end still fits after it. It is 0 if any would do.
 func (b *budget) searchSeconds(area int) float64 {
@@ -113,6 +125,18 @@ func (b *budget) searchSeconds(area int) float64 {
 	}
 	return allowed.Seconds()
 }
+
+func (b *budget) noteAgreement() { b.FirstAgreement = cmp.Or(b.FirstAgreement, b.elapsed()) }
+
+// mayImprove reports whether a run that has an agreement may start to look for a better one.
+func (b *budget) mayImprove() bool {
+	s := b.settings.Improve
+	return b.elapsed() < min(max(s.UnnoticedWait, time.Duration(s.WaitFactor*float64(b.FirstAgreement))), b.Span/4) &&
+		b.affords(b.settings.Time.LaterRounds)
+}
+
+// mustPublish reports whether it must stop looking.
+func (b *budget) mustPublish() bool { return b.spare() < b.reserve() }
 
 // median returns the lower middle value, or zero if there is none.
 func median[T ~float64 | ~int64](values []T) T {

@@ -50,11 +50,14 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 		b.Tracing.WaitedFor = name.Area
 	}
 	if answer.GetStatus() != pb.Answer_STATUS_STATE_LOST { // That took no solver.
-		r.Budget.record(a.Index, open.Task.task, open.Left-left)
+		r.Solves[a.Index]++
+		if b.isMain() { // A side branch's call may have waited for a worker.
+			r.Budget.record(a.Index, open.Task.task, open.Left-left)
+		}
 	}
 	switch answer.GetStatus() {
 	case pb.Answer_STATUS_SOLVED, pb.Answer_STATUS_NOT_CONFIRMED:
-		a.State, a.Residual, a.AnsweredIn = answer.GetState(), answer.GetResidual(), b.Round
+		a.State, a.Residual = answer.GetState(), answer.GetResidual()
 		b.Stage.learn(b, a, open.Task.task, answer)
 	case pb.Answer_STATUS_STATE_LOST:
 		r.startOver()
@@ -98,7 +101,7 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 		return nil
 	case pb.Answer_STATUS_SOLVED:
 	case pb.Answer_STATUS_NOT_CONFIRMED:
-		if task.GetConfirm() == nil && task.GetKeep() == nil {
+		if task.GetConfirm() == nil && task.GetKeep() == nil && task.GetPlan() == nil {
 			return errors.New("status: the task asked for no confirmation")
 		}
 	default:
@@ -110,6 +113,10 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 	if task.GetBound() != nil || task.GetCertify() != nil {
 		size = 0
 	}
+	relaxedSize := 0
+	if task.GetPlan() != nil {
+		relaxedSize = size
+	}
 	if entries := len(answer.GetShortfall()); entries != 0 && entries != periods {
 		return fmt.Errorf("shortfall: has %d entries for %d periods", entries, periods)
 	}
@@ -118,14 +125,15 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 	}
 	if err := errors.Join(
 		checkNumbers("exports_mw", answer.GetExportsMw(), size),
+		checkNumbers("relaxed_exports_mw", answer.GetRelaxedExportsMw(), relaxedSize),
 		checkNumbers("multipliers", answer.GetMultipliers(), size),
 		checkNumbers("residual", []float64{answer.GetResidual()}, 1),
 		checkNumbers("excess_mw", []float64{answer.GetExcessMw()}, 1),
 	); err != nil {
 		return err
 	}
-	for n, export := range answer.GetExportsMw() {
-		end, t := a.Ends[n/periods], n%periods
+	for n, export := range slices.Concat(answer.GetExportsMw(), answer.GetRelaxedExportsMw()) {
+		end, t := a.Ends[n%size/periods], n%periods
 		tie, flow := m.coupling.Ties[end.Tie], end.Sign*export
 		if flow < tie.LowMW[t]-limitSlackMW || flow > tie.HighMW[t]+limitSlackMW {
 			return fmt.Errorf("exports_mw: beyond the limit of %s", tie.Name)

@@ -24,7 +24,7 @@ type certificate struct {
 // mayBeInfeasible reports whether an area has a shortfall, or a multiplier is running away.
 func (m *market) mayBeInfeasible() bool {
 	return m.anywhere((*area).shortIn) || !m.every(func(a *area) bool {
-		return a.Terms.Multipliers.Largest() < m.settings.Certify.RunawayPrices*m.TypicalPrice
+		return a.Terms.Multipliers.Largest() < m.settings.Price.RunawayPrices*m.TypicalPrice
 	})
 }
 
@@ -35,7 +35,7 @@ func askForCertificate(b *branch) *certificate {
 	m := b.Market
 	prices := m.meanMultipliers()
 	size := prices.Largest()
-	ordinary := max(0.05*size, 0.25*m.settings.Certify.RunawayPrices*m.TypicalPrice)
+	ordinary := max(0.05*size, 0.25*m.settings.Price.RunawayPrices*m.TypicalPrice)
 	c := &certificate{Direction: prices.Map(func(k, t int) float64 {
 		if math.Abs(prices[k][t]) <= ordinary {
 			return 0

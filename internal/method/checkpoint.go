@@ -16,7 +16,7 @@ import (
 const checkpointFormat = "tieline method 2\n"
 
 func init() {
-	for _, s := range []stage{&quoting{}, &keeping{}, &pricing{}, &fixing{}, &settling{}, &confirming{}, &feasibilityCheck{}} {
+	for _, s := range []stage{&quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &settling{}, &confirming{}, &feasibilityCheck{}} {
 		gob.Register(s)
 	}
 }

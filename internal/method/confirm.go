@@ -14,47 +14,47 @@ const (
 	toleratedMW = 0.25
 )
 
+// mostPremium is in typical prices. Solvers lose their accuracy beyond it.
+const mostPremium = 1e6
+
 // confirming has every area come as near to its targets as is worth a premium, and validate that plan.
 // Between rounds the pump moves the flows, until all areas have confirmed the same ones.
 type confirming struct {
 	Pump pump
-	// AnchoredCalls counts each anchored area's calls in this stage.
-	AnchoredCalls []int
+	// MismatchMW is the sum over all ties and periods, before the present round.
+	MismatchMW float64
+	// PinnedCalls counts each pinned area's calls in this stage.
+	PinnedCalls []int
 }
 
 func startConfirming(b *branch) stage {
-	reviewAnchors(b)
-	return &confirming{Pump: startPump(b), AnchoredCalls: make([]int, len(b.Market.Areas))}
+	return &confirming{Pump: startPump(b), PinnedCalls: make([]int, len(b.Market.Areas))}
 }
 
 func (*confirming) name() stageName { return confirmStage }
 
 func (c *confirming) step(b *branch) event {
-	if !b.idle() {
-		return pending
-	}
 	m := b.Market
 	if b.StageRounds > 0 {
-		reviewAnchors(b)
 		if m.every(confirmed) && m.mismatchMW() <= toleratedMW {
-			b.run.consider(m.agreement())
+			b.run.consider(b, m)
 			if closeEnough(b) {
 				return finished
 			}
 		}
 		if c.Pump.inVain(b) {
-			b.Attempt.Misses = c.Pump.Misses
 			return stuck
 		}
 		c.Pump.stroke(b)
 	}
-	// An anchored area's calls are dear, so it waits until the others have confirmed.
+	c.MismatchMW = m.totalMismatchMW()
+	// A pinned area's calls are dear, so it waits until the others have confirmed.
 	taskFor := func(a *area) *pb.Task { return c.task(b, a) }
-	if b.ask(unlessAnchored(taskFor)); b.idle() {
+	if b.ask(ofCalled(taskFor)); len(b.Calls) == 0 {
 		b.ask(taskFor)
 	}
-	if b.idle() { // Every plan is at its targets.
-		b.run.consider(m.agreement())
+	if len(b.Calls) == 0 { // Every plan is at its targets.
+		b.run.consider(b, m)
 		return finished
 	}
 	return pending
@@ -71,19 +71,19 @@ func closeEnough(b *branch) bool {
 
 // task returns nil if the area's plan is already at its targets.
 func (c *confirming) task(b *branch, a *area) *pb.Task {
-	if a.Confirmed && (a.Anchored || a.within(exactMW/2)) {
+	if a.Confirmed && (a.within(exactMW/2) || a.Pinned && a.within(toleratedMW/2)) {
 		return nil
 	}
 	s := b.run.Settings.Confirm
 	multipliers, premiums := c.offer(b, a)
-	if a.Anchored {
-		c.AnchoredCalls[a.Index]++
+	if a.Pinned {
+		c.PinnedCalls[a.Index]++
 		c.Pump.HeldUntil = b.StageRounds + b.run.Settings.SlowAreas.HeldRounds
 	}
 	try := b.StageRounds / s.RoundsPerTry
 	return &pb.Task{Kind: &pb.Task_Confirm{Confirm: &pb.ConfirmTask{
 		TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: multipliers.Flatten(), Premiums: premiums.Flatten(),
-		MarginPeriods: s.MarginPeriods[try%len(s.MarginPeriods)], Seed: uint32(try), Thorough: try >= s.ThoroughTry,
+		MarginPeriods: s.MarginPeriods[try%len(s.MarginPeriods)], Seed: uint32(try), Thorough: b.StageRounds >= s.ThoroughRound,
 		Exact: (b.StageRounds+1)%s.RoundsPerExactSearch == 0 && !b.run.Budget.hurried(),
 	}}}
 }
@@ -95,16 +95,24 @@ func (c *confirming) task(b *branch, a *area) *pb.Task {
 // the period's premium beyond both.
 func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Table) {
 	r, s := b.run, b.run.Settings.Confirm
-	converged, latest := r.Equilibrium.Market.Areas[a.Index].Curve.Multipliers, r.tempered(a)
-	least := math.Pow(r.Settings.SlowAreas.PremiumGrowth, float64(c.AnchoredCalls[a.Index]))
-	beyond := func(t int) float64 {
-		return b.Market.TypicalPrice * min(max(s.premium(c.Pump.Misses[t]), least), s.MostPremium)
+	converged, latest := r.Equilibrium.Market.Areas[a.Index].Curve.Multipliers, r.Equilibrium.tempered(a)
+	least := math.Pow(r.Settings.SlowAreas.Premium, float64(c.PinnedCalls[a.Index]))
+	least = max(least, s.NegligibleShare*r.Budget.haste()*r.Equilibrium.ValueTraded/(b.Market.TypicalPrice*max(c.MismatchMW, toleratedMW)))
+	beyond := func(i, t int) float64 {
+		premium := max(s.premium(c.Pump.Misses[t]), least)
+		if other, _ := b.Market.neighbour(a, i); other.Pinned && !a.Pinned {
+			// To call that area again would be dear. But if the others cannot close a gap, it must take it.
+			if premium *= r.Settings.SlowAreas.Premium; b.StageRounds > c.Pump.HeldUntil {
+				premium = 1
+			}
+		}
+		return min(premium*(b.Market.TypicalPrice+s.OwnPriceShare*math.Abs(converged[i][t])), mostPremium*b.Market.TypicalPrice)
 	}
 	multipliers = latest.Map(func(i, t int) float64 {
 		pushes := c.Pump.Pushes[a.Ends[i].Tie][t]
-		return (converged[i][t]+latest[i][t])/2 + beyond(t)*pushes/(math.Abs(pushes)+1)*s.Tilt
+		return (converged[i][t]+latest[i][t])/2 + beyond(i, t)*pushes/(math.Abs(pushes)+1)*s.Tilt
 	})
-	premiums = latest.Map(func(i, t int) float64 { return math.Abs(converged[i][t]-latest[i][t])/2 + beyond(t) })
+	premiums = latest.Map(func(i, t int) float64 { return math.Abs(converged[i][t]-latest[i][t])/2 + beyond(i, t) })
 	return multipliers, premiums
 }
 

@@ -7,112 +7,140 @@ import (
 	"tieline/internal/method/table"
 )
 
-// fixing has the areas fix their units on or off a few at a time, so that the others can make up for
-// each rounding while they still have choices left. It is a dive through the central problem, with a
-// round of ADMM in place of each linear programme. If the result is far from the relaxation, the
-// areas then take turns to polish it.
+// fixing has the areas fix their units on or off in rungs, the largest first. After each rung they price
+// again until the market is calm, so that the smaller units of all areas make up for each rounding while
+// they are still free. It is a dive through the central problem, with ADMM in place of each linear
+// programme. If the result is far from the relaxation, the areas then take turns to polish it.
 type fixing struct {
-	DiveRounds int
-	Step       int
-	// IntegralFor counts the latest rounds in a row that left nothing fractional.
-	IntegralFor int
-	// Released says, for each area, that it has been told to release its earlier fixings.
-	Released []bool
+	// Rung counts the rungs that have been taken. While they leave the market calm, ever more of them
+	// are taken in one Stride.
+	Rung, Stride int
+	// Repriced counts the rounds since the latest decisions, and Polished the rounds of polishing.
+	Repriced, Polished int
+	// Below has the areas as they were before the latest rung, at RungBelow.
+	Below     []*area
+	RungBelow int
+	// Turn is zero, unless the latest rung clashed and is being taken again by one area after another.
+	// It then counts the areas that have had their turn, in which they all round the same way.
+	Turn     int
+	Rounding pb.FixTask_Rounding
 }
 
-// An attempt is one passage through the fix, settle and confirm stages. This is what outlives each.
-type attempt struct {
-	// Number counts the run's earlier attempts.
-	Number int
-	// Fixed has the areas as settling found them.
-	Fixed        []*area
-	SettledAgain bool
-	// Misses counts, for each period, the rounds of confirming in which it was open.
-	Misses []int
-}
-
-// startFixing begins an attempt, from the converged prices and with nothing fixed.
-func startFixing(b *branch) stage {
-	r, s := b.run, b.run.Settings.Fix
-	number, misses := r.Attempts, b.Attempt.Misses
-	r.Attempts++
-	b.Attempt = attempt{Number: number}
-	b.returnToEquilibrium()
-	for _, a := range b.Market.Areas {
-		a.Integral = false
-		b.Market.rescale(a, func(t int) float64 {
-			factor := s.Stiffness[number%len(s.Stiffness)]
-			if len(misses) > 0 && misses[t] > 2 { // Rely less on the others where that went wrong.
-				factor *= math.Pow(s.StuckStiffening, float64(number%3))
-			}
-			return factor
-		})
-	}
-	return &fixing{DiveRounds: min(s.DiveRounds, max(r.Budget.affordableRounds()/4, 2)), Released: make([]bool, len(r.Names))}
-}
+func startFixing(*branch) stage { return &fixing{Stride: 1} }
 
 func (*fixing) name() stageName { return fixStage }
 
 func (f *fixing) step(b *branch) event {
-	if !f.anchorSlowAreas(b) {
-		return pending
+	if turnedSlow(b) {
+		return slowed
 	}
-	m, s, late := b.Market, b.run.Settings.Fix, b.run.Budget.late()
-	integral := m.every(func(a *area) bool { return a.Integral })
-	polished := f.Step >= f.DiveRounds+s.PolishRounds+s.FollowingRounds
-	if integral && b.idle() && (polished || late || b.run.narrow(m.optimalityResidual())) || m.every(anchored) {
-		m.stiffen(s.DiveStiffening * s.PolishStiffening / f.stiffness(s))
+	r, s := b.run, b.run.Settings.Fix
+	b.Market.clear()
+	before, unrest := f.stiffness(s), b.Market.estimatedGap(called)/r.Equilibrium.ValueTraded
+	tolerance := s.CalmTolerance * r.Budget.haste()
+	if b.Attempt.Number > 0 { // Haste may be why the first attempt was not good enough.
+		tolerance = s.CalmTolerance / r.Settings.Price.MostLeniency
+	}
+	calm := unrest <= tolerance && !b.Market.anywhere((*area).shortIn)
+	switch unitsAreFree := f.Rung <= len(s.RungsMW); {
+	case f.Rung > 0 && unitsAreFree && !calm && f.Repriced < s.MostRepricing && r.Budget.affords(20*(f.Repriced+1)):
+		f.Repriced++
+	case f.Turn > 0 && f.Turn < len(r.Names):
+		f.Turn, f.Repriced = f.Turn+1, 0
+	case f.Turn == 0 && f.Repriced == s.MostRepricing && unrest > s.ClashTolerance && r.Budget.affords(20*len(r.Names)):
+		f.takeAgainInTurn(b)
+	case unitsAreFree:
+		f.climb(b)
+	case f.worthPolishing(b):
+		f.Polished++
+	default:
+		b.Market.stiffen(s.RungStiffening * s.PolishStiffening / before)
 		return finished
 	}
-
-	before := f.stiffness(s)
-	if f.Step, f.IntegralFor = f.Step+1, f.IntegralFor+1; !integral {
-		f.IntegralFor = 0
-	} else if f.IntegralFor >= s.IntegralRounds {
-		f.Step = max(f.Step, f.DiveRounds)
-	}
-	m.stiffen(f.stiffness(s) / before)
-	m.clear()
-	b.ask(unlessAnchored(func(a *area) *pb.Task {
-		// The share leaves nothing fractional by the end of the dive.
-		share, turns := max(s.LeastShare, 1/float64(max(f.DiveRounds-f.Step+1, 1))), uint32(0)
-		// The areas take turns, or they would all answer the same price with the same correction.
-		if round := f.Step - f.DiveRounds - 1; 0 <= round && round < s.PolishRounds && (round+a.Index)%2 == 0 && !late {
-			turns = 1
-		}
-		return f.task(b, a, share, turns)
-	}))
+	b.Market.stiffen(f.stiffness(s) / before)
+	b.Market.clear()
+	b.ask(ofCalled(func(a *area) *pb.Task { return f.task(b, a) }))
 	return pending
+}
+
+// climb goes on to a further rung. When time is short it goes as far as the remaining rounds demand.
+func (f *fixing) climb(b *branch) {
+	if f.Stride++; f.Repriced > 0 || f.Turn > 0 || b.Attempt.Number > 0 {
+		f.Stride = 1
+	}
+	remaining := len(b.run.Settings.Fix.RungsMW) + 1 - f.Rung
+	stride := max(f.Stride, remaining/max(b.run.Budget.rounds()/4, 1))
+	f.Below, f.RungBelow = b.Market.copy().Areas, f.Rung
+	f.Rung, f.Repriced, f.Turn = f.Rung+min(stride, remaining), 0, 0
+}
+
+// takeAgainInTurn goes back to before a rung that no prices could make up for. Areas that round at the
+// same moment can all count on the same spare capacity. So they now decide one after another, and round
+// away from the side on which they erred.
+func (f *fixing) takeAgainInTurn(b *branch) {
+	f.Turn, f.Repriced, f.Rounding = 1, 0, pb.FixTask_ROUNDING_UP
+	risen := b.Market.sumOverEnds(func(a *area, i, t int) float64 {
+		return a.Terms.Multipliers[i][t] - f.Below[a.Index].Terms.Multipliers[i][t]
+	})
+	if risen > 0 { // The prices have fallen, so there is a surplus.
+		f.Rounding = pb.FixTask_ROUNDING_DOWN
+	}
+	b.Market = b.Market.with(f.Below)
+}
+
+func (f *fixing) worthPolishing(b *branch) bool {
+	r, s := b.run, b.run.Settings.Fix
+	return f.Polished < s.PolishRounds+s.FollowingRounds && !r.Budget.late() && r.Budget.affords(3*s.PolishRounds) &&
+		!r.within(b.Market.optimalityResidual(), r.Settings.Improve.NarrowGap)
 }
 
 // stiffness is the factor by which the penalties have grown in this stage.
 func (f *fixing) stiffness(s FixSettings) float64 {
-	dived := min(float64(f.Step)/float64(f.DiveRounds), 1)
-	polished := table.Clamp(float64(f.Step-f.DiveRounds-1)/float64(max(s.PolishRounds-1, 1)), 0, 1)
-	return math.Pow(s.DiveStiffening, dived) * math.Pow(s.PolishStiffening, polished)
+	climbed := float64(f.Rung) / float64(len(s.RungsMW)+1)
+	polished := table.Clamp(float64(f.Polished-1)/float64(max(s.PolishRounds-1, 1)), 0, 1)
+	return math.Pow(s.RungStiffening, climbed) * math.Pow(s.PolishStiffening, polished)
 }
 
-func (f *fixing) task(b *branch, a *area, share float64, polishTurns uint32) *pb.Task {
+func (f *fixing) task(b *branch, a *area) *pb.Task {
 	s, number := b.run.Settings.Fix, b.Attempt.Number
+	deciding := f.Repriced == 0 && f.Polished == 0
 	task := &pb.FixTask{
-		Terms: a.terms(), Release: !f.Released[a.Index], Share: share, PolishTurns: polishTurns, Seed: uint32(number),
+		Terms: a.terms(), Release: deciding && f.RungBelow == 0 && f.Turn <= 1, Seed: uint32(number),
 		FollowBase: s.FollowBase && number == 0, ShortfallFactor: min(math.Pow(s.ShortfallGrowth, float64(number)), largestNumber),
 	}
-	f.Released[a.Index] = true
+	switch {
+	case f.Rung > len(s.RungsMW):
+		task.Share = 1
+	case deciding && (f.Turn == 0 || f.Turn == a.Index+1):
+		task.LeastUnitMw = s.RungsMW[f.Rung-1] * b.Market.unitScale()
+		task.Share = float64(f.Rung-f.RungBelow) / float64(len(s.RungsMW)+1-f.RungBelow)
+		if f.Turn > 0 {
+			task.Rounding = f.Rounding
+		}
+	}
+	// The areas take turns, or they would all answer the same price with the same correction.
+	task.Polish = f.Polished > 0 && f.Polished <= s.PolishRounds && (f.Polished+a.Index)%2 == 1
 	return &pb.Task{Kind: &pb.Task_Fix{Fix: task}}
 }
 
-func (*fixing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
-	m := b.Market
-	m.record(a, answer)
-	a.Latest.Multipliers = b.run.tempered(a)
-	a.Curve = m.asked(a, task.GetFix().GetTerms()).toward(a.Latest, admmStep)
+// unitScale shrinks the rungs in a study whose ties are far smaller than a real grid's. The units' own
+// sizes are private.
+func (m *market) unitScale() float64 {
+	var capacitiesMW []float64
+	for _, a := range m.Areas {
+		capacitiesMW = append(capacitiesMW, a.CapacityMW)
+	}
+	return min(1, median(capacitiesMW)/m.settings.Fix.RungsMW[0])
 }
 
-// tempered returns the area's latest multipliers, kept near those of the relaxation.
-func (r *Run) tempered(a *area) table.Table {
-	return a.Latest.Multipliers.Map(func(i, t int) float64 {
-		limit := r.Settings.Fix.TemperedPrices * r.Equilibrium.usualPrice(a, i, t)
-		return table.Clamp(a.Latest.Multipliers[i][t], -limit, limit)
-	})
+func (f *fixing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
+	m := b.Market
+	earlier, asked := a.Latest, m.asked(a, task.GetFix().GetTerms())
+	m.record(a, answer)
+	a.Latest.Multipliers = b.run.Equilibrium.tempered(a)
+	a.Curve = asked.toward(a.Latest, admmStep)
+	if f.Repriced == 0 { // A rounding is no sign that the price is stuck.
+		a.OffMW = nil
+	}
+	m.stiffenWhereStuck(a, earlier, asked)
 }

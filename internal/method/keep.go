@@ -6,60 +6,107 @@ import (
 )
 
 // keeping is there because flows must not swing without cause. The areas check their plans of the base
-// version against today's data. If all still hold they are the run's first agreement, which only a
-// provably cheaper one replaces. Its gap is proven on today's data: first at the inherited prices,
-// and if that leaves it wide, again once the prices have converged.
+// version against today's data. Those whose plans have fallen then hold the flows: they confirm new plans
+// for the same ones. That is the run's first agreement, and its gap is proven on today's data: first at
+// the inherited prices, and if that leaves it wide, again once the prices have converged.
 type keeping struct {
 	// Plans are copies of the areas, whose latest answers are their plans of the base version.
 	Plans []*area
+	Asked []bool
 }
 
 func baseMayStand(b *branch) bool { return b.run.Base.FlowsMW != nil }
 
-func startKeeping(*branch) stage { return &keeping{} }
+func startKeeping(b *branch) stage {
+	r, m := b.run, b.Market
+	if !pricesHaveConverged(b) {
+		for _, a := range m.Areas {
+			a.BoundMultipliers = r.Coupling.Rows(a.Index, r.Base.Prices)
+		}
+		r.Equilibrium = newEquilibrium(m, r.Base.Prices)
+	}
+	b.Attempt = attempt{Holding: true}
+	k := &keeping{Plans: m.copy().Areas, Asked: make([]bool, len(m.Areas))}
+	for _, a := range k.Plans {
+		a.Residual, a.Confirmed, a.StandIn = 0, true, false
+	}
+	return k
+}
 
 func (*keeping) name() stageName { return keepStage }
 
 func (k *keeping) step(b *branch) event {
-	r, m := b.run, b.Market
-	if k.Plans == nil {
-		b.ask(func(a *area) *pb.Task {
-			if r.Equilibrium == nil {
-				a.BoundMultipliers = r.Coupling.Rows(a.Index, r.Base.Prices)
-			}
-			return &pb.Task{Kind: &pb.Task_Keep{Keep: &pb.KeepTask{
-				TargetsMw: r.Coupling.Exports(a.Index, r.Base.FlowsMW).Flatten(), Multipliers: a.BoundMultipliers.Flatten(),
-			}}}
-		})
-		k.Plans = m.copy().Areas
-	}
-	if !b.idle() {
-		return pending
-	}
-	plans := m.with(k.Plans)
-	if !plans.every(confirmed) {
-		r.Base.FlowsMW = nil
+	r, plans := b.run, b.Market.with(k.Plans)
+	standing := plans.every(confirmed)
+	switch everyoneAsked := plans.every(func(a *area) bool { return k.Asked[a.Index] }); {
+	case b.StageRounds == 0:
+		k.ask(b, func(a *area) bool { return !r.Budget.wasSlow(a.Index) })
+	case standing && everyoneAsked:
+		r.consider(b, plans)
 		return finished
+	case standing && plans.optimalityResidual() <= r.goodEnoughToKeep():
+		// A slow area's call is dear, so it is asked only once the others' plans stand, at little cost.
+		k.ask(b, func(a *area) bool { return !k.Asked[a.Index] })
+	case !standing && !r.Budget.anySlow() && r.Settings.Warm.HoldingRounds > 0:
+		return planFell
+	default:
+		return stuck
 	}
-	standing := plans.agreement()
-	standing.FlowsMW, standing.IsBase = r.Base.FlowsMW, true
-	enough := standing.GapBound <= max(r.Settings.Warm.NegligibleGap*m.valueTraded(), roundingFactor*r.Base.AttainedGap)
-	if enough && r.Equilibrium == nil { // The inherited prices are still good.
-		r.Equilibrium = &equilibrium{Market: m.copy(), Prices: r.Base.Prices, ValueTraded: m.valueTraded()}
-	}
-	if r.Equilibrium != nil {
-		r.Best = standing
-	}
-	if enough {
-		return goodEnough
-	}
-	return finished
+	return pending
+}
+
+func (k *keeping) ask(b *branch, chosen func(*area) bool) {
+	b.ask(func(a *area) *pb.Task {
+		if !chosen(a) {
+			return nil
+		}
+		k.Asked[a.Index] = true
+		return &pb.Task{Kind: &pb.Task_Keep{Keep: &pb.KeepTask{
+			TargetsMw: b.run.Coupling.Exports(a.Index, b.run.Base.FlowsMW).Flatten(), Multipliers: a.BoundMultipliers.Flatten(),
+		}}}
+	})
 }
 
 func (k *keeping) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
 	plan := k.Plans[a.Index]
 	b.Market.record(plan, answer)
 	plan.State, plan.Residual, plan.Confirmed = a.State, a.Residual, answer.GetStatus() == pb.Answer_STATUS_SOLVED
+}
+
+// startHolding has the areas whose plans have fallen confirm new ones at the base version's flows,
+// starting from its unit commitments. After a small update that is enough.
+func startHolding(b *branch) stage {
+	b.Market = b.Market.with(b.Stage.(*keeping).Plans)
+	for _, a := range b.Market.Areas {
+		a.Latest.Multipliers = a.Curve.Multipliers
+	}
+	b.Market.setFlows(b.run.Base.FlowsMW)
+	return startConfirming(b)
+}
+
+func holding(b *branch) bool { return b.Attempt.Holding }
+
+// goodEnoughToKeep is the gap within which the base version's flows stay. One that is no wider than the
+// base's own will do. But that was for more periods, and the remaining ones are not allowed much over
+// their share of it, or late in the day it would hide any saving.
+func (r *Run) goodEnoughToKeep() float64 {
+	share := 1.5 * float64(r.Coupling.Periods) / float64(max(r.Base.AttainedPeriods, 1))
+	return max(r.Settings.Warm.GoodEnoughGap*r.Equilibrium.ValueTraded, min(roundingFactor, share)*r.Base.AttainedGap)
+}
+
+func keptCheaply(b *branch) bool {
+	return holding(b) && b.run.Best != nil && b.run.Best.GapBound <= b.run.goodEnoughToKeep()
+}
+
+// negotiate goes on to look for new flows. If the base's could not be held, they are not tried again.
+func negotiate(b *branch) stage {
+	if b.run.Best == nil {
+		b.run.Base.FlowsMW = nil
+	}
+	if pricesHaveConverged(b) {
+		return startAttempt(b)
+	}
+	return returnToPricing(b)
 }
 
 // standingFlows returns the base's flows over the open periods, or nil if they break today's limits.

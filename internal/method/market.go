@@ -33,19 +33,23 @@ type area struct {
 	Curve   point // its damped answers. The penalty is the slope of the curve through this point.
 
 	// The rest is from its latest answer.
-	Latest     point
-	Integral   bool
-	Shortfall  []bool
-	Residual   float64
-	AnsweredIn uint32
+	Latest    point
+	OffMW     table.Table // from the targets that it was asked for
+	Shortfall []bool
+	Residual  float64
 	// State names the private state that its next task continues from. That holds a lower bound,
 	// proven at BoundMultipliers, against which the residual is measured.
 	State            uint64
 	BoundMultipliers table.Table
 	// Confirmed says that Latest has a validated plan behind it.
 	Confirmed bool
-	// Anchored says that the area is slow and has fixed its units: see anchor.go.
-	Anchored bool
+
+	// Known says that its curve comes from an answer of its own, in this run or an earlier one.
+	Known bool
+	// The rest is for a slow area: see plan.go. StandIn says that it is left out of the rounds, and
+	// Pinned that the flows at its ties follow its plan.
+	StandIn, Pinned bool
+	Plan            *plan
 }
 
 // A point pairs an area's exports with the multipliers that call for them.
@@ -87,7 +91,7 @@ func (m *market) copy() *market { return m.with(m.Areas) }
 // forgetStates lets every area's next task start from nothing.
 func (m *market) forgetStates() {
 	for _, a := range m.Areas {
-		a.State, a.Confirmed, a.Anchored = 0, false, false
+		a.State, a.Confirmed, a.Pinned, a.Plan = 0, false, false, nil
 	}
 }
 
@@ -95,11 +99,22 @@ func (m *market) forgetStates() {
 func (m *market) clear() {
 	curves := make([]coupling.Curve, len(m.Areas))
 	for i, a := range m.Areas {
-		curves[i] = coupling.Curve{ExportsMW: a.Curve.ExportsMW, Multipliers: a.Curve.Multipliers, Net: a.Penalty.Net, Split: a.Penalty.Split}
+		curves[i] = m.curve(a)
 	}
 	m.setFlows(m.coupling.Clear(curves, m.FlowsMW))
 	for i, a := range m.Areas {
 		a.Terms.Multipliers = curves[i].MultipliersAt(a.Terms.ExportsMW)
+	}
+}
+
+// curve is the area's supply curve. A pinned area's is vertical at its latest exports.
+func (m *market) curve(a *area) coupling.Curve {
+	if !a.Pinned {
+		return coupling.Curve{ExportsMW: a.Curve.ExportsMW, Multipliers: a.Curve.Multipliers, Net: a.Penalty.Net, Split: a.Penalty.Split}
+	}
+	periods, vertical := m.coupling.Periods, 10*m.settings.Penalty.Stiffest*m.openingWeight(a)
+	return coupling.Curve{
+		ExportsMW: a.Latest.ExportsMW, Multipliers: a.Curve.Multipliers, Net: make([]float64, periods), Split: slices.Repeat([]float64{vertical}, periods),
 	}
 }
 
@@ -108,7 +123,6 @@ func (m *market) setFlows(flowsMW table.Table) {
 	m.FlowsMW = flowsMW
 	for _, a := range m.Areas {
 		a.Terms.ExportsMW = m.coupling.Exports(a.Index, flowsMW)
-		a.followTargets()
 	}
 }
 
@@ -120,7 +134,7 @@ func (a *area) terms() *pb.Terms {
 	}
 }
 
-// asked returns the terms that an answer was made for. A slow area's have changed since.
+// asked returns the terms that an answer was made for.
 func (m *market) asked(a *area, terms *pb.Terms) point {
 	return m.readPoint(a, terms.GetTargetsMw(), terms.GetMultipliers())
 }
@@ -128,7 +142,7 @@ func (m *market) asked(a *area, terms *pb.Terms) point {
 // record makes an answer that has exports the area's latest.
 func (m *market) record(a *area, answer *pb.Answer) {
 	a.Latest = m.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers())
-	a.Integral, a.Shortfall, a.Confirmed = answer.GetIntegral(), answer.GetShortfall(), false
+	a.Shortfall, a.Confirmed = answer.GetShortfall(), false
 }
 
 func (m *market) readPoint(a *area, exportsMW, multipliers []float64) point {
@@ -151,6 +165,15 @@ func (m *market) anywhere(holds func(a *area, t int) bool) bool {
 		}
 	}
 	return false
+}
+
+// neighbour returns the area at the other end of one of an area's ties, and which of its ends that is.
+func (m *market) neighbour(a *area, end int) (*area, int) {
+	sides := m.coupling.Ties[a.Ends[end].Tie].Sides
+	if sides[0].Area == a.Index {
+		return m.Areas[sides[1].Area], sides[1].End
+	}
+	return m.Areas[sides[0].Area], sides[0].End
 }
 
 // sumByTie adds up a term over the two ends of each tie.

@@ -45,25 +45,38 @@ func (m *market) stiffen(factor float64) {
 	}
 }
 
-// tighten is target cascading's rule (Tosserams et al. 2006): weights grow where an area is still
-// off the targets that it was asked for, and faster where it has come no closer than it was. It
-// returns how far off the area is now, in each period.
-func (m *market) tighten(a *area, asked point, wasOffMW []float64) []float64 {
-	s, offMW := m.settings.Penalty, make([]float64, m.coupling.Periods)
-	for t := range offMW {
-		offMW[t] = furthestMW(a.Latest, asked, t)
+// noiseMW is the size of a move that says more of the breakpoints in a solver's piecewise-linear
+// penalty than of the area's costs.
+func (a *area) noiseMW() float64 { return table.Clamp(a.CapacityMW/200, 0.05, 2) }
+
+// stiffenWhereStuck raises a weight sharply where the area is off its targets the same way as in its
+// earlier answer, nearly as far, and has hardly moved. The price of such a period has far to go, as in
+// a spike, and it goes only by the weight times the mismatch in each round.
+func (m *market) stiffenWhereStuck(a *area, earlier, asked point) {
+	s, was := m.settings.Penalty, a.OffMW
+	a.OffMW = asked.ExportsMW.Map(func(i, t int) float64 { return a.Latest.ExportsMW[i][t] - asked.ExportsMW[i][t] })
+	if was == nil {
+		return
 	}
-	m.rescale(a, func(t int) float64 {
-		switch {
-		case offMW[t] <= toleratedMW/2:
-			return 1
-		case len(wasOffMW) > 0 && offMW[t] > s.StalledShare*wasOffMW[t]:
-			return s.StalledGrowth
-		default:
-			return s.SteadyGrowth
+	movedMW := was.Map(func(i, t int) float64 { return a.Latest.ExportsMW[i][t] - earlier.ExportsMW[i][t] })
+	factor := func(product func(x, y table.Table) float64) float64 {
+		now, before := product(a.OffMW, a.OffMW), product(was, was)
+		if min(now, before) > a.noiseMW()*a.noiseMW() && product(a.OffMW, was) > s.StuckShare*before && product(movedMW, movedMW) < now/4 {
+			return s.StuckGrowth
 		}
+		return 1
+	}
+	m.setPenalty(a, func(t int) (net, split float64) {
+		ofNets := func(x, y table.Table) float64 { return x.Net(t) * y.Net(t) }
+		ofSplits := func(x, y table.Table) float64 {
+			sum := -ofNets(x, y) / float64(len(x))
+			for i := range x {
+				sum += x[i][t] * y[i][t]
+			}
+			return sum
+		}
+		return a.Penalty.Net[t] * factor(ofNets), a.Penalty.Split[t] * factor(ofSplits)
 	})
-	return offMW
 }
 
 // followSecants moves the weights toward the slopes that the area showed between an earlier answer
@@ -76,11 +89,10 @@ func (m *market) followSecants(a *area, earlier point, answers uint32) {
 	for t := range moves {
 		moves[t] = movementBetween(earlier, a.Latest, t)
 	}
-	// A smaller move says more of the breakpoints in a solver's piecewise-linear penalty than of its costs.
-	noiseMW := table.Clamp(a.CapacityMW/200, 0.05, 2)
+	noiseMW := a.noiseMW()
 	moved := func(weight, squaredPrice, squaredMW float64) float64 {
 		ratio := (math.Sqrt(squaredPrice)/weight + noiseMW) / (math.Sqrt(squaredMW) + noiseMW)
-		ratio = table.Clamp(ratio, 1/s.LargestSecantFactor, s.LargestSecantFactor)
+		ratio = table.Clamp(ratio, 1/s.StuckGrowth, s.StuckGrowth)
 		return weight * math.Pow(ratio, s.Trust/(1+float64(answers)/s.FadingAnswers))
 	}
 	m.setPenalty(a, func(t int) (net, split float64) {

@@ -47,9 +47,9 @@ func TestPricingRecoversFromPenaltiesThatAreFarTooSoft(t *testing.T) {
 }
 
 func TestNoAgreementIsProved(t *testing.T) {
-	for name, mostMW := range map[string]float64{"while pricing": 150, "once overlooked by the stopping test": 195, "by 1 MW": 199} {
+	for name, mostMW := range map[string]float64{"while pricing": 150, "by 5 MW": 195, "once overlooked by the stopping test": 199} {
 		t.Run(name, func(t *testing.T) {
-			m, overlooked := newTrial(t, 1), mostMW > 150
+			m, overlooked := newTrial(t, 1), mostMW == 199
 			// The hub must import more than east can export.
 			m.traders["hub"].relaxedMW, m.traders["hub"].committedMW = -200, -200
 			m.traders["east"].relaxedMW, m.traders["east"].committedMW = mostMW, mostMW
@@ -67,6 +67,14 @@ func TestNoAgreementIsProved(t *testing.T) {
 				t.Errorf("the reason is %q", failure.Reason)
 			}
 		})
+	}
+}
+
+func TestAShortfallIsProvedBesideASlowArea(t *testing.T) {
+	m := slowTrial(t, "east")
+	m.traders["west"].lacksMW = 50
+	if _, failure := m.play(); failure == nil || !strings.Contains(failure.Reason, "west is short") {
+		t.Errorf("the failure is %v", failure)
 	}
 }
 

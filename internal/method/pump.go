@@ -21,14 +21,14 @@ type pump struct {
 	Pushes table.Table
 	// Fewest is the fewest periods that were open after any round, and NarrowedAt that round.
 	Fewest, NarrowedAt int
-	// HeldUntil is the last round in which the flows at an anchored area's ties follow only that area.
+	// HeldUntil is the last round in which the flows at a pinned area's ties follow only that area.
 	HeldUntil int
 }
 
 func startPump(b *branch) pump {
 	m, c := b.Market, b.run.Coupling
 	m.moveFlows(func(k, t int) float64 {
-		return m.shiftToEndMW(k, t, func(a *area) bool { return a.Anchored && a.Confirmed })
+		return m.shiftToEndMW(k, t, func(a *area) bool { return a.Pinned && a.Confirmed })
 	})
 	return pump{
 		Misses: make([]int, c.Periods), Pushes: table.Zeros(len(c.Ties), c.Periods),
@@ -43,8 +43,8 @@ func (p *pump) stroke(b *branch) {
 	p.countMisses(b, mismatchesMW)
 	random := rand.New(rand.NewPCG(uint64(b.Round), uint64(b.Number)))
 	m.moveFlows(func(k, t int) float64 {
-		if sides := m.coupling.Ties[k].Sides; b.StageRounds <= p.HeldUntil && (m.Areas[sides[0].Area].Anchored || m.Areas[sides[1].Area].Anchored) {
-			return m.shiftToEndMW(k, t, anchored)
+		if sides := m.coupling.Ties[k].Sides; b.StageRounds <= p.HeldUntil && (m.Areas[sides[0].Area].Pinned || m.Areas[sides[1].Area].Pinned) {
+			return m.shiftToEndMW(k, t, pinned)
 		}
 		return m.shiftToEndMW(k, t, func(*area) bool { return true }) + p.jumpMW(m, k, t, math.Abs(mismatchesMW[k][t]), random)
 	})
@@ -72,7 +72,10 @@ func (p *pump) countMisses(b *branch, mismatchesMW table.Table) {
 
 func (p *pump) inVain(b *branch) bool {
 	s := b.run.Settings.Confirm
-	return b.StageRounds > s.Patience+s.PatiencePerRound*p.NarrowedAt || b.run.Best != nil && b.StageRounds > s.OptionalPatience
+	if holding(b) {
+		return b.StageRounds >= b.run.Settings.Warm.HoldingRounds || b.Market.optimalityResidual() > 3*b.run.goodEnoughToKeep()
+	}
+	return b.StageRounds > s.Patience+s.RoundsPerTry*p.NarrowedAt || b.run.Best != nil && b.StageRounds > s.StrictRounds
 }
 
 // jumpMW goes either way, by at least the mismatch. Its size grows with each jump, to the tie's range.
@@ -101,4 +104,10 @@ func (m *market) shiftToEndMW(k, t int, counts func(*area) bool) float64 {
 // moveFlows shifts the flows as far as the ties allow, and the areas' targets with them.
 func (m *market) moveFlows(shiftMW func(k, t int) float64) {
 	m.setFlows(m.coupling.Project(m.FlowsMW.Map(func(k, t int) float64 { return m.FlowsMW[k][t] + shiftMW(k, t) })))
+	for _, a := range m.Areas {
+		// A slow area whose targets have left its plan is presumed to meet them, until it is next called.
+		if a.Pinned && !(a.Confirmed && a.within(toleratedMW/2)) {
+			a.Confirmed, a.Latest.ExportsMW = false, a.Terms.ExportsMW
+		}
+	}
 }

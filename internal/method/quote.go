@@ -8,7 +8,7 @@ import (
 
 // quoting is the first stage of a cold run. Every area answers on its own terms, and the prices that
 // they quote set the money scale, so that none has to be configured.
-type quoting struct{ Asked bool }
+type quoting struct{}
 
 func knowsNoPrices(b *branch) bool { return b.Market.TypicalPrice == 0 }
 
@@ -24,16 +24,16 @@ func startCold(b *branch) stage {
 
 func (*quoting) name() stageName { return quoteStage }
 
-func (q *quoting) step(b *branch) event {
+func (*quoting) step(b *branch) event {
 	m := b.Market
-	if !q.Asked {
-		q.Asked = true
+	if b.StageRounds == 0 {
 		b.ask(func(a *area) *pb.Task {
+			if b.run.Budget.wasSlow(a.Index) {
+				return nil
+			}
 			targetsMW := m.coupling.Exports(a.Index, m.FlowsMW)
 			return &pb.Task{Kind: &pb.Task_Quote{Quote: &pb.QuoteTask{TargetsMw: targetsMW.Flatten()}}}
 		})
-	}
-	if !b.idle() {
 		return pending
 	}
 	if m.TypicalPrice = m.quotedPrice(); m.TypicalPrice == 0 {
@@ -43,13 +43,14 @@ func (q *quoting) step(b *branch) event {
 		opening := m.openingWeight(a)
 		m.setPenalty(a, func(int) (net, split float64) { return opening, m.settings.Penalty.OpeningSplitShare * opening })
 	}
+	chooseStandIns(b)
 	m.clear()
 	return finished
 }
 
 func (*quoting) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
 	b.Market.record(a, answer)
-	a.Curve = a.Latest
+	a.Curve, a.Known = a.Latest, true
 }
 
 // quotedPrice is the median size of the areas' latest multipliers, where they have any.

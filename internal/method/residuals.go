@@ -35,6 +35,9 @@ func (m *market) valueTraded() float64 {
 // primalResidual is how far the areas are from their targets, in money.
 func (m *market) primalResidual() float64 {
 	return m.sumOverEnds(func(a *area, i, t int) float64 {
+		if a.StandIn { // It counts by its estimated gap, since the split between its ties may cost nothing.
+			return 0
+		}
 		return m.valuation(a.Terms.Multipliers[i][t]) * math.Abs(a.offTargetMW(i, t))
 	})
 }
@@ -60,6 +63,16 @@ func (a *area) estimatedGap(i, t int) float64 {
 	return math.Abs(a.offTargetMW(i, t) * a.offPrice(i, t))
 }
 
+// estimatedGap sums that over the chosen areas.
+func (m *market) estimatedGap(chosen func(*area) bool) float64 {
+	return m.sumOverEnds(func(a *area, i, t int) float64 {
+		if !chosen(a) {
+			return 0
+		}
+		return a.estimatedGap(i, t)
+	})
+}
+
 func (a *area) offTargetMW(i, t int) float64 {
 	return a.Latest.ExportsMW[i][t] - a.Terms.ExportsMW[i][t]
 }
@@ -81,15 +94,6 @@ func (m *market) sumOverEnds(term func(a *area, i, t int) float64) float64 {
 		}
 	}
 	return sum
-}
-
-// furthestMW is the largest difference on any tie between two points' exports in one period.
-func furthestMW(one, other point, t int) float64 {
-	furthest := 0.0
-	for i := range one.ExportsMW {
-		furthest = max(furthest, math.Abs(one.ExportsMW[i][t]-other.ExportsMW[i][t]))
-	}
-	return furthest
 }
 
 // mismatchesMW has the disagreement between the latest answers at the two ends of each tie.

@@ -27,21 +27,25 @@ type shared struct {
 	PastMW     table.Table
 
 	Budget *budget
+	Solves []uint32 // by area
 	Base   inheritance
 	// Equilibrium is where pricing ended. It is nil until the prices have converged.
 	Equilibrium *equilibrium
+	SlowCalls   slowCalls
 	// Attempts counts the times that the fix stage has been entered.
 	Attempts           int
 	FeasibilityChecked bool
 
-	// Branches are those that are under way. The run is over when there are none.
+	// Branches are those that are under way, the main one first. The run is over when there are none.
 	Branches []*branch
 	// Round is the highest round of any branch, and MismatchMW the main branch's as of its last.
 	Round      uint32
 	MismatchMW float64
 
-	Best    *agreement
-	Failure *Failure
+	// LeastGap is that of the cheapest agreement, which the base version's flows may have been preferred to.
+	Best     *agreement
+	LeastGap float64
+	Failure  *Failure
 }
 
 // New starts a negotiation.
@@ -50,7 +54,7 @@ func New(problem Problem) *Run {
 	r := &Run{shared: shared{
 		Settings: settings, Names: grid.GetAreas(), Coupling: coupling.New(grid, problem.FromPeriod),
 		FromPeriod: problem.FromPeriod, PastMW: table.Zeros(len(grid.GetTies()), problem.FromPeriod),
-		Budget: &budget{Paces: make([]pace, len(grid.GetAreas()))},
+		Budget: &budget{Paces: make([]pace, len(grid.GetAreas()))}, Solves: make([]uint32, len(grid.GetAreas())),
 	}}
 	for k, tie := range r.Coupling.Ties {
 		copy(r.PastMW[k], flowOn(tie, problem.Base))
@@ -90,13 +94,32 @@ func (r *Run) setClock(left time.Duration) {
 
 // advance lets each branch take its next step.
 func (r *Run) advance() {
-	for _, b := range r.Branches {
-		if r.Failure != nil || r.Best != nil && r.Budget.mustPublish() {
+	for i := 0; i < len(r.Branches); i++ { // A branch may start others.
+		b := r.Branches[i]
+		if r.Failure != nil || r.Best != nil && pricesHaveConverged(b) && r.Budget.mustPublish() {
 			b.stop()
 		}
 		b.advance()
 	}
 	r.Branches = slices.DeleteFunc(r.Branches, func(b *branch) bool { return b.Stage == nil })
+}
+
+func (r *Run) stopSideBranches() {
+	for _, b := range r.Branches[1:] {
+		b.stop()
+	}
+}
+
+// StatesInUse names the states of an area that the run may come back to, however old they are.
+func (r *Run) StatesInUse(name string) (states []uint64) {
+	i := slices.Index(r.Names, name)
+	if r.Best != nil {
+		states = append(states, r.Best.States[i])
+	}
+	if r.Equilibrium != nil && r.Equilibrium.Market.Areas[i].Plan != nil {
+		states = append(states, r.Equilibrium.Market.Areas[i].Plan.State)
+	}
+	return states
 }
 
 // Outcome returns the agreement or the failure, or neither while the run goes on.
@@ -131,7 +154,7 @@ func (r *Run) startOver() {
 	}
 	m.forgetStates()
 	main := &branch{Market: m, Round: r.Round}
-	r.Branches, r.Equilibrium, r.Best, r.Attempts = []*branch{main}, nil, nil, 0
+	r.Branches, r.Equilibrium, r.Best, r.Attempts, r.SlowCalls = []*branch{main}, nil, nil, 0, slowCalls{}
 	r.link()
 	main.follow(stateLost)
 }
@@ -148,7 +171,7 @@ func (r *Run) Progress() *pb.Progress {
 		progress.MismatchMw = r.Best.MismatchMW
 	}
 	for i, name := range r.Names {
-		progress.Solves[name] = r.Budget.Paces[i].Answers
+		progress.Solves[name] = r.Solves[i]
 		if slices.ContainsFunc(r.Branches, func(b *branch) bool { return b.Calls[i] != nil }) {
 			progress.WaitingFor = append(progress.WaitingFor, name)
 		}

@@ -1,54 +1,106 @@
 package method
 
-// The stopping test has two halves: the primal residual, which the coordinator can see, and the areas'
+import (
+	"math"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
+)
+
+// The stoppingTest has two halves: the primal residual, which the coordinator can see, and the areas'
 // optimality residuals, which take a call. Both are compared with the value traded.
+type stoppingTest struct {
+	// Prices are those at which the areas are proving their bounds.
+	Prices table.Table
+	// Earlier is the equilibrium that a test against the slow areas' tangents would have given, if that
+	// has just failed. A tangent at a kink fits no prices well, so this test is at the market's own.
+	Earlier *equilibrium
+}
+
+// equilibrium takes the tighter of the bounds, after a test that has passed.
+func (t *stoppingTest) equilibrium(m *market) *equilibrium {
+	e := newEquilibrium(m, t.Prices)
+	if t.Earlier != nil && t.Earlier.SlowGap < e.SlowGap {
+		m.Areas = t.Earlier.Market.Areas
+		e = newEquilibrium(m, t.Earlier.Prices)
+	}
+	e.Converged = true
+	return e
+}
 
 // flowsMeet is the first half.
 func (p *pricing) flowsMeet(b *branch) bool {
 	m := b.Market
-	return m.primalResidual() <= m.settings.Stop.MismatchTolerance*p.leniency(b)*m.valueTraded()
+	return m.primalResidual() <= m.settings.Price.MismatchTolerance*p.leniency(b)*m.valueTraded()
 }
 
-// converged is the second half, once the areas have proven their bounds.
+// converged is the second half, once the areas have proven their bounds. A slow area's residual is that
+// of its integral plan, which says nothing of the prices. It counts by its distance instead.
 func (p *pricing) converged(b *branch) bool {
 	m, leniency := b.Market, p.leniency(b)
-	if b.run.Budget.anySlow() { // To fail would cost it the calls that confirming may need.
-		leniency = m.settings.Stop.MostLeniency
+	residual := m.distance() / 2
+	for _, a := range m.Areas {
+		if called(a) {
+			residual += a.Residual
+		}
 	}
-	return m.optimalityResidual() <= m.settings.Stop.ResidualTolerance*leniency*m.valueTraded()
+	if !m.every(called) { // To fail may cost a slow call.
+		leniency = m.settings.Price.MostLeniency
+	}
+	return residual <= m.settings.Price.ResidualTolerance*leniency*m.valueTraded()
 }
 
 // worthTesting reports whether the first half holds, and an estimate suggests that the second will.
 func (p *pricing) worthTesting(b *branch) bool {
-	m, s, leniency := b.Market, b.run.Settings.Stop, p.leniency(b)
-	if !p.flowsMeet(b) || p.Sweeps >= s.MostEstimatedSweeps {
-		return p.flowsMeet(b)
+	m, s, leniency := b.Market, b.run.Settings.Price, p.leniency(b)
+	if !m.plansAreNear() || !p.flowsMeet(b) {
+		return false
 	}
 	tolerance := s.EstimateTolerance * leniency * leniency * m.valueTraded()
-	if !b.run.Base.Warm {
-		if leniency == 1 {
-			tolerance = s.LeisurelyEstimateTolerance * m.valueTraded()
+	switch {
+	case p.Rounds >= s.PatientRounds:
+		return true
+	case leniency > 1:
+	case b.run.Base.Warm:
+		gaps := m.sumByTie((*area).estimatedGap)
+		for t := range m.coupling.Periods {
+			if gaps.Net(t) > b.run.Settings.Warm.Unevenness*tolerance/float64(m.coupling.Periods) {
+				return false
+			}
 		}
-		return m.sumOverEnds((*area).estimatedGap) <= tolerance
+	default:
+		tolerance = s.LeisurelyEstimateTolerance * m.valueTraded()
 	}
-	gaps, each := m.sumByTie((*area).estimatedGap), b.run.Settings.Warm.Unevenness*tolerance/float64(m.coupling.Periods)
-	for t := range m.coupling.Periods {
-		if gaps.Net(t) > each {
-			return false
-		}
-	}
-	return m.sumOverEnds((*area).estimatedGap) <= tolerance
+	return m.estimatedGap(called) <= tolerance
 }
 
-// leniency widens the tolerances. Beyond its largest value the prices have not converged, and the run
-// goes on. The gap bound holds whatever is accepted here.
+// leniency widens the tolerances when calls are dear, and more when time is short. It also grows in a
+// very long run, where the solvers' own accuracy may be all that is left. Beyond its largest value the
+// prices have not converged, and the run goes on. The gap bound holds whatever is accepted here.
 func (p *pricing) leniency(b *branch) float64 {
-	s, leniency := b.run.Settings.Stop, 1.0
-	switch {
-	case b.run.Budget.hurried():
-		leniency = s.MostLeniency
-	case b.run.Budget.anySlow():
-		leniency = s.SlowLeniency
+	s := b.run.Settings.Price
+	if b.run.Budget.hurried() {
+		return s.MostLeniency
 	}
-	return min(max(leniency, float64(p.Sweeps)/s.StrictSweeps), s.MostLeniency)
+	return min(max(math.Sqrt(b.run.Budget.haste()), float64(p.Rounds)/float64(2*s.PatientRounds)), s.MostLeniency)
+}
+
+// askForBounds opens a test. A slow area whose last call proved a bound is not called. Prices that are
+// close may still be truly different, so each failed test tries narrower zones, in a cycle of three.
+func askForBounds(b *branch, failedTests int, earlier *stoppingTest) *stoppingTest {
+	m, test := b.Market, &stoppingTest{}
+	spread := m.settings.Price.ZoneSpread / math.Pow(4, float64(failedTests%3))
+	if earlier == nil {
+		test.Prices = m.provingPrices(spread, hasTangent)
+	} else {
+		test.Prices, test.Earlier = m.provingPrices(spread, func(*area) bool { return false }), newEquilibrium(m, earlier.Prices)
+	}
+	b.ask(func(a *area) *pb.Task {
+		if hasTangent(a) {
+			return nil
+		}
+		a.BoundMultipliers = m.coupling.Rows(a.Index, test.Prices)
+		return &pb.Task{Kind: &pb.Task_Bound{Bound: &pb.BoundTask{Multipliers: a.BoundMultipliers.Flatten()}}}
+	})
+	return test
 }

@@ -10,7 +10,7 @@ import (
 type stage interface {
 	name() stageName
 	// step opens the next round and returns pending, or returns the event that ends the stage. It is
-	// called whenever every area that is worth waiting for has answered.
+	// called whenever no call is open.
 	step(b *branch) event
 	// learn takes in an answer to one of the stage's own calls.
 	learn(b *branch, a *area, task *pb.Task, answer *pb.Answer)
@@ -23,6 +23,7 @@ const (
 	quoteStage                 // find the money scale
 	keepStage                  // see whether the base version is still good enough
 	priceStage                 // find prices at which the areas' convex relaxations agree
+	planStage                  // have the slow areas solve their whole problems
 	fixStage                   // fix the units on or off, a few at a time
 	settleStage                // bring the flows together with every unit fixed
 	confirmStage               // close what is left, and have each area validate its plan
@@ -35,8 +36,10 @@ const (
 	pending    event = iota // the stage goes on
 	started                 // the run is new
 	finished                // the stage has done what it is for
-	goodEnough              // the run has an agreement that nothing need better
+	planFell                // the base version's flows need new plans
 	misled                  // the prices of the warm start are no use today
+	needsPlans              // the slow areas must be heard
+	slowed                  // an area has turned slow
 	stuck                   // these unit commitments cannot be brought to agree
 	infeasible              // it is proven that no agreement exists
 	stateLost               // an area no longer has something that it computed for this run
@@ -58,35 +61,58 @@ var transitions = []transition{
 
 	{quoteStage, finished, always, startPricing},
 
-	{keepStage, goodEnough, always, end},
-	{keepStage, finished, pricesHaveConverged, startFixing},
-	{keepStage, finished, always, startPricing},
+	{keepStage, finished, keptCheaply, endRun},
+	{keepStage, finished, always, negotiate},
+	{keepStage, planFell, always, startHolding},
+	{keepStage, stuck, always, negotiate},
 
 	{priceStage, misled, always, startCold},
+	{priceStage, needsPlans, always, startPlanning},
 	{priceStage, finished, baseMayStand, startKeeping},
-	{priceStage, finished, always, startFixing},
+	{priceStage, finished, always, startAttempt},
 
+	{planStage, finished, always, startPricing},
+
+	{fixStage, slowed, (*branch).isMain, returnToPricing},
+	{fixStage, slowed, always, endBranch},
 	{fixStage, finished, always, startSettling},
 
 	{settleStage, finished, always, startConfirming},
 
+	{confirmStage, finished, keptCheaply, endRun},
+	{confirmStage, finished, holding, negotiate},
 	{confirmStage, finished, worthSettlingAgain, startSettlingAgain},
-	{confirmStage, finished, worthAnotherAttempt, startFixing},
-	{confirmStage, finished, always, end},
+	{confirmStage, finished, goodEnough, endRun},
+	{confirmStage, finished, worthAnotherAttempt, startMoreAttempts},
+	{confirmStage, finished, always, endBranch},
+	{confirmStage, stuck, holding, negotiate},
 	{confirmStage, stuck, feasibilityInDoubt, startFeasibilityCheck},
-	{confirmStage, stuck, worthAnotherAttempt, startFixing},
-	{confirmStage, stuck, always, end},
+	{confirmStage, stuck, worthAnotherAttempt, startMoreAttempts},
+	{confirmStage, stuck, always, endBranch},
 
-	{feasibilityStage, finished, always, startFixing},
+	{feasibilityStage, finished, always, startMoreAttempts},
 
-	{anyStage, infeasible, always, end},
+	{anyStage, infeasible, always, endRun},
 	{anyStage, stateLost, knowsNoPrices, startQuoting},
 	{anyStage, stateLost, always, startPricing},
 }
 
 func always(*branch) bool { return true }
 
-func end(*branch) stage { return nil }
+// endBranch ends the run too if this is its main branch, since the others may be waiting for a worker.
+func endBranch(b *branch) stage {
+	if b.isMain() {
+		return endRun(b)
+	}
+	return nil
+}
+
+func endRun(b *branch) stage {
+	for _, other := range b.run.Branches {
+		other.stop()
+	}
+	return nil
+}
 
 // next returns the stage that follows an event, or nil if the branch is over.
 func next(b *branch, e event) stage {
@@ -103,6 +129,7 @@ func next(b *branch, e event) stage {
 var publicStages = map[stageName]pb.Progress_Stage{
 	quoteStage:       pb.Progress_STAGE_PRICE,
 	keepStage:        pb.Progress_STAGE_PRICE,
+	planStage:        pb.Progress_STAGE_PRICE,
 	priceStage:       pb.Progress_STAGE_PRICE,
 	fixStage:         pb.Progress_STAGE_COMMIT,
 	feasibilityStage: pb.Progress_STAGE_COMMIT,

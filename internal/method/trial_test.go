@@ -21,6 +21,8 @@ type trial struct {
 	due     map[CallName]time.Duration
 	// watch, if set, is called before every event.
 	watch func()
+	// answers, if set, chooses the calls that are answered at all.
+	answers func(Call) bool
 }
 
 const (
@@ -44,10 +46,17 @@ type trader struct {
 	planLoss float64
 	// lumpLoss is what any whole commitment wastes.
 	lumpLoss float64
+	// luckySeed, if set, gives a commitment that wastes nothing. lucky lists the states that have one.
+	luckySeed *uint32
+	lucky     map[uint64]bool
 	// recommitted says that a premium has moved it to commit all that it has.
 	recommitted bool
+	// lacksMW is a shortfall that no import mends.
+	lacksMW float64
 	// stubborn says that no premium does.
 	stubborn bool
+	// provesNoTangent says that its plans come without a bound.
+	provesNoTangent bool
 
 	tasks     []*pb.Task
 	exportsMW []float64
@@ -55,7 +64,7 @@ type trader struct {
 }
 
 func newTrader(price float64) *trader {
-	return &trader{price: price, slope: price / 400, relaxedMW: trialLimitMW, committedMW: trialLimitMW, takes: each(2 * time.Second)}
+	return &trader{price: price, slope: price / 400, relaxedMW: trialLimitMW, committedMW: trialLimitMW, takes: each(2 * time.Second), lucky: map[uint64]bool{}}
 }
 
 func each(took time.Duration) func(*pb.Task) time.Duration {
@@ -85,14 +94,6 @@ func (m *trial) area(name string) *area {
 	return m.main().Market.Areas[slices.Index(m.run.Names, name)]
 }
 
-// ahead says how many rounds the others have played since an area's open call, if it has one.
-func (m *trial) ahead(name string) (rounds uint32, open bool) {
-	if c := m.main().Calls[m.area(name).Index]; c != nil {
-		return m.run.Round - c.Round, true
-	}
-	return 0, false
-}
-
 // play runs to the outcome. It fails the test at the deadline.
 func (m *trial) play() (*Agreement, *Failure) {
 	m.t.Helper()
@@ -110,7 +111,7 @@ func (m *trial) play() (*Agreement, *Failure) {
 }
 
 func (m *trial) serve(request Call) {
-	if b, _ := m.run.find(request.CallName); b == nil {
+	if b, _ := m.run.find(request.CallName); b == nil || m.answers != nil && !m.answers(request) {
 		return // another area's answer has just withdrawn it
 	}
 	if m.watch != nil {
@@ -152,7 +153,18 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 	if len(a.tasks) == a.forgetsAt {
 		return &pb.Answer{Status: pb.Answer_STATUS_STATE_LOST}
 	}
-	answer := &pb.Answer{Status: pb.Answer_STATUS_SOLVED, State: uint64(len(a.tasks)), Integral: task.GetPrice() == nil && task.GetQuote() == nil}
+	answer := &pb.Answer{Status: pb.Answer_STATUS_SOLVED, State: uint64(len(a.tasks))}
+	a.lucky[answer.State] = a.lucky[task.FromState]
+	if fix := task.GetFix(); fix != nil {
+		a.lucky[answer.State] = a.luckySeed != nil && fix.Seed == *a.luckySeed
+	}
+	if a.lacksMW > 0 {
+		answer.Shortfall, answer.ExcessMw = slices.Repeat([]bool{true}, trialPeriods), a.lacksMW
+	}
+	lumpLoss := a.lumpLoss
+	if a.lucky[answer.State] {
+		lumpLoss = 0
+	}
 	switch KindOf(task) {
 	case "bound":
 		a.prices = task.GetBound().GetMultipliers()
@@ -175,12 +187,20 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 	case "price":
 		a.planLoss = 0
 		a.trade(task.GetPrice().GetTerms(), a.relaxedMW, answer)
+	case "plan":
+		a.trade(task.GetPlan().GetTerms(), a.relaxedMW, answer)
+		answer.RelaxedExportsMw, a.prices = a.exportsMW, make([]float64, len(a.exportsMW))
+		for n, mw := range a.exportsMW {
+			a.prices[n] = -(a.price + a.slope*mw)
+		}
+		a.trade(task.GetPlan().GetTerms(), a.committedMW, answer)
+		answer.Multipliers, answer.Bounded, answer.Residual = a.prices, !a.provesNoTangent, a.residual()+lumpLoss
 	case "confirm":
 		a.meet(task.GetConfirm(), answer)
-		answer.Residual = a.residual() + a.lumpLoss
+		answer.Residual = a.residual() + lumpLoss
 	default:
 		a.trade(cmp.Or(task.GetFix().GetTerms(), task.GetSettle().GetTerms()), a.committedMW, answer)
-		answer.Residual = a.lumpLoss
+		answer.Residual = lumpLoss
 	}
 	return answer
 }

@@ -1,7 +1,9 @@
 package method
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"tieline/internal/method/table"
 )
@@ -11,9 +13,11 @@ import (
 type warmStart struct {
 	FromPeriod, Periods int
 	TypicalPrice        float64
-	AttainedGap         float64 // see inheritance
-	Prices              []warmTie
-	Areas               []warmArea
+	// AttainedGap was reached over so many of the last periods, or over all if that is 0. See inheritance.
+	AttainedGap     float64
+	AttainedPeriods int
+	Prices          []warmTie
+	Areas           []warmArea
 }
 
 type warmTie struct {
@@ -26,6 +30,8 @@ type warmArea struct {
 	Ties    []string
 	Curve   point
 	Penalty penalty
+	// Call is how long its calls took.
+	Call time.Duration
 }
 
 // An inheritance is what a run still holds of the version that it started from.
@@ -34,34 +40,36 @@ type inheritance struct {
 	Warm bool
 	// Prices are the multipliers at which the base proved its bound, if the run is warm.
 	Prices table.Table
-	// AttainedGap is the base's gap bound, or zero if it was short of time to look for a better one.
-	AttainedGap float64
+	// AttainedGap is the base's gap bound over so many periods, or zero if it could not look for a better one.
+	AttainedGap     float64
+	AttainedPeriods int
 	// FlowsMW are the base's flows, or nil once it is known that its plans cannot stand.
 	FlowsMW table.Table
 }
 
 func (r *Run) warmStart() []byte {
 	e := r.Equilibrium
-	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Coupling.Periods, TypicalPrice: e.Market.TypicalPrice, AttainedGap: r.attainedGap()}
+	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Coupling.Periods, TypicalPrice: e.Market.TypicalPrice}
+	warm.AttainedGap, warm.AttainedPeriods = r.attainedGap()
 	for k, tie := range r.Coupling.Ties {
 		warm.Prices = append(warm.Prices, warmTie{tie.Name, e.Prices[k]})
 	}
 	for _, a := range e.Market.Areas {
-		warm.Areas = append(warm.Areas, warmArea{r.Names[a.Index], r.tieNames(a), a.Curve, a.Penalty})
+		warm.Areas = append(warm.Areas, warmArea{r.Names[a.Index], r.tieNames(a), a.Curve, a.Penalty, r.Budget.Paces[a.Index].usual()})
 	}
 	return encode(warm)
 }
 
 // attainedGap is the gap at which the next run need look no further. A schedule that is merely
 // kept hands on the figure that it was held to, or every run could widen it a little.
-func (r *Run) attainedGap() float64 {
+func (r *Run) attainedGap() (gap float64, periods int) {
 	switch {
-	case r.Best.IsBase && r.Best.GapBound <= roundingFactor*r.Base.AttainedGap:
-		return r.Base.AttainedGap
-	case r.Budget.late():
-		return 0
+	case r.Attempts == 0:
+		return r.Base.AttainedGap, r.Base.AttainedPeriods
+	case r.Budget.late() || !r.Equilibrium.Market.every(called):
+		return 0, r.Coupling.Periods
 	default:
-		return r.Best.GapBound
+		return r.LeastGap, r.Coupling.Periods
 	}
 }
 
@@ -78,22 +86,28 @@ func (r *Run) tieNames(a *area) []string {
 func (r *Run) inherit(problem Problem, m *market) {
 	r.Base.FlowsMW = r.standingFlows(problem.Base)
 	warm := readWarmStart(problem.WarmStart)
-	if warm == nil || m.every(func(a *area) bool { return a.CapacityMW == 0 }) {
+	if warm == nil {
 		return
 	}
+	for _, was := range warm.Areas {
+		if i := slices.Index(r.Names, was.Name); i >= 0 {
+			r.Budget.Paces[i] = pace{Last: was.Call, Counted: [2]time.Duration{was.Call, was.Call}}
+		}
+	}
 	skipped := r.FromPeriod - warm.FromPeriod
-	if skipped < 0 || warm.Periods-skipped != r.Coupling.Periods {
+	if m.every(func(a *area) bool { return a.CapacityMW == 0 }) || skipped < 0 || warm.Periods-skipped != r.Coupling.Periods {
 		return
 	}
 	prices, areas := r.inheritedPrices(warm, skipped), r.inheritedAreas(warm, m, skipped)
 	if prices == nil || areas == nil {
 		return
 	}
-	r.Base.Warm, r.Base.Prices, r.Base.AttainedGap, m.TypicalPrice = true, prices, warm.AttainedGap, warm.TypicalPrice
+	r.Base.Warm, r.Base.Prices, m.TypicalPrice = true, prices, warm.TypicalPrice
+	r.Base.AttainedGap, r.Base.AttainedPeriods = warm.AttainedGap, cmp.Or(warm.AttainedPeriods, warm.Periods)
 	for i, a := range m.Areas {
 		was, opening := areas[i], m.openingWeight(a)
 		low, high := opening/r.Settings.Warm.WeightRange, opening*r.Settings.Warm.WeightRange
-		a.Curve, a.Latest = was.Curve, was.Curve
+		a.Curve, a.Latest, a.Known = was.Curve, was.Curve, true
 		m.setPenalty(a, func(t int) (net, split float64) {
 			return table.Clamp(was.Penalty.Net[skipped+t], low, high), min(was.Penalty.Split[skipped+t], high)
 		})

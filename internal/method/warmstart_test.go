@@ -66,6 +66,26 @@ func TestOneFallenPlanIsEnoughToNegotiate(t *testing.T) {
 	m.agree(120, 100, 5)
 }
 
+func TestASmallUpdateIsAbsorbedAtTheSameFlows(t *testing.T) {
+	base := newTrial(t, 1).version()
+	m := newTrial(t, 1).withStandingPlans().follow(base)
+	m.traders["east"].stands = false
+	if again := m.version(); !sameFlows(base, again) || m.run.Round != 2 || m.traders["hub"].calls("confirm") > 0 {
+		t.Errorf("flows %v became %v, in %d rounds", base.Flows, again.Flows, m.run.Round)
+	}
+}
+
+// The gap is wide whatever the flows, so the run looks for better ones, and finds none worth the move.
+func TestFlowsThatWereHeldMoveOnlyForASavingThatIsWorthIt(t *testing.T) {
+	base := newTrial(t, 1).version()
+	base.Flows[0].Mw[0] -= 3
+	m := newTrial(t, 1).withStandingPlans().follow(base)
+	m.traders["east"].stands, m.traders["east"].lumpLoss = false, 60
+	if again := m.version(); !sameFlows(base, again) || m.run.Attempts == 0 {
+		t.Errorf("flows %v became %v, in %d attempts", base.Flows, again.Flows, m.run.Attempts)
+	}
+}
+
 func TestFlowsBeyondTodaysLimitsDoNotStand(t *testing.T) {
 	m := newTrial(t, 1).withStandingPlans()
 	m.grid.Ties[0].LimitMw = []float64{199, 199}
@@ -114,6 +134,13 @@ func TestAHundredRunsDoNotCarryTheWeightsOff(t *testing.T) {
 	if early, late := slices.Max(rounds[:10]), slices.Max(rounds[90:]); late > early+5 {
 		t.Errorf("runs took up to %d rounds at first, and %d in the end", early, late)
 	}
+}
+
+func TestLateInTheDayTheWholeDaysGapDoesNotHideASaving(t *testing.T) {
+	m := newTrial(t, 1).withStandingPlans().follow(newTrial(t, 1).version())
+	m.run.Base.AttainedGap, m.run.Base.AttainedPeriods = 2000, 48
+	m.traders["east"].price = 30
+	m.agree(150, 100, 10)
 }
 
 func TestKeepingDoesNotWidenTheGapThatIsAccepted(t *testing.T) {

@@ -27,7 +27,7 @@ def test_a_large_fleet_is_rounded_in_few_solves_and_at_little_cost(tmp_path: Pat
     )
 
     root = diver.solve(np.full((len(problem.units), problem.periods), FREE, np.int8))
-    node = diver.advance(root, share=1)
+    node = diver.advance(root)
 
     assert not root.integral
     assert node.integral

@@ -21,7 +21,7 @@ def test_a_search_among_a_few_units_gains_and_never_loses() -> None:
         solver, terms = ColumnRelaxation(problem), random_terms(rng, problem)
         other = Diver(solver, problem, random_terms(rng, problem), seed=0)
         free = np.full((len(problem.units), problem.periods), FREE, np.int8)
-        stale = other.advance(other.solve(free), share=1).solution.on > 0.5
+        stale = other.advance(other.solve(free)).solution.on > 0.5
         before = solver.solve(terms, stale.astype(np.int8))
         if problem.lines and before.shortfall_mw.any():
             continue  # the two models price that differently
@@ -43,7 +43,7 @@ def test_an_area_that_is_out_of_time_still_commits_but_does_not_polish() -> None
             ColumnRelaxation(problem), problem, random_terms(rng, problem), 0, search_s=search_s
         )
         free = np.full((len(problem.units), problem.periods), FREE, np.int8)
-        node, before = diver.advance(diver.solve(free), share=1), diver.solves
+        node, before = diver.advance(diver.solve(free)), diver.solves
         assert recommit.polish(diver, node, turn=0).integral
         solves[search_s] = max(solves[search_s], diver.solves - before)
     assert solves[0] <= 1 < solves[np.inf]
@@ -58,7 +58,7 @@ def test_every_turn_at_polishing_gains_and_never_loses(turn: int) -> None:
         solver = ColumnRelaxation(problem)
         diver, other = (Diver(solver, problem, random_terms(rng, problem), 0) for _ in range(2))
         free = np.full((len(problem.units), problem.periods), FREE, np.int8)
-        stale = other.advance(other.solve(free), share=1).solution.on > 0.5
+        stale = other.advance(other.solve(free)).solution.on > 0.5
         before = diver.solve(stale.astype(np.int8))
         after = recommit.polish(diver, before, turn)
         assert after.integral

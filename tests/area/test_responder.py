@@ -14,6 +14,7 @@ from tieline.v1.border_pb2 import (
     CertifyTask,
     ConfirmTask,
     FixTask,
+    PlanTask,
     PriceTask,
     QuoteTask,
     SettleTask,
@@ -71,10 +72,8 @@ def confirming(export_mw: float, price: float, premiums: list[float]) -> Confirm
 def test_the_relaxation_may_run_below_the_minimum_but_a_commitment_may_not() -> None:
     relaxed = ask(price=PriceTask(terms=terms(15))).answer
     assert list(relaxed.exports_mw) == pytest.approx([15, 15])
-    assert not relaxed.integral
     fixed = fix(15).answer
     assert list(fixed.exports_mw) == pytest.approx([20, 20])
-    assert fixed.integral
 
 
 def test_settling_keeps_the_commitment() -> None:
@@ -107,6 +106,25 @@ def test_a_plan_that_leaves_the_area_short_is_not_confirmed() -> None:
     reply = responder(demand_mw=[80, 190]).answer(Job(task=task))
     assert reply.answer.status == Answer.STATUS_NOT_CONFIRMED
     assert (list(reply.answer.shortfall), reply.plan_json) == ([False, True], b"")
+
+
+def test_a_plan_comes_with_the_relaxation_and_a_bound_that_holds_at_any_exports() -> None:
+    reply = ask(plan=PlanTask(terms=terms(15), premiums=[0, 0]))
+    assert list(reply.answer.relaxed_exports_mw) == pytest.approx([15, 15])
+    assert json.loads(reply.plan_json)["flows"] == {"ab": pytest.approx([20, 20])}
+    # The tangent is the unit's own price, at which no output gains or loses anything.
+    assert list(reply.answer.multipliers) == pytest.approx([-10, -10])
+    assert reply.answer.bounded
+    assert reply.answer.residual < 1e-3
+
+
+def test_a_rung_leaves_smaller_units_free_and_a_rounding_can_be_forced() -> None:
+    def exports_mw(**fields: Any) -> float:
+        return ask(fix=FixTask(terms=terms(15), share=0.5, **fields)).answer.exports_mw[0]
+
+    assert exports_mw(least_unit_mw=101) == pytest.approx(15)
+    assert exports_mw(least_unit_mw=100) == pytest.approx(20)
+    assert exports_mw(least_unit_mw=100, rounding=FixTask.ROUNDING_DOWN) == pytest.approx(0)
 
 
 def broken_solver(_problem: object) -> None:

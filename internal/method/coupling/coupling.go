@@ -72,12 +72,20 @@ func readTie(public *pb.Tie, fromPeriod int) Tie {
 	return tie
 }
 
-// CapacityMW sums, over an area's ties, the most that each ever carries either way.
+// CapacityMW sums, over an area's ties, the most that each ever carries either way. It is a measure of
+// the area's trade, so a limit that is only a way to write "no limit" counts as an ordinary large one.
 func (c *Coupling) CapacityMW(area int) float64 {
+	const largestTieMW, mostTimesMedian = 10_000, 8
+	var limitsMW []float64
+	for _, tie := range c.Ties {
+		limitsMW = append(limitsMW, min(max(slices.Max(tie.HighMW), -slices.Min(tie.LowMW)), largestTieMW))
+	}
+	open := slices.Sorted(slices.Values(slices.DeleteFunc(slices.Clone(limitsMW), func(mw float64) bool { return mw <= 0 })))
 	sum := 0.0
 	for _, end := range c.Ends[area] {
-		tie := c.Ties[end.Tie]
-		sum += max(slices.Max(tie.HighMW), -slices.Min(tie.LowMW))
+		if len(open) > 0 {
+			sum += min(limitsMW[end.Tie], mostTimesMedian*open[(len(open)-1)/2])
+		}
 	}
 	return sum
 }

@@ -36,7 +36,7 @@ func Grid(areas ...string) *pb.Grid {
 
 // Terms returns the targets and multipliers of any task whose answer has exports.
 func Terms(task *pb.Task) (targetsMW, multipliers []float64) {
-	terms := cmp.Or(task.GetPrice().GetTerms(), task.GetFix().GetTerms(), task.GetSettle().GetTerms())
+	terms := cmp.Or(task.GetPrice().GetTerms(), task.GetFix().GetTerms(), task.GetSettle().GetTerms(), task.GetPlan().GetTerms())
 	confirm, keep := task.GetConfirm(), task.GetKeep()
 	return slices.Concat(terms.GetTargetsMw(), confirm.GetTargetsMw(), keep.GetTargetsMw(), task.GetQuote().GetTargetsMw()),
 		slices.Concat(terms.GetMultipliers(), confirm.GetMultipliers(), keep.GetMultipliers())
@@ -51,17 +51,20 @@ func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
 		failure := "unusable files: " + string(inputs.AreaJson)
 		return &pb.FinishJobRequest{Job: job.Id, Answer: &pb.Answer{Status: pb.Answer_STATUS_BAD_INPUT}, Failure: failure}
 	}
-	result := &pb.FinishJobRequest{Job: job.Id, State: inputs.AreaJson, Answer: &pb.Answer{Status: pb.Answer_STATUS_SOLVED, Integral: true}}
+	result := &pb.FinishJobRequest{Job: job.Id, State: inputs.AreaJson, Answer: &pb.Answer{Status: pb.Answer_STATUS_SOLVED}}
 	targetsMW, _ := Terms(task)
 	if task.GetBound() == nil && task.GetCertify() == nil {
 		result.Answer.ExportsMw, result.Answer.Multipliers = targetsMW, slices.Repeat([]float64{price}, len(targetsMW))
 		result.Answer.ExcessMw = float64(crc32.ChecksumIEEE([]byte(job.Run)) % 997) // Only the toy negotiation reads it.
 	}
+	if task.GetPlan() != nil {
+		result.Answer.RelaxedExportsMw, result.Answer.Bounded = targetsMW, true
+	}
 	data := string(inputs.AreaJson) + string(inputs.PatchJson)
 	switch {
 	case task.GetKeep() != nil && (json.Unmarshal(inputs.BasePlanJson, &base) != nil || base.Data != data):
 		result.Answer.Status = pb.Answer_STATUS_NOT_CONFIRMED
-	case task.GetKeep() != nil, task.GetConfirm() != nil:
+	case task.GetKeep() != nil, task.GetConfirm() != nil, task.GetPlan() != nil:
 		plan := Plan{Run: job.Run, StartUnixMS: brief.StartUnixMs, Data: data, FlowsMW: map[string][]float64{}}
 		width := int(brief.Periods - brief.FromPeriod)
 		for row, tie := range brief.Ties {

@@ -15,7 +15,18 @@ from tieline.area.solver_choice import choose_solver
 from tieline.area.terms import TermsReader
 from tieline.arrays import Bools, Floats
 from tieline.solvers.problem import without_costs
-from tieline.solvers.relaxation import Fixings, Relaxation, Solution, Terms
+from tieline.solvers.relaxation import (
+    FREE,
+    OFF,
+    ON,
+    Fixings,
+    ImpossibleFixingsError,
+    ProvesTangents,
+    Relaxation,
+    Solution,
+    Tangent,
+    Terms,
+)
 from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask
 
 # When costs are ignored, a MW of shortfall must count for more than any MW of export.
@@ -37,6 +48,9 @@ class BuiltinEngine:
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
         return self._optimum(terms, self._solver.solve(terms, fixings))
 
+    def tangent(self) -> Tangent | None:
+        return self._solver.tangent() if isinstance(self._solver, ProvesTangents) else None
+
     def bounds(self, multipliers: Floats, shortfall_price: float) -> Bounds:
         bound = self._solver.bound(multipliers, shortfall_price)
         return Bounds(bound, bound)
@@ -46,18 +60,26 @@ class BuiltinEngine:
         return solver.bound(direction, _SHORTFALL_WITHOUT_COSTS)
 
     def fix(
-        self, terms: Terms, fixings: Fixings, task: FixTask, earlier_turns: int, search_s: float
+        self, terms: Terms, fixings: Fixings, task: FixTask, polish_turns: range, search_s: float
     ) -> tuple[Fixings, Optimum]:
-        guide = self._base_on if task.follow_base else None
+        guide = self.base_commitment() if task.follow_base else None
         diver = self._diver(terms, task.seed, search_s, guide)
-        node = diver.advance(diver.solve(fixings), task.share)
-        for turn in range(0 if diver.large else task.polish_turns):
-            node = polish(diver, node, earlier_turns + turn)
+        node = diver.solve(fixings)
+        if task.rounding:
+            state = ON if task.rounding == task.ROUNDING_UP else OFF
+            node = diver.lean(node, task.least_unit_mw, state)
+        if task.share:
+            node = diver.advance(node, task.least_unit_mw)
+        for turn in () if diver.large else polish_turns:
+            node = polish(diver, node, turn)
         return node.fixings, self._optimum(terms, node.solution)
 
     def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:
         diver = self._diver(terms, task.seed, search_s)
-        node = diver.solve(on.astype(np.int8))
+        try:
+            node = diver.solve(on.astype(np.int8))
+        except ImpossibleFixingsError:
+            node = diver.advance(diver.solve(np.full(on.shape, FREE, np.int8)))
         if (missed := diver.misses(node)).any():
             released = to_release(missed, task.margin_periods)
             thorough = task.thorough or not diver.large
@@ -71,9 +93,8 @@ class BuiltinEngine:
     def _solver(self) -> Relaxation:
         return choose_solver(self._solver_name)(self._problem)
 
-    @cached_property
-    def _base_on(self) -> Bools | None:
-        """The base version's unit commitment over the open periods. A unit that it lacks is off."""
+    def base_commitment(self) -> Bools | None:
+        """A unit that the base version lacks is off, and so is one that has since broken down."""
         if self._inputs.base is None:
             return None
         plans = self._inputs.base.thermal
@@ -81,6 +102,7 @@ class BuiltinEngine:
         for row, unit in enumerate(self._problem.units):
             if unit.name in plans:
                 on[row] = plans[unit.name].on[self._inputs.brief.from_period :]
+            on[row] = (on[row] | unit.must_be_on) & ~unit.must_be_off
         return on
 
     def _diver(self, terms: Terms, seed: int, search_s: float, guide: Bools | None = None) -> Diver:

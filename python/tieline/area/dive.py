@@ -100,12 +100,22 @@ class Diver:
         off_mw = np.abs(node.solution.exports_mw - self.terms.targets_mw).sum(axis=0)
         return np.asarray(off_mw + node.solution.shortfall_mw > NOISE_MW)
 
-    def advance(self, node: Node, share: float) -> Node:
-        """Decide the given share of what is fractional."""
-        goal_mw = (1 - share) * self._undecided_mw(node)
-        for node, _ in self._descend(node):  # noqa: B020
-            if share < 1 and self._undecided_mw(node) <= goal_mw:
-                break
+    def advance(self, node: Node, least_mw: float = 0) -> Node:
+        """Fix every unit of at least this size. The smaller ones stay free to make up for it."""
+        chosen = self.sizes_mw >= least_mw
+        for step, _ in self._descend(node, chosen):
+            node = step
+        on = node.solution.on > 0.5
+        return replace(node, fixings=np.where(chosen[:, None], on, node.fixings).astype(np.int8))
+
+    def lean(self, node: Node, least_mw: float, state: int) -> Node:
+        """Fix the fractional units of at least this size one way, as far as their rules allow."""
+        units = self.sizes_mw >= least_mw
+        while chosen := self._most_pressing(node, units):
+            if leaning := self.fix(node.fixings, [(chosen[0], state)]):
+                node = leaning
+            else:
+                units[chosen[0].unit] = False
         return node
 
     def search(self, root: Node, cutoff: float, solves: int) -> Node | None:
@@ -117,7 +127,7 @@ class Diver:
         best, open_nodes, limit = None, [root], self.solves + solves
         while open_nodes and open_nodes[0].objective < cutoff:
             node = heapq.heappop(open_nodes)
-            for node, sibling in self._descend(node):  # noqa: B020
+            for node, sibling in self._descend(node, self.sizes_mw >= 0):  # noqa: B020
                 if sibling:
                     heapq.heappush(open_nodes, sibling)
                 if node.objective >= cutoff:
@@ -128,32 +138,32 @@ class Diver:
                 break
         return best
 
-    def _descend(self, node: Node) -> Iterator[tuple[Node, Node | None]]:
-        """Step towards an integral commitment. Yield each step, with the branch not taken if any.
+    def _descend(self, node: Node, units: Bools) -> Iterator[tuple[Node, Node | None]]:
+        """Step until these units are integral. Yield each step, and any branch not taken.
 
         Large units come first, so that smaller ones can make up the difference. A whole size class
         is rounded at once if that is cheap, as it mostly is in a large area. Each time that it is
         not, more single steps come before the next try.
         """
         batch, refusals, wait = 1, 0, 0
-        while not node.integral:
+        while fractional(node.solution.on[units]).any():
             sibling = None
-            if wait == 0 and (rounded := self._round_class(node)):
+            if wait == 0 and (rounded := self._round_class(node, units)):
                 node, refusals = rounded, 0
             else:
                 refusals += wait == 0
                 wait = wait - 1 if wait else 2 ** (refusals - 1)
-                node, sibling, batch = self._step(node, batch)
+                node, sibling, batch = self._step(node, units, batch)
             yield node, sibling
 
-    def _round_class(self, node: Node) -> Node | None:
+    def _round_class(self, node: Node, units: Bools) -> Node | None:
         """Fix the largest fractional unit and all of at least half its size, in every period.
 
         The integral ones must be fixed too, or they would take over the fractions: in a fleet of
         hundreds of small units that went on for over a thousand solves.
         """
         on = node.solution.on
-        units = self.sizes_mw >= self.sizes_mw[fractional(on).any(axis=1)].max() / 2
+        units = units & (self.sizes_mw >= self.sizes_mw[fractional(on).any(axis=1)].max() / 2)
         nearest, upward = on > 0.5, on > self.settings.least_rounded_up
 
         def fix(states: Bools) -> Node | None:
@@ -173,15 +183,15 @@ class Diver:
             return rounded if node.is_near(rounded, self.settings.guided_share) else None
         return None
 
-    def _step(self, node: Node, batch: int) -> tuple[Node, Node | None, int]:
+    def _step(self, node: Node, units: Bools, batch: int) -> tuple[Node, Node | None, int]:
         """Round one stretch each of so many units, or branch on the first if that is not nearly
         free. Return the branch not taken too, and how many to try next."""
-        chosen = self._most_pressing(node)[:batch]
+        chosen = self._most_pressing(node, units)[:batch]
         rounded = self.fix(node.fixings, [(stretch, _nearest(stretch)) for stretch in chosen])
         if rounded and rounded.objective - node.objective <= len(chosen) * self.negligible(node):
             return rounded, None, batch + 1
         if len(chosen) > 1:
-            return self._step(node, 1)
+            return self._step(node, units, 1)
         return *self._branch(node, chosen[0], rounded), 1
 
     def _branch(
@@ -201,14 +211,10 @@ class Diver:
         first = replace(stretch, stop=stretch.start + 1)
         return self._branch(node, first, self.fix(node.fixings, [(first, _nearest(first))]))
 
-    def _undecided_mw(self, node: Node) -> float:
-        on = node.solution.on
-        return float(self.sizes_mw @ np.minimum(on, 1 - on).sum(axis=1))
-
-    def _most_pressing(self, node: Node) -> list[Stretch]:
+    def _most_pressing(self, node: Node, units: Bools) -> list[Stretch]:
         """The most doubtful stretch of each fractional unit, largest unit first."""
         on = node.solution.on
-        by_doubt = sorted(stretches(on, fractional(on)), key=lambda stretch: stretch.doubt)
+        by_doubt = sorted(stretches(on, fractional(on) & units[:, None]), key=lambda s: s.doubt)
         by_unit = {stretch.unit: stretch for stretch in by_doubt}
         return sorted(by_unit.values(), key=lambda stretch: -self._priorities[stretch.unit])
 

@@ -8,7 +8,7 @@ from tieline.area.plan import Plan
 from tieline.area.stretch import fractional
 from tieline.area.terms import TermsReader
 from tieline.arrays import Bools, Floats
-from tieline.solvers.relaxation import Fixings, Terms
+from tieline.solvers.relaxation import Fixings, Tangent, Terms
 from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask
 
 NOISE_MW = 1e-4  # a shortfall or a missed target of less than this is a solver's rounding
@@ -51,6 +51,14 @@ class Engine(Protocol):
         """Solve the convex relaxation under the fixings."""
         ...
 
+    def tangent(self) -> Tangent | None:
+        """Return the bound that the last solve has proven on the way, if the solver can tell."""
+        ...
+
+    def base_commitment(self) -> Bools | None:
+        """Return the base version's decisions over the open periods, if there is one."""
+        ...
+
     def bounds(self, multipliers: Floats, shortfall_price: float) -> Bounds:
         """Prove lower bounds at the multipliers."""
         ...
@@ -60,11 +68,12 @@ class Engine(Protocol):
         ...
 
     def fix(
-        self, terms: Terms, fixings: Fixings, task: FixTask, earlier_turns: int, search_s: float
+        self, terms: Terms, fixings: Fixings, task: FixTask, polish_turns: range, search_s: float
     ) -> tuple[Fixings, Optimum]:
-        """Add to the fixings, and solve under them. `earlier_turns` counts those of polishing."""
+        """Add to the fixings, and solve under them. Then take these turns of polishing."""
         ...
 
     def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:
-        """Keep the unit commitment `on`, unless another comes nearer to the targets for less."""
+        """Keep the unit commitment `on`, unless it is impossible on today's data, or another comes
+        nearer to the targets for less."""
         ...

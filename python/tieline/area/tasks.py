@@ -13,7 +13,7 @@ from tieline.area.state import State
 from tieline.area.validator import validate
 from tieline.arrays import Floats
 from tieline.solvers.relaxation import FREE, Fixings
-from tieline.v1.border_pb2 import Answer, Task
+from tieline.v1.border_pb2 import Answer, FixTask, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
 
@@ -39,6 +39,7 @@ class Tasks:
             "settle": self._settle,
             "confirm": self._confirm,
             "keep": self._keep,
+            "plan": self._plan,
         }[job.task.WhichOneof("kind") or ""]
         return answer(job.task, state)
 
@@ -73,14 +74,13 @@ class Tasks:
             self._terms.quadratic(task, task.fix.terms),
             _nothing_fixed(state) if task.fix.release else state.fixings,
             task.fix,
-            state.polish_turns,
+            range(state.polish_turns, state.polish_turns + task.fix.polish),
             task.search_seconds or np.inf,
         )
-        turns = state.polish_turns + task.fix.polish_turns
+        turns = state.polish_turns + task.fix.polish
         state = _after(replace(state, fixings=fixings, polish_turns=turns), optimum)
         answer = _offer(optimum)
-        if optimum.integral:
-            answer.residual = round_up(state.residual())
+        answer.residual = round_up(state.residual())
         return _solved(state, answer)
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:
@@ -91,15 +91,38 @@ class Tasks:
     def _confirm(self, task: Task, state: State) -> FinishJobRequest:
         terms, search_s = self._terms.exact(task), task.search_seconds or np.inf
         optimum = self._engine.nearest_plan(terms, state.on, task.confirm, search_s)
+        return self._validated(state, optimum)
+
+    def _plan(self, task: Task, state: State) -> FinishJobRequest:
+        terms = self._terms.quadratic(task, task.plan.terms)
+        terms = replace(terms, pin_price=self._terms.table(task.plan.premiums))
+        relaxed = self._engine.solve(terms, _nothing_fixed(state))
+        multipliers, bound = self._engine.tangent() or (relaxed.multipliers, -np.inf)
+        search_s = task.search_seconds or np.inf
+        # The area gets no other turn to polish, so it takes a narrow and a wide one now.
+        fixings, optimum = self._engine.fix(
+            terms, _nothing_fixed(state), FixTask(share=1), range(2), search_s
+        )
+        state = replace(state, fixings=fixings, bound=bound, bound_multipliers=multipliers)
+        reply = self._validated(state, replace(optimum, multipliers=multipliers))
+        reply.answer.relaxed_exports_mw[:] = _flat(relaxed.exports_mw)
+        reply.answer.bounded = bound > -np.inf
+        if not reply.answer.bounded:
+            reply.answer.residual = 0
+        return reply
+
+    def _validated(self, state: State, optimum: Optimum) -> FinishJobRequest:
         state, plan = _after(state, optimum), optimum.plan()
-        reply, verdict = _solved(state, _offer(optimum)), validate(self._inputs, plan)
+        verdict = validate(self._inputs, plan)
         if verdict.violations or verdict.cost is None:
+            reply = _solved(state, _offer(optimum))
             reply.answer.status = self._engine.status_if_rejected
             reply.failure = "\n".join(map(str, verdict.violations))
-        else:
-            # The validator's cost, not the solver's: the bound must hold for the plan as published.
-            reply.answer.residual = round_up(replace(state, cost=verdict.cost).residual())
-            reply.plan_json = plan.to_json()
+            return reply
+        # The validator's cost, not the solver's: the bound must hold for the plan as published.
+        state = replace(state, cost=verdict.cost)
+        reply = _solved(state, _offer(optimum))
+        reply.answer.residual, reply.plan_json = round_up(state.residual()), plan.to_json()
         return reply
 
     def _keep(self, task: Task, state: State) -> FinishJobRequest:
@@ -107,6 +130,8 @@ class Tasks:
             multipliers = self._terms.table(task.keep.multipliers)
             bounds = self._engine.bounds(multipliers, self._terms.shortfall_price(task))
             state = replace(state, bound=bounds.integral, bound_multipliers=multipliers)
+        if (on := self._engine.base_commitment()) is not None:
+            state = replace(state, on=on)
         answer = Answer(exports_mw=task.keep.targets_mw, multipliers=task.keep.multipliers)
         reply = _solved(state, answer)
         if standing := standing_plan(self._inputs, self._terms.table(task.keep.targets_mw)):
@@ -140,7 +165,6 @@ def _offer(optimum: Optimum) -> Answer:
     return Answer(
         exports_mw=_flat(optimum.exports_mw),
         multipliers=_flat(optimum.multipliers),
-        integral=optimum.integral,
         shortfall=optimum.shortfall.tolist() if optimum.shortfall.any() else [],
     )
 

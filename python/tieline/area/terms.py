@@ -15,6 +15,7 @@ from tieline.v1 import border_pb2
 from tieline.v1.border_pb2 import Task
 
 _QUOTED_TIE_WEIGHT = 0.3  # of the weight on net export, as in the coordinator's opening penalty
+_LARGEST_TIE_MW = 10_000  # a higher limit is a way to write that there is none
 
 
 class TermsReader:
@@ -32,7 +33,8 @@ class TermsReader:
         self._least_shortfall_price = least_shortfall_price
         self.shape, self.has_own_price = (len(ties), periods), own_price is not None
         self._own_price, self._dearest_price, self._settings = own_price, dearest_price, settings
-        self._capacity_mw = sum(max(tie.maximum_mw.max(), -tie.minimum_mw.min()) for tie in ties)
+        limits_mw = (max(tie.maximum_mw.max(), -tie.minimum_mw.min()) for tie in ties)
+        self._capacity_mw = sum(min(mw, _LARGEST_TIE_MW) for mw in limits_mw)
 
     @classmethod
     def of(cls, problem: AreaProblem, settings: SearchSettings = DEFAULT_SETTINGS) -> Self:

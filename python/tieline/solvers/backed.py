@@ -7,7 +7,7 @@ from tieline.arrays import Floats
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import AreaProblem
-from tieline.solvers.relaxation import Fixings, ImpossibleFixingsError, Solution, Terms
+from tieline.solvers.relaxation import Fixings, ImpossibleFixingsError, Solution, Tangent, Terms
 
 log = logging.getLogger(__name__)
 
@@ -18,15 +18,21 @@ class BackedRelaxation:
 
     def __init__(self, problem: AreaProblem) -> None:
         self._problem, self._fast = problem, ColumnRelaxation(problem)
+        self._failed = False  # in the last solve
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
         try:
+            self._failed = False
             return self._fast.solve(terms, fixings)
         except ImpossibleFixingsError:
             raise
         except Exception:
+            self._failed = True
             self._start_afresh()
             return self._plain.solve(terms, fixings)
+
+    def tangent(self) -> Tangent | None:
+        return None if self._failed else self._fast.tangent()
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         try:

@@ -1,7 +1,7 @@
 """The one interface behind which every solver of an AreaProblem sits."""
 
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import NamedTuple, Protocol, runtime_checkable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -81,4 +81,20 @@ class Relaxation(Protocol):
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         """Return a proven lower bound on cost + sum(multipliers * x), with nothing fixed."""
+        ...
+
+
+class Tangent(NamedTuple):
+    """A plane under the area's cost: cost + sum(multipliers * x) >= bound, for every x."""
+
+    multipliers: Floats
+    bound: float
+
+
+@runtime_checkable
+class ProvesTangents(Protocol):
+    """A Relaxation may also offer the bound that its last solve has already proven."""
+
+    def tangent(self) -> Tangent | None:
+        """Return it without optimising again. That solve must have had nothing fixed."""
         ...

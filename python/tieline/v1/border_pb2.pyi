@@ -225,6 +225,7 @@ class Task(_message.Message):
     SETTLE_FIELD_NUMBER: _builtins.int
     CONFIRM_FIELD_NUMBER: _builtins.int
     KEEP_FIELD_NUMBER: _builtins.int
+    PLAN_FIELD_NUMBER: _builtins.int
     from_state: _builtins.int
     """The `state` of the earlier Answer to continue from, or 0 to start with nothing."""
     typical_price: _builtins.float
@@ -249,6 +250,8 @@ class Task(_message.Message):
     def confirm(self) -> Global___ConfirmTask: ...
     @_builtins.property
     def keep(self) -> Global___KeepTask: ...
+    @_builtins.property
+    def plan(self) -> Global___PlanTask: ...
     def __init__(
         self,
         *,
@@ -263,12 +266,13 @@ class Task(_message.Message):
         settle: Global___SettleTask | None = ...,
         confirm: Global___ConfirmTask | None = ...,
         keep: Global___KeepTask | None = ...,
+        plan: Global___PlanTask | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "confirm", b"confirm", "fix", b"fix", "keep", b"keep", "kind", b"kind", "price", b"price", "quote", b"quote", "settle", b"settle"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "confirm", b"confirm", "fix", b"fix", "keep", b"keep", "kind", b"kind", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "confirm", b"confirm", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "price", b"price", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "typical_price", b"typical_price"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "confirm", b"confirm", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "plan", b"plan", "price", b"price", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "typical_price", b"typical_price"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep"]  # noqa: Y015
+    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan"]  # noqa: Y015
     _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_kind) -> _WhichOneofReturnType_kind | None: ...
 
@@ -415,31 +419,56 @@ Global___CertifyTask: _TypeAlias = CertifyTask  # noqa: Y015
 
 @_typing.final
 class FixTask(_message.Message):
-    """FixTask has the area fix more of its units on or off, and solve its relaxation under those fixings.
-    An integral answer has a residual.
+    """FixTask has the area fix more of its units on or off, and solve its relaxation under all its fixings.
+    The answer has a residual.
     """
 
     DESCRIPTOR: _descriptor.Descriptor
 
+    class _Rounding:
+        ValueType = _typing.NewType("ValueType", _builtins.int)
+        V: _TypeAlias = ValueType  # noqa: Y015
+
+    class _RoundingEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[FixTask._Rounding.ValueType], _builtins.type):
+        DESCRIPTOR: _descriptor.EnumDescriptor
+        ROUNDING_UNSPECIFIED: FixTask._Rounding.ValueType  # 0
+        """The area rounds whichever way is cheaper under the terms."""
+        ROUNDING_DOWN: FixTask._Rounding.ValueType  # 1
+        """A unit that is partly on is fixed off, or on, wherever its own rules allow that."""
+        ROUNDING_UP: FixTask._Rounding.ValueType  # 2
+
+    class Rounding(_Rounding, metaclass=_RoundingEnumTypeWrapper): ...
+    ROUNDING_UNSPECIFIED: FixTask.Rounding.ValueType  # 0
+    """The area rounds whichever way is cheaper under the terms."""
+    ROUNDING_DOWN: FixTask.Rounding.ValueType  # 1
+    """A unit that is partly on is fixed off, or on, wherever its own rules allow that."""
+    ROUNDING_UP: FixTask.Rounding.ValueType  # 2
+
     TERMS_FIELD_NUMBER: _builtins.int
     RELEASE_FIELD_NUMBER: _builtins.int
     SHARE_FIELD_NUMBER: _builtins.int
+    LEAST_UNIT_MW_FIELD_NUMBER: _builtins.int
+    ROUNDING_FIELD_NUMBER: _builtins.int
     SEED_FIELD_NUMBER: _builtins.int
     FOLLOW_BASE_FIELD_NUMBER: _builtins.int
     SHORTFALL_FACTOR_FIELD_NUMBER: _builtins.int
-    POLISH_TURNS_FIELD_NUMBER: _builtins.int
+    POLISH_FIELD_NUMBER: _builtins.int
     release: _builtins.bool
     """Release every earlier fixing first."""
     share: _builtins.float
-    """The share of what is still fractional to fix in this call, from 0 to 1."""
+    """With a share of 0 nothing more is fixed, and with 1 everything is. Otherwise the area fixes every
+    unit of at least `least_unit_mw`, or if it does not know its units' sizes, that share of them.
+    """
+    least_unit_mw: _builtins.float
+    rounding: Global___FixTask.Rounding.ValueType
     seed: _builtins.int
     """With 0 the area makes its usual choices. Any other seed varies them at random."""
     follow_base: _builtins.bool
     """Where no rounding is cheap, the area may fix its units as the base version has them."""
     shortfall_factor: _builtins.float
     """Multiplies the price at which the area leaves a shortfall for later rounds to cover."""
-    polish_turns: _builtins.int
-    """How many rounds of local search the area may spend on reconsidering its fixings."""
+    polish: _builtins.bool
+    """Spend a round of local search on reconsidering the fixings."""
     @_builtins.property
     def terms(self) -> Global___Terms: ...
     def __init__(
@@ -448,14 +477,16 @@ class FixTask(_message.Message):
         terms: Global___Terms | None = ...,
         release: _builtins.bool = ...,
         share: _builtins.float = ...,
+        least_unit_mw: _builtins.float = ...,
+        rounding: Global___FixTask.Rounding.ValueType = ...,
         seed: _builtins.int = ...,
         follow_base: _builtins.bool = ...,
         shortfall_factor: _builtins.float = ...,
-        polish_turns: _builtins.int = ...,
+        polish: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["follow_base", b"follow_base", "polish_turns", b"polish_turns", "release", b"release", "seed", b"seed", "share", b"share", "shortfall_factor", b"shortfall_factor", "terms", b"terms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["follow_base", b"follow_base", "least_unit_mw", b"least_unit_mw", "polish", b"polish", "release", b"release", "rounding", b"rounding", "seed", b"seed", "share", b"share", "shortfall_factor", b"shortfall_factor", "terms", b"terms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -537,6 +568,7 @@ Global___ConfirmTask: _TypeAlias = ConfirmTask  # noqa: Y015
 class KeepTask(_message.Message):
     """KeepTask has the area's validator check its plan of the base version against today's files. The
     answer has that plan's residual. Unless the state has a bound, the area proves one as for a BoundTask.
+    A ConfirmTask that continues from this answer starts from that plan's unit commitment.
     """
 
     DESCRIPTOR: _descriptor.Descriptor
@@ -562,6 +594,36 @@ class KeepTask(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___KeepTask: _TypeAlias = KeepTask  # noqa: Y015
+
+@_typing.final
+class PlanTask(_message.Message):
+    """PlanTask is the one task of a slow area: a whole mixed-integer solve, whose plan the validator checks.
+    The solve begins with the convex relaxation, and the answer reports that too.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TERMS_FIELD_NUMBER: _builtins.int
+    PREMIUMS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def terms(self) -> Global___Terms: ...
+    @_builtins.property
+    def premiums(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """A table, as in ConfirmTask. It holds the flows on ties to other slow areas at their targets."""
+
+    def __init__(
+        self,
+        *,
+        terms: Global___Terms | None = ...,
+        premiums: _abc.Iterable[_builtins.float] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["premiums", b"premiums", "terms", b"terms"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___PlanTask: _TypeAlias = PlanTask  # noqa: Y015
 
 @_typing.final
 class Answer(_message.Message):
@@ -608,8 +670,9 @@ class Answer(_message.Message):
     MULTIPLIERS_FIELD_NUMBER: _builtins.int
     RESIDUAL_FIELD_NUMBER: _builtins.int
     EXCESS_MW_FIELD_NUMBER: _builtins.int
-    INTEGRAL_FIELD_NUMBER: _builtins.int
     SHORTFALL_FIELD_NUMBER: _builtins.int
+    RELAXED_EXPORTS_MW_FIELD_NUMBER: _builtins.int
+    BOUNDED_FIELD_NUMBER: _builtins.int
     status: Global___Answer.Status.ValueType
     state: _builtins.int
     """The gateway's random name for the private state that this call left behind."""
@@ -617,8 +680,10 @@ class Answer(_message.Message):
     """The optimality residual, rounded up to two digits."""
     excess_mw: _builtins.float
     """For a CertifyTask: a lower bound on the sum of direction * (exports - targets), whatever the cost."""
-    integral: _builtins.bool
-    """Whether every unit is either on or off, and none fractional, behind these exports."""
+    bounded: _builtins.bool
+    """For a PlanTask: the relaxation's duals have proven a lower bound at those multipliers, and the
+    residual is the plan's against that bound.
+    """
     @_builtins.property
     def exports_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables: the area's exports, and the multipliers at which they are its best answer."""
@@ -629,6 +694,10 @@ class Answer(_message.Message):
     def shortfall(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bool]:
         """The periods in which these exports leave the area with a shortfall. One a period, or none."""
 
+    @_builtins.property
+    def relaxed_exports_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """For a PlanTask: the exports of the relaxation, to which the multipliers belong. A table."""
+
     def __init__(
         self,
         *,
@@ -638,12 +707,13 @@ class Answer(_message.Message):
         multipliers: _abc.Iterable[_builtins.float] | None = ...,
         residual: _builtins.float = ...,
         excess_mw: _builtins.float = ...,
-        integral: _builtins.bool = ...,
         shortfall: _abc.Iterable[_builtins.bool] | None = ...,
+        relaxed_exports_mw: _abc.Iterable[_builtins.float] | None = ...,
+        bounded: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "integral", b"integral", "multipliers", b"multipliers", "residual", b"residual", "shortfall", b"shortfall", "state", b"state", "status", b"status"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bounded", b"bounded", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "shortfall", b"shortfall", "state", b"state", "status", b"status"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -235,7 +235,7 @@ class FinishJobRequest(_message.Message):
     job: _builtins.str
     state: _builtins.bytes
     plan_json: _builtins.bytes
-    """The plan that the validator accepted, for a solved ConfirmTask or KeepTask."""
+    """The plan that the validator accepted, for a solved ConfirmTask, KeepTask or PlanTask."""
     failure: _builtins.str
     """The text of an error. It stays at the gateway."""
     @_builtins.property

@@ -76,6 +76,23 @@ def test_bound_is_tight_and_below_every_plan(seed: int) -> None:
         assert bound == pytest.approx(hull.objective, rel=1e-6, abs=0.1)
 
 
+@pytest.mark.parametrize("seed", range(40))
+def test_a_tangent_is_under_the_cost_everywhere_and_touches_it(seed: int) -> None:
+    rng = np.random.default_rng(seed)
+    problem = random_area(rng)
+    solver, terms = ColumnRelaxation(problem), random_terms(rng, problem)
+    solution = solver.solve(terms, nothing_fixed(problem))
+    multipliers, bound = solver.tangent()
+
+    at_prices = prices_only(multipliers, terms.shortfall_price)
+    least = ColumnRelaxation(problem).solve(at_prices, nothing_fixed(problem)).objective
+    shortfall_cost = terms.shortfall_price * solution.shortfall_mw.sum()
+    touched = solution.cost + shortfall_cost + np.vdot(multipliers, solution.exports_mw)
+    size = 1 + abs(solution.objective) + abs(solution.cost)
+    assert bound <= least + 1e-7 * size
+    assert bound >= touched - 1e-5 * size
+
+
 def assert_obeys_the_system(problem: AreaProblem, solution: Solution) -> None:
     """Check balance, reserve and lines from the tables alone, by voltage angles."""
     needed_mw = np.array([problem.demand_mw, problem.reserve_mw])

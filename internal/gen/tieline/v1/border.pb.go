@@ -137,6 +137,57 @@ func (Tie_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{0, 0}
 }
 
+type FixTask_Rounding int32
+
+const (
+	// The area rounds whichever way is cheaper under the terms.
+	FixTask_ROUNDING_UNSPECIFIED FixTask_Rounding = 0
+	// A unit that is partly on is fixed off, or on, wherever its own rules allow that.
+	FixTask_ROUNDING_DOWN FixTask_Rounding = 1
+	FixTask_ROUNDING_UP   FixTask_Rounding = 2
+)
+
+// Enum value maps for FixTask_Rounding.
+var (
+	FixTask_Rounding_name = map[int32]string{
+		0: "ROUNDING_UNSPECIFIED",
+		1: "ROUNDING_DOWN",
+		2: "ROUNDING_UP",
+	}
+	FixTask_Rounding_value = map[string]int32{
+		"ROUNDING_UNSPECIFIED": 0,
+		"ROUNDING_DOWN":        1,
+		"ROUNDING_UP":          2,
+	}
+)
+
+func (x FixTask_Rounding) Enum() *FixTask_Rounding {
+	p := new(FixTask_Rounding)
+	*p = x
+	return p
+}
+
+func (x FixTask_Rounding) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FixTask_Rounding) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_v1_border_proto_enumTypes[2].Descriptor()
+}
+
+func (FixTask_Rounding) Type() protoreflect.EnumType {
+	return &file_tieline_v1_border_proto_enumTypes[2]
+}
+
+func (x FixTask_Rounding) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FixTask_Rounding.Descriptor instead.
+func (FixTask_Rounding) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{9, 0}
+}
+
 type Answer_Status int32
 
 const (
@@ -187,11 +238,11 @@ func (x Answer_Status) String() string {
 }
 
 func (Answer_Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[2].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[3].Descriptor()
 }
 
 func (Answer_Status) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[2]
+	return &file_tieline_v1_border_proto_enumTypes[3]
 }
 
 func (x Answer_Status) Number() protoreflect.EnumNumber {
@@ -200,7 +251,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Decline_Cause int32
@@ -261,11 +312,11 @@ func (x Decline_Cause) String() string {
 }
 
 func (Decline_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[3].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[4].Descriptor()
 }
 
 func (Decline_Cause) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[3]
+	return &file_tieline_v1_border_proto_enumTypes[4]
 }
 
 func (x Decline_Cause) Number() protoreflect.EnumNumber {
@@ -274,7 +325,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -311,11 +362,11 @@ func (x Receipt_Upgrade) String() string {
 }
 
 func (Receipt_Upgrade) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[4].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[5].Descriptor()
 }
 
 func (Receipt_Upgrade) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[4]
+	return &file_tieline_v1_border_proto_enumTypes[5]
 }
 
 func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
@@ -324,7 +375,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -628,6 +679,7 @@ type Task struct {
 	//	*Task_Settle
 	//	*Task_Confirm
 	//	*Task_Keep
+	//	*Task_Plan
 	Kind          isTask_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -763,6 +815,15 @@ func (x *Task) GetKeep() *KeepTask {
 	return nil
 }
 
+func (x *Task) GetPlan() *PlanTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Plan); ok {
+			return x.Plan
+		}
+	}
+	return nil
+}
+
 type isTask_Kind interface {
 	isTask_Kind()
 }
@@ -799,6 +860,10 @@ type Task_Keep struct {
 	Keep *KeepTask `protobuf:"bytes,23,opt,name=keep,proto3,oneof"`
 }
 
+type Task_Plan struct {
+	Plan *PlanTask `protobuf:"bytes,24,opt,name=plan,proto3,oneof"`
+}
+
 func (*Task_Quote) isTask_Kind() {}
 
 func (*Task_Price) isTask_Kind() {}
@@ -814,6 +879,8 @@ func (*Task_Settle) isTask_Kind() {}
 func (*Task_Confirm) isTask_Kind() {}
 
 func (*Task_Keep) isTask_Kind() {}
+
+func (*Task_Plan) isTask_Kind() {}
 
 // Terms are what the coordinator adds to an area's cost. With exports x and d = x - targets_mw:
 //
@@ -1079,23 +1146,26 @@ func (x *CertifyTask) GetTargetsMw() []float64 {
 	return nil
 }
 
-// FixTask has the area fix more of its units on or off, and solve its relaxation under those fixings.
-// An integral answer has a residual.
+// FixTask has the area fix more of its units on or off, and solve its relaxation under all its fixings.
+// The answer has a residual.
 type FixTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Terms *Terms                 `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
 	// Release every earlier fixing first.
 	Release bool `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`
-	// The share of what is still fractional to fix in this call, from 0 to 1.
-	Share float64 `protobuf:"fixed64,3,opt,name=share,proto3" json:"share,omitempty"`
+	// With a share of 0 nothing more is fixed, and with 1 everything is. Otherwise the area fixes every
+	// unit of at least `least_unit_mw`, or if it does not know its units' sizes, that share of them.
+	Share       float64          `protobuf:"fixed64,3,opt,name=share,proto3" json:"share,omitempty"`
+	LeastUnitMw float64          `protobuf:"fixed64,8,opt,name=least_unit_mw,json=leastUnitMw,proto3" json:"least_unit_mw,omitempty"`
+	Rounding    FixTask_Rounding `protobuf:"varint,9,opt,name=rounding,proto3,enum=tieline.v1.FixTask_Rounding" json:"rounding,omitempty"`
 	// With 0 the area makes its usual choices. Any other seed varies them at random.
 	Seed uint32 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
 	// Where no rounding is cheap, the area may fix its units as the base version has them.
 	FollowBase bool `protobuf:"varint,5,opt,name=follow_base,json=followBase,proto3" json:"follow_base,omitempty"`
 	// Multiplies the price at which the area leaves a shortfall for later rounds to cover.
 	ShortfallFactor float64 `protobuf:"fixed64,6,opt,name=shortfall_factor,json=shortfallFactor,proto3" json:"shortfall_factor,omitempty"`
-	// How many rounds of local search the area may spend on reconsidering its fixings.
-	PolishTurns   uint32 `protobuf:"varint,7,opt,name=polish_turns,json=polishTurns,proto3" json:"polish_turns,omitempty"`
+	// Spend a round of local search on reconsidering the fixings.
+	Polish        bool `protobuf:"varint,7,opt,name=polish,proto3" json:"polish,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,6 +1221,20 @@ func (x *FixTask) GetShare() float64 {
 	return 0
 }
 
+func (x *FixTask) GetLeastUnitMw() float64 {
+	if x != nil {
+		return x.LeastUnitMw
+	}
+	return 0
+}
+
+func (x *FixTask) GetRounding() FixTask_Rounding {
+	if x != nil {
+		return x.Rounding
+	}
+	return FixTask_ROUNDING_UNSPECIFIED
+}
+
 func (x *FixTask) GetSeed() uint32 {
 	if x != nil {
 		return x.Seed
@@ -1172,11 +1256,11 @@ func (x *FixTask) GetShortfallFactor() float64 {
 	return 0
 }
 
-func (x *FixTask) GetPolishTurns() uint32 {
+func (x *FixTask) GetPolish() bool {
 	if x != nil {
-		return x.PolishTurns
+		return x.Polish
 	}
-	return 0
+	return false
 }
 
 // SettleTask has the area solve again with its latest integral unit commitment fixed.
@@ -1325,6 +1409,7 @@ func (x *ConfirmTask) GetExact() bool {
 
 // KeepTask has the area's validator check its plan of the base version against today's files. The
 // answer has that plan's residual. Unless the state has a bound, the area proves one as for a BoundTask.
+// A ConfirmTask that continues from this answer starts from that plan's unit commitment.
 type KeepTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Tables: the base version's flows, and the multipliers for the bound.
@@ -1378,6 +1463,61 @@ func (x *KeepTask) GetMultipliers() []float64 {
 	return nil
 }
 
+// PlanTask is the one task of a slow area: a whole mixed-integer solve, whose plan the validator checks.
+// The solve begins with the convex relaxation, and the answer reports that too.
+type PlanTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Terms *Terms                 `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	// A table, as in ConfirmTask. It holds the flows on ties to other slow areas at their targets.
+	Premiums      []float64 `protobuf:"fixed64,2,rep,packed,name=premiums,proto3" json:"premiums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanTask) Reset() {
+	*x = PlanTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanTask) ProtoMessage() {}
+
+func (x *PlanTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanTask.ProtoReflect.Descriptor instead.
+func (*PlanTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PlanTask) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *PlanTask) GetPremiums() []float64 {
+	if x != nil {
+		return x.Premiums
+	}
+	return nil
+}
+
 // Answer is an area's reply to a Task.
 type Answer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1391,17 +1531,20 @@ type Answer struct {
 	Residual float64 `protobuf:"fixed64,5,opt,name=residual,proto3" json:"residual,omitempty"`
 	// For a CertifyTask: a lower bound on the sum of direction * (exports - targets), whatever the cost.
 	ExcessMw float64 `protobuf:"fixed64,6,opt,name=excess_mw,json=excessMw,proto3" json:"excess_mw,omitempty"`
-	// Whether every unit is either on or off, and none fractional, behind these exports.
-	Integral bool `protobuf:"varint,7,opt,name=integral,proto3" json:"integral,omitempty"`
 	// The periods in which these exports leave the area with a shortfall. One a period, or none.
-	Shortfall     []bool `protobuf:"varint,8,rep,packed,name=shortfall,proto3" json:"shortfall,omitempty"`
+	Shortfall []bool `protobuf:"varint,8,rep,packed,name=shortfall,proto3" json:"shortfall,omitempty"`
+	// For a PlanTask: the exports of the relaxation, to which the multipliers belong. A table.
+	RelaxedExportsMw []float64 `protobuf:"fixed64,10,rep,packed,name=relaxed_exports_mw,json=relaxedExportsMw,proto3" json:"relaxed_exports_mw,omitempty"`
+	// For a PlanTask: the relaxation's duals have proven a lower bound at those multipliers, and the
+	// residual is the plan's against that bound.
+	Bounded       bool `protobuf:"varint,11,opt,name=bounded,proto3" json:"bounded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1556,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1569,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answer) GetStatus() Answer_Status {
@@ -1471,18 +1614,25 @@ func (x *Answer) GetExcessMw() float64 {
 	return 0
 }
 
-func (x *Answer) GetIntegral() bool {
-	if x != nil {
-		return x.Integral
-	}
-	return false
-}
-
 func (x *Answer) GetShortfall() []bool {
 	if x != nil {
 		return x.Shortfall
 	}
 	return nil
+}
+
+func (x *Answer) GetRelaxedExportsMw() []float64 {
+	if x != nil {
+		return x.RelaxedExportsMw
+	}
+	return nil
+}
+
+func (x *Answer) GetBounded() bool {
+	if x != nil {
+		return x.Bounded
+	}
+	return false
 }
 
 // PlanKey names the plans that the areas prepare for one set of agreed flows.
@@ -1503,7 +1653,7 @@ type PlanKey struct {
 
 func (x *PlanKey) Reset() {
 	*x = PlanKey{}
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1665,7 @@ func (x *PlanKey) String() string {
 func (*PlanKey) ProtoMessage() {}
 
 func (x *PlanKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1678,7 @@ func (x *PlanKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanKey.ProtoReflect.Descriptor instead.
 func (*PlanKey) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PlanKey) GetRun() string {
@@ -1593,7 +1743,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1755,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1768,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -1720,7 +1870,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1882,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1895,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Agenda) GetLatestVersion() uint64 {
@@ -1795,7 +1945,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1957,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1970,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Order) GetBrief() *Brief {
@@ -1913,7 +2063,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2075,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2088,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -1982,7 +2132,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2144,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2157,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -2123,7 +2273,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2285,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2298,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -2185,7 +2335,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2347,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2360,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -2265,7 +2415,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2427,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2440,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -2334,7 +2484,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2496,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2509,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -2394,7 +2544,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2556,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2569,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -2451,7 +2601,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2613,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2626,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -2525,7 +2675,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2687,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2700,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -2606,7 +2756,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2768,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2781,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -2658,7 +2808,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2820,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2833,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -2732,7 +2882,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2894,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2907,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -2785,7 +2935,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2947,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2960,7 @@ func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda_OpenOrder.ProtoReflect.Descriptor instead.
 func (*Agenda_OpenOrder) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Agenda_OpenOrder) GetRun() string {
@@ -2839,7 +2989,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +3001,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +3014,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -2916,7 +3066,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\awhat_if\x18\a \x01(\bR\x06whatIf\x12\"\n" +
 	"\rstart_unix_ms\x18\b \x01(\x03R\vstartUnixMs\x12\x1b\n" +
 	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\x12&\n" +
-	"\x0fback_to_version\x18\x0f \x01(\x04R\rbackToVersion\"\x89\x04\n" +
+	"\x0fback_to_version\x18\x0f \x01(\x04R\rbackToVersion\"\xb5\x04\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
@@ -2929,7 +3079,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x03fix\x18\x14 \x01(\v2\x13.tieline.v1.FixTaskH\x00R\x03fix\x120\n" +
 	"\x06settle\x18\x15 \x01(\v2\x16.tieline.v1.SettleTaskH\x00R\x06settle\x123\n" +
 	"\aconfirm\x18\x16 \x01(\v2\x17.tieline.v1.ConfirmTaskH\x00R\aconfirm\x12*\n" +
-	"\x04keep\x18\x17 \x01(\v2\x14.tieline.v1.KeepTaskH\x00R\x04keepB\x06\n" +
+	"\x04keep\x18\x17 \x01(\v2\x14.tieline.v1.KeepTaskH\x00R\x04keep\x12*\n" +
+	"\x04plan\x18\x18 \x01(\v2\x14.tieline.v1.PlanTaskH\x00R\x04planB\x06\n" +
 	"\x04kindJ\x04\b\x01\x10\x02J\x04\b\x03\x10\aJ\x04\b\b\x10\x0f\"\x8a\x01\n" +
 	"\x05Terms\x12\x1d\n" +
 	"\n" +
@@ -2949,16 +3100,22 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vCertifyTask\x12\x1c\n" +
 	"\tdirection\x18\x01 \x03(\x01R\tdirection\x12\x1d\n" +
 	"\n" +
-	"targets_mw\x18\x02 \x03(\x01R\ttargetsMw\"\xe5\x01\n" +
+	"targets_mw\x18\x02 \x03(\x01R\ttargetsMw\"\x82\x03\n" +
 	"\aFixTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\bR\arelease\x12\x14\n" +
-	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x12\n" +
+	"\x05share\x18\x03 \x01(\x01R\x05share\x12\"\n" +
+	"\rleast_unit_mw\x18\b \x01(\x01R\vleastUnitMw\x128\n" +
+	"\brounding\x18\t \x01(\x0e2\x1c.tieline.v1.FixTask.RoundingR\brounding\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\rR\x04seed\x12\x1f\n" +
 	"\vfollow_base\x18\x05 \x01(\bR\n" +
 	"followBase\x12)\n" +
-	"\x10shortfall_factor\x18\x06 \x01(\x01R\x0fshortfallFactor\x12!\n" +
-	"\fpolish_turns\x18\a \x01(\rR\vpolishTurns\"5\n" +
+	"\x10shortfall_factor\x18\x06 \x01(\x01R\x0fshortfallFactor\x12\x16\n" +
+	"\x06polish\x18\a \x01(\bR\x06polish\"H\n" +
+	"\bRounding\x12\x18\n" +
+	"\x14ROUNDING_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rROUNDING_DOWN\x10\x01\x12\x0f\n" +
+	"\vROUNDING_UP\x10\x02\"5\n" +
 	"\n" +
 	"SettleTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\xd7\x01\n" +
@@ -2974,7 +3131,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bKeepTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
-	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\"\xb9\x03\n" +
+	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\"O\n" +
+	"\bPlanTask\x12'\n" +
+	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x1a\n" +
+	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\"\xeb\x03\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -2982,9 +3142,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"exports_mw\x18\x03 \x03(\x01R\texportsMw\x12 \n" +
 	"\vmultipliers\x18\x04 \x03(\x01R\vmultipliers\x12\x1a\n" +
 	"\bresidual\x18\x05 \x01(\x01R\bresidual\x12\x1b\n" +
-	"\texcess_mw\x18\x06 \x01(\x01R\bexcessMw\x12\x1a\n" +
-	"\bintegral\x18\a \x01(\bR\bintegral\x12\x1c\n" +
-	"\tshortfall\x18\b \x03(\bR\tshortfall\"\xab\x01\n" +
+	"\texcess_mw\x18\x06 \x01(\x01R\bexcessMw\x12\x1c\n" +
+	"\tshortfall\x18\b \x03(\bR\tshortfall\x12,\n" +
+	"\x12relaxed_exports_mw\x18\n" +
+	" \x03(\x01R\x10relaxedExportsMw\x12\x18\n" +
+	"\abounded\x18\v \x01(\bR\abounded\"\xab\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATUS_SOLVED\x10\x01\x12\x14\n" +
@@ -2992,7 +3154,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x14STATUS_SOLVER_FAILED\x10\x03\x12\x15\n" +
 	"\x11STATUS_STATE_LOST\x10\x04\x12\x18\n" +
 	"\x14STATUS_NOT_CONFIRMED\x10\x05\x12\x15\n" +
-	"\x11STATUS_INFEASIBLE\x10\x06J\x04\b\t\x10\n" +
+	"\x11STATUS_INFEASIBLE\x10\x06J\x04\b\a\x10\bJ\x04\b\t\x10\n" +
 	"\"\xad\x01\n" +
 	"\aPlanKey\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
@@ -3131,101 +3293,106 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_border_proto_rawDescData
 }
 
-var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
-	(Answer_Status)(0),       // 2: tieline.v1.Answer.Status
-	(Decline_Cause)(0),       // 3: tieline.v1.Decline.Cause
-	(Receipt_Upgrade)(0),     // 4: tieline.v1.Receipt.Upgrade
-	(*Tie)(nil),              // 5: tieline.v1.Tie
-	(*Flow)(nil),             // 6: tieline.v1.Flow
-	(*Brief)(nil),            // 7: tieline.v1.Brief
-	(*Task)(nil),             // 8: tieline.v1.Task
-	(*Terms)(nil),            // 9: tieline.v1.Terms
-	(*QuoteTask)(nil),        // 10: tieline.v1.QuoteTask
-	(*PriceTask)(nil),        // 11: tieline.v1.PriceTask
-	(*BoundTask)(nil),        // 12: tieline.v1.BoundTask
-	(*CertifyTask)(nil),      // 13: tieline.v1.CertifyTask
-	(*FixTask)(nil),          // 14: tieline.v1.FixTask
-	(*SettleTask)(nil),       // 15: tieline.v1.SettleTask
-	(*ConfirmTask)(nil),      // 16: tieline.v1.ConfirmTask
-	(*KeepTask)(nil),         // 17: tieline.v1.KeepTask
-	(*Answer)(nil),           // 18: tieline.v1.Answer
-	(*PlanKey)(nil),          // 19: tieline.v1.PlanKey
-	(*Instruction)(nil),      // 20: tieline.v1.Instruction
-	(*Agenda)(nil),           // 21: tieline.v1.Agenda
-	(*Order)(nil),            // 22: tieline.v1.Order
-	(*Prepare)(nil),          // 23: tieline.v1.Prepare
-	(*Report)(nil),           // 24: tieline.v1.Report
-	(*Decline)(nil),          // 25: tieline.v1.Decline
-	(*Receipt)(nil),          // 26: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 27: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 28: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 29: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 30: tieline.v1.Decisions
-	(*Version)(nil),          // 31: tieline.v1.Version
-	(*Recall)(nil),           // 32: tieline.v1.Recall
-	(*Recollection)(nil),     // 33: tieline.v1.Recollection
-	(*Holding)(nil),          // 34: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 35: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 36: tieline.v1.Decisions.Ending
+	(FixTask_Rounding)(0),    // 2: tieline.v1.FixTask.Rounding
+	(Answer_Status)(0),       // 3: tieline.v1.Answer.Status
+	(Decline_Cause)(0),       // 4: tieline.v1.Decline.Cause
+	(Receipt_Upgrade)(0),     // 5: tieline.v1.Receipt.Upgrade
+	(*Tie)(nil),              // 6: tieline.v1.Tie
+	(*Flow)(nil),             // 7: tieline.v1.Flow
+	(*Brief)(nil),            // 8: tieline.v1.Brief
+	(*Task)(nil),             // 9: tieline.v1.Task
+	(*Terms)(nil),            // 10: tieline.v1.Terms
+	(*QuoteTask)(nil),        // 11: tieline.v1.QuoteTask
+	(*PriceTask)(nil),        // 12: tieline.v1.PriceTask
+	(*BoundTask)(nil),        // 13: tieline.v1.BoundTask
+	(*CertifyTask)(nil),      // 14: tieline.v1.CertifyTask
+	(*FixTask)(nil),          // 15: tieline.v1.FixTask
+	(*SettleTask)(nil),       // 16: tieline.v1.SettleTask
+	(*ConfirmTask)(nil),      // 17: tieline.v1.ConfirmTask
+	(*KeepTask)(nil),         // 18: tieline.v1.KeepTask
+	(*PlanTask)(nil),         // 19: tieline.v1.PlanTask
+	(*Answer)(nil),           // 20: tieline.v1.Answer
+	(*PlanKey)(nil),          // 21: tieline.v1.PlanKey
+	(*Instruction)(nil),      // 22: tieline.v1.Instruction
+	(*Agenda)(nil),           // 23: tieline.v1.Agenda
+	(*Order)(nil),            // 24: tieline.v1.Order
+	(*Prepare)(nil),          // 25: tieline.v1.Prepare
+	(*Report)(nil),           // 26: tieline.v1.Report
+	(*Decline)(nil),          // 27: tieline.v1.Decline
+	(*Receipt)(nil),          // 28: tieline.v1.Receipt
+	(*LocateRequest)(nil),    // 29: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 30: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 31: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 32: tieline.v1.Decisions
+	(*Version)(nil),          // 33: tieline.v1.Version
+	(*Recall)(nil),           // 34: tieline.v1.Recall
+	(*Recollection)(nil),     // 35: tieline.v1.Recollection
+	(*Holding)(nil),          // 36: tieline.v1.Holding
+	(*Agenda_OpenOrder)(nil), // 37: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil), // 38: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
-	5,  // 1: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
-	10, // 2: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
-	11, // 3: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
-	12, // 4: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
-	13, // 5: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
-	14, // 6: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	15, // 7: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	16, // 8: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	17, // 9: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	9,  // 10: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	9,  // 11: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	9,  // 12: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	2,  // 13: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	21, // 14: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	22, // 15: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	30, // 16: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	32, // 17: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	35, // 18: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	7,  // 19: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	8,  // 20: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	23, // 21: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	19, // 22: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	6,  // 23: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	26, // 24: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	18, // 25: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 26: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	33, // 27: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	25, // 28: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	3,  // 29: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	4,  // 30: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	31, // 31: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	36, // 32: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	19, // 33: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	6,  // 34: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	34, // 35: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	34, // 36: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	31, // 37: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	5,  // 38: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	19, // 39: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	24, // 40: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	24, // 41: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	27, // 42: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	29, // 43: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	20, // 44: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	20, // 45: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	28, // 46: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	30, // 47: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	44, // [44:48] is the sub-list for method output_type
-	40, // [40:44] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	6,  // 1: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
+	11, // 2: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	12, // 3: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	13, // 4: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	14, // 5: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	15, // 6: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	16, // 7: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	17, // 8: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	18, // 9: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	19, // 10: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	10, // 11: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	10, // 12: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	2,  // 13: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	10, // 14: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	10, // 15: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	3,  // 16: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	23, // 17: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	24, // 18: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	32, // 19: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	34, // 20: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	37, // 21: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	8,  // 22: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	9,  // 23: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	25, // 24: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	21, // 25: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	7,  // 26: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	28, // 27: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	20, // 28: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 29: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	35, // 30: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	27, // 31: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	4,  // 32: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	5,  // 33: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	33, // 34: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	38, // 35: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	21, // 36: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	7,  // 37: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	36, // 38: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	36, // 39: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	33, // 40: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	6,  // 41: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	21, // 42: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	26, // 43: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	26, // 44: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	29, // 45: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	31, // 46: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	22, // 47: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	22, // 48: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	30, // 49: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	32, // 50: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	47, // [47:51] is the sub-list for method output_type
+	43, // [43:47] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -3243,18 +3410,19 @@ func file_tieline_v1_border_proto_init() {
 		(*Task_Settle)(nil),
 		(*Task_Confirm)(nil),
 		(*Task_Keep)(nil),
+		(*Task_Plan)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[15].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[16].OneofWrappers = []any{
 		(*Instruction_Agenda)(nil),
 		(*Instruction_Order)(nil),
 		(*Instruction_Decisions)(nil),
 		(*Instruction_Recall)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[17].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[18].OneofWrappers = []any{
 		(*Order_Task)(nil),
 		(*Order_Prepare)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[19].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[20].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
@@ -3266,8 +3434,8 @@ func file_tieline_v1_border_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   32,
+			NumEnums:      6,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

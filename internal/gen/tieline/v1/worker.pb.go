@@ -472,7 +472,7 @@ type FinishJobRequest struct {
 	// The gateway fills in `answer.state`.
 	Answer *Answer `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
 	State  []byte  `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	// The plan that the validator accepted, for a solved ConfirmTask or KeepTask.
+	// The plan that the validator accepted, for a solved ConfirmTask, KeepTask or PlanTask.
 	PlanJson []byte `protobuf:"bytes,4,opt,name=plan_json,json=planJson,proto3" json:"plan_json,omitempty"`
 	// The text of an error. It stays at the gateway.
 	Failure       string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`

@@ -32,6 +32,16 @@ class OwnEngine:
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
         return self._optimum(terms, self._solve(terms, fixings))
 
+    def tangent(self) -> None:
+        """The solver reports no duals."""
+
+    def base_commitment(self) -> Bools | None:
+        inputs, names = self._model.inputs, self._model.solver.decisions
+        if not all(name in inputs.past.series for name in names):
+            return None
+        rows = [inputs.past.series[name][inputs.brief.from_period :] for name in names]
+        return np.reshape(rows, (len(names), self._model.periods)) > 0.5
+
     def bounds(self, multipliers: Floats, shortfall_price: float) -> Bounds:
         relaxed = self._lowest(multipliers, whole=False)
         integral = self._lowest(multipliers, whole=True) if self.decisions else relaxed
@@ -48,10 +58,10 @@ class OwnEngine:
         terms: Terms,
         fixings: Fixings,
         task: FixTask,
-        earlier_turns: int,
+        polish_turns: range,
         search_s: float,
     ) -> tuple[Fixings, Optimum]:
-        if task.polish_turns:
+        if polish_turns:
             fixings, answer = self._polish(terms, fixings)
         else:
             fixings, answer = self._dive(terms, fixings.copy(), task.share)
@@ -64,7 +74,11 @@ class OwnEngine:
         task: ConfirmTask,
         search_s: float,
     ) -> Optimum:
-        answer = self._solve(terms, on.astype(np.int8))
+        try:
+            answer = self._solve(terms, on.astype(np.int8))
+        except NoSolutionError:
+            on = self._decide(terms, self._model.nothing_fixed()) > 0
+            answer = self._solve(terms, on.astype(np.int8))
         missed = np.abs(answer.exports_mw - terms.targets_mw).sum(axis=0) > NOISE_MW
         if missed.any():
             fixings = fixed_except(on, to_release(missed, task.margin_periods))
@@ -82,6 +96,8 @@ class OwnEngine:
         relaxed = self._solve(terms, fixings)
         doubts = (np.minimum(relaxed.on, 1 - relaxed.on) * fractional(relaxed.on)).sum(axis=1)
         if not doubts.any():
+            return fixings, relaxed
+        if not share:
             return fixings, relaxed
         count = int(np.ceil(share * np.count_nonzero(doubts))) if share < 1 else len(doubts)
         chosen = np.argsort(-doubts)[:count]

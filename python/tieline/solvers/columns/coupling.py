@@ -125,9 +125,14 @@ class Coupling:
     def exports_mw(self) -> Floats:
         return np.clip(self._sources.by_tie(self.vertex.values), *self._sources.export_limits_mw)
 
-    def marginal_cost(self) -> Floats:
-        net_duals = self.vertex.duals[2 * self._periods : 3 * self._periods]
-        return net_duals - self._sources.by_tie(self.variable_prices(self.vertex.duals))
+    def marginal_cost(self, duals: Floats) -> Floats:
+        return -self._sources.by_tie(self.variable_prices(self.without_net_duals(duals)))
+
+    def without_net_duals(self, duals: Floats) -> Floats:
+        """The rows of net export only carry a penalty, so their duals are no cost of the area's."""
+        duals = duals.copy()
+        duals[2 * self._periods : 3 * self._periods] = 0
+        return duals
 
     def renewable_mw(self) -> Floats:
         return self._sources.renewable_mw(self.vertex.values)

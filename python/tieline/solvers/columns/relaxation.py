@@ -24,6 +24,7 @@ from tieline.solvers.relaxation import (
     Fixings,
     ImpossibleFixingsError,
     Solution,
+    Tangent,
     Terms,
     prices_only,
 )
@@ -69,12 +70,13 @@ class ColumnRelaxation:
         self._problem = problem
         self._coupling: Coupling
         self._master: Master
+        self._best_duals: Floats  # of the last solve
         self._terms: Terms  # those of the snapshots
         self._snapshots: deque[_Snapshot] = deque(maxlen=_REMEMBERED_SOLVES)
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
         """Minimise cost plus terms."""
-        self._optimise(terms, fixings)
+        self._best_duals = self._optimise(terms, fixings)
         coupling, mixture = self._coupling, self._master.mixture
         cost = float(mixture.cost.sum()) - self._overcharge(mixture.on)
         relief_mw, prices = coupling.relief_mw(), [each.price for each in self._problem.reliefs]
@@ -82,7 +84,7 @@ class ColumnRelaxation:
             objective=cost + coupling.cost(),
             cost=cost + float(np.dot(prices, relief_mw.sum(axis=1))),
             exports_mw=coupling.exports_mw(),
-            marginal_cost=coupling.marginal_cost(),
+            marginal_cost=coupling.marginal_cost(coupling.vertex.duals),
             on=mixture.on.copy(),
             output_mw=mixture.output_mw.copy(),
             reserve_mw=mixture.reserve_mw.copy(),
@@ -93,13 +95,23 @@ class ColumnRelaxation:
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         """Return the Lagrangian bound at the best duals found, which trusts no simplex."""
-        masks = self._own_masks
-        nothing_fixed = np.full(masks.may_be_on.shape, FREE, np.int8)
+        nothing_fixed = np.full(self._own_masks.may_be_on.shape, FREE, np.int8)
         duals = self._optimise(prices_only(multipliers, shortfall_price), nothing_fixed)
-        prices = self._coupling.prices(duals)
+        return self._dual_value(self._coupling, duals)
+
+    def tangent(self) -> Tangent:
+        """Return what the duals of the last solve prove, which must have had nothing fixed."""
+        coupling = copy(self._coupling)
+        multipliers = -coupling.marginal_cost(self._best_duals)
+        coupling.set_terms(prices_only(multipliers, self._terms.shortfall_price))
+        duals = coupling.without_net_duals(self._best_duals)
+        return Tangent(multipliers, self._dual_value(coupling, duals))
+
+    def _dual_value(self, coupling: Coupling, duals: Floats) -> float:
+        prices = coupling.prices(duals)
         known = self._mixture_values(prices)
-        _, values = cheapest_schedules(self._fleet.optimistic(), prices, masks, known)
-        return self._coupling.least_value(duals) + float(values.sum())
+        _, values = cheapest_schedules(self._fleet.optimistic(), prices, self._own_masks, known)
+        return coupling.least_value(duals) + float(values.sum())
 
     def _optimise(self, terms: Terms, fixings: Fixings) -> Floats:
         """Leave an optimum in the master and the coupling. Return the duals of the best bound."""

@@ -1,0 +1,62 @@
+package method
+
+import (
+	"math"
+
+	"tieline/internal/method/table"
+)
+
+// An equilibrium is the market at the end of pricing, from which every attempt at a schedule starts.
+type equilibrium struct {
+	Market *market
+	// Prices has one multiplier for each tie and period, at which the areas proved their bounds.
+	Prices      table.Table
+	ValueTraded float64
+	// SlowGap is the part of any gap that the slow areas' plans and tangents leave, and no attempt mends.
+	SlowGap float64
+	// Converged is false for an inherited market that has passed no stopping test on today's data.
+	Converged bool
+}
+
+func newEquilibrium(m *market, prices table.Table) *equilibrium {
+	e := &equilibrium{Market: m.copy(), Prices: prices, ValueTraded: m.valueTraded()}
+	if !m.every(called) {
+		e.SlowGap = m.gap()
+	}
+	return e
+}
+
+func pricesHaveConverged(b *branch) bool {
+	return b.run.Equilibrium != nil && b.run.Equilibrium.Converged
+}
+
+// tempered returns an area's latest multipliers, kept within a few times their usual size.
+func (e *equilibrium) tempered(a *area) table.Table {
+	return a.Latest.Multipliers.Map(func(i, t int) float64 {
+		limit := e.Market.settings.Fix.TemperedPrices * (e.Market.TypicalPrice + math.Abs(e.Prices[a.Ends[i].Tie][t]))
+		return table.Clamp(a.Latest.Multipliers[i][t], -limit, limit)
+	})
+}
+
+// returnToEquilibrium gives the branch the equilibrium's market. The areas go on from their latest
+// states, which hold the same bounds, because a gateway does not keep old states for ever.
+func (b *branch) returnToEquilibrium() {
+	m := b.run.Equilibrium.Market.copy()
+	for i, a := range m.Areas {
+		if called(a) {
+			a.State = b.Market.Areas[i].State
+		}
+	}
+	b.Market = m
+}
+
+// returnToPricing takes up the prices again where they were left. An agreement that was reached under
+// prices that had not converged is dropped.
+func returnToPricing(b *branch) stage {
+	b.returnToEquilibrium()
+	b.run.stopSideBranches()
+	if !pricesHaveConverged(b) {
+		b.run.Equilibrium, b.run.Best = nil, nil
+	}
+	return startPricing(b)
+}

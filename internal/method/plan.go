@@ -1,0 +1,152 @@
+package method
+
+import (
+	"math"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
+)
+
+// planning is the stage in which slow areas are called. Such an area cannot afford the dozens of rounds
+// that pricing, fixing and settling take. So each of its calls is a whole mixed-integer solve, under
+// terms that describe all the other areas as one supply curve, and ends in a validated plan. Between its
+// calls the others price against a stand-in for it. Once the prices have converged, the flows at its
+// ties are pinned to its latest plan, and the others fix their units and close around that.
+type planning struct{}
+
+// A plan is what a slow area's latest call gave, besides a point on its supply curve.
+type plan struct {
+	ExportsMW table.Table
+	Shortfall []bool
+	Residual  float64
+	State     uint64
+	Confirmed bool
+	// Bounded says that the call also proved a bound, at the area's own multipliers.
+	Bounded bool
+	// Stiffness has the factor on its next terms in each period, and MovedMW how far its net export
+	// moved from the targets of its last.
+	Stiffness, MovedMW []float64
+}
+
+// slowCalls is the history of a run's calls to its slow areas.
+type slowCalls struct {
+	Count int
+	// Setbacks counts those since the one that left the areas at their LeastDistance.
+	Setbacks      int
+	LeastDistance float64
+}
+
+func startPlanning(b *branch) stage {
+	calls, distance := &b.run.SlowCalls, b.Market.distance()
+	if calls.Setbacks++; calls.Count <= 1 || distance < calls.LeastDistance || b.Market.plansAreNear() {
+		calls.LeastDistance, calls.Setbacks = distance, 0
+	}
+	calls.Count++
+	return &planning{}
+}
+
+func (*planning) name() stageName { return planStage }
+
+func (*planning) step(b *branch) event {
+	if b.StageRounds > 0 {
+		return finished
+	}
+	m := b.Market
+	b.ask(func(a *area) *pb.Task {
+		if called(a) {
+			return nil
+		}
+		// Two slow neighbours plan at the same moment, so neither can follow the other.
+		premiums := a.Terms.ExportsMW.Map(func(i, _ int) float64 {
+			if other, _ := m.neighbour(a, i); other.StandIn && a.Known && other.Known {
+				return m.settings.SlowAreas.Premium * m.TypicalPrice
+			}
+			return 0
+		})
+		return &pb.Task{Kind: &pb.Task_Plan{Plan: &pb.PlanTask{Terms: m.planTerms(a), Premiums: premiums.Flatten()}}}
+	})
+	return pending
+}
+
+func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
+	m := b.Market
+	m.record(a, answer)
+	p := &plan{
+		ExportsMW: a.Latest.ExportsMW, Shortfall: a.Shortfall, Residual: a.Residual, State: a.State,
+		Confirmed: answer.GetStatus() == pb.Answer_STATUS_SOLVED, Bounded: answer.GetBounded(),
+	}
+	a.Latest = m.readPoint(a, answer.GetRelaxedExportsMw(), answer.GetMultipliers())
+	asked := m.asked(a, task.GetPlan().GetTerms())
+	for t := range m.coupling.Periods {
+		movedMW, stiffness := a.Latest.ExportsMW.Net(t)-asked.ExportsMW.Net(t), 1.0
+		if a.Plan != nil {
+			stiffness = a.Plan.Stiffness[t]
+			if was := a.Plan.MovedMW[t]; math.Abs(movedMW) > max(math.Abs(was)/2, a.noiseMW()) {
+				stiffness *= math.Pow(m.settings.SlowAreas.SwingGrowth, math.Copysign(1, -movedMW*was))
+			}
+		}
+		p.Stiffness, p.MovedMW = append(p.Stiffness, stiffness), append(p.MovedMW, movedMW)
+	}
+	a.Plan, a.Known, a.Curve, a.BoundMultipliers, a.OffMW = p, true, a.Latest, a.Latest.Multipliers, nil
+}
+
+// planTerms describes the rest of the market to one area: its neighbours' own multipliers, and how they
+// would respond to its exports.
+func (m *market) planTerms(a *area) *pb.Terms {
+	s := m.settings.SlowAreas
+	multipliers := m.neighboursAt(a, a.Terms.ExportsMW)
+	own, cross := m.neighbourSlopes(a, multipliers)
+	weight := func(slope float64, t int) float64 {
+		stiffness := 1.0
+		if !a.Known {
+			stiffness = s.FirstSoftening
+		} else if a.Plan != nil {
+			stiffness = a.Plan.Stiffness[t]
+		}
+		return stiffness * table.Clamp(slope, m.settings.Penalty.Softest*m.openingWeight(a), m.steepest(a, multipliers, t))
+	}
+	terms := &pb.Terms{TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: multipliers.Flatten()}
+	terms.TieWeights = own.Map(func(i, t int) float64 { return weight(max(own[i][t]-cross[t], s.SplitShare*own[i][t]), t) }).Flatten()
+	for t, slope := range cross {
+		terms.NetWeights = append(terms.NetWeights, weight(slope, t))
+	}
+	return terms
+}
+
+// neighbourSlopes moves the flow on each of an area's ties in turn, toward the middle of its range. It
+// returns the slope of the neighbour's multiplier on each tie against the export on that same tie, and
+// for each period the mean slope against the export on another.
+func (m *market) neighbourSlopes(a *area, multipliers table.Table) (own table.Table, cross []float64) {
+	ties, targetsMW := len(a.Ends), a.Terms.ExportsMW
+	own, cross = table.Zeros(ties, m.coupling.Periods), make([]float64, m.coupling.Periods)
+	for moved, end := range a.Ends {
+		tie, stepsMW := m.coupling.Ties[end.Tie], table.Zeros(ties, m.coupling.Periods)
+		for t := range cross {
+			halfMW := (tie.HighMW[t] - tie.LowMW[t]) / 2
+			stepMW := min(m.settings.SlowAreas.SteepestShare*a.CapacityMW, halfMW)
+			stepsMW[moved][t] = end.Sign * math.Copysign(stepMW, tie.LowMW[t]+halfMW-m.FlowsMW[end.Tie][t])
+		}
+		changed := m.neighboursAt(a, targetsMW.Map(func(i, t int) float64 { return targetsMW[i][t] + stepsMW[i][t] }))
+		for i := range ties {
+			for t, mw := range stepsMW[moved] {
+				if slope := (changed[i][t] - multipliers[i][t]) / mw; mw != 0 && i == moved {
+					own[i][t] = slope
+				} else if mw != 0 {
+					cross[t] += max(slope, 0) / float64(ties*(ties-1))
+				}
+			}
+		}
+	}
+	return own, cross
+}
+
+// neighboursAt clears the market around given exports of one area, and returns its neighbours' multipliers.
+func (m *market) neighboursAt(a *area, exportsMW table.Table) table.Table {
+	trial := m.copy()
+	trial.Areas[a.Index].Pinned, trial.Areas[a.Index].Latest.ExportsMW = true, exportsMW
+	trial.clear()
+	return exportsMW.Map(func(i, t int) float64 {
+		other, end := trial.neighbour(a, i)
+		return other.Terms.Multipliers[end][t]
+	})
+}

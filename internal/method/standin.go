@@ -1,0 +1,118 @@
+package method
+
+import (
+	"math"
+	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
+)
+
+// While the others price, a supply curve stands in for a slow area. It passes through the area's latest
+// answer. Its few answers cannot show its slopes, so it borrows those of the others: an hour that is
+// scarce for them is likely to be scarce for it too.
+
+func standIn(a *area) bool { return a.StandIn }
+
+func called(a *area) bool { return !a.StandIn }
+
+func hasTangent(a *area) bool { return a.StandIn && a.Plan != nil && a.Plan.Bounded }
+
+// ofCalled leaves the areas that have a stand-in out of a round.
+func ofCalled(taskFor func(*area) *pb.Task) func(*area) *pb.Task {
+	return func(a *area) *pb.Task {
+		if a.StandIn {
+			return nil
+		}
+		return taskFor(a)
+	}
+}
+
+// standInsAllowed is false once they have stopped bringing the flows together. The run then waits.
+func (r *Run) standInsAllowed() bool { return r.SlowCalls.Setbacks < r.Settings.SlowAreas.MostSetbacks }
+
+// chooseStandIns gives a stand-in to each area whose last call held the others up.
+func chooseStandIns(b *branch) {
+	m := b.Market
+	for _, a := range m.Areas {
+		a.StandIn = b.run.standInsAllowed() && b.run.Budget.wasSlow(a.Index)
+	}
+	others := slices.DeleteFunc(slices.Clone(m.Areas), func(a *area) bool { return a.StandIn || !a.Known || len(a.Ends) == 0 })
+	for _, a := range m.Areas {
+		if !a.Known {
+			m.guessCurve(a, others)
+		}
+		if a.StandIn {
+			m.borrowWeights(a, others)
+		}
+	}
+}
+
+// guessCurve has an area that has never answered trade nothing at the others' mean price. That price is
+// tempered, or it would run away wherever the others cannot do without this area.
+func (m *market) guessCurve(a *area, others []*area) {
+	limit, zeros := m.settings.Fix.TemperedPrices*m.TypicalPrice, table.Zeros(len(a.Ends), m.coupling.Periods)
+	a.Curve = point{zeros, zeros.Map(func(_, t int) float64 {
+		return table.Clamp(mean(others, func(o *area) float64 { return o.Curve.Multipliers.Net(t) / float64(len(o.Ends)) }), -limit, limit)
+	})}
+	a.Latest = a.Curve
+}
+
+// borrowWeights takes the geometric mean of the others' weights, as multiples of their opening weights.
+func (m *market) borrowWeights(a *area, others []*area) {
+	m.setPenalty(a, func(t int) (net, split float64) {
+		borrowed := func(weight func(*area) float64) float64 {
+			multiple := math.Exp(mean(others, func(o *area) float64 { return math.Log(weight(o) / m.openingWeight(o)) }))
+			return min(multiple*m.openingWeight(a), m.steepest(a, a.Curve.Multipliers, t))
+		}
+		net = borrowed(func(o *area) float64 { return o.Penalty.Net[t] })
+		return net, max(m.settings.SlowAreas.SplitShare*net, borrowed(func(o *area) float64 { return o.Penalty.Split[t] }))
+	})
+}
+
+// steepest limits a slope by the price that it starts from. Weights that have grown while a price was
+// stuck are far above any true slope, and a slow area would then move only a few MW with each call.
+func (m *market) steepest(a *area, multipliers table.Table, t int) float64 {
+	price := m.TypicalPrice + math.Abs(multipliers.Net(t))/float64(max(len(a.Ends), 1))
+	return price / max(m.settings.SlowAreas.SteepestShare*a.CapacityMW, a.noiseMW())
+}
+
+func mean(areas []*area, term func(*area) float64) float64 {
+	sum := 0.0
+	for _, a := range areas {
+		sum += term(a) / float64(len(areas))
+	}
+	return sum
+}
+
+// distance is the estimated gap of the stand-ins: how far their targets and multipliers have moved from
+// the slow areas' latest real answers.
+func (m *market) distance() float64 { return m.estimatedGap(standIn) }
+
+// plansAreNear reports whether every slow area has made a plan that the market has not left behind.
+func (m *market) plansAreNear() bool {
+	return m.every(func(a *area) bool { return called(a) || a.Plan != nil }) &&
+		m.distance() <= m.settings.SlowAreas.MostDistance*m.valueTraded()
+}
+
+// readyForPlans reports whether the slow areas must be heard, and the others have come to rest.
+func (p *pricing) readyForPlans(b *branch) bool {
+	m, s := b.Market, b.run.Settings.SlowAreas
+	rested := p.Rounds > 1 && m.estimatedGap(called) <= max(s.RestTolerance*m.valueTraded(), s.RestShare*m.distance())
+	return !m.every(called) && (p.Rounds >= s.MostStaleness || rested && !m.plansAreNear())
+}
+
+// pin makes a slow area's plan its latest answer, and has the flows at its ties follow that.
+func (a *area) pin() {
+	p := a.Plan
+	a.Pinned, a.Latest.ExportsMW, a.Shortfall = true, p.ExportsMW, p.Shortfall
+	a.Residual, a.State, a.Confirmed = p.Residual, p.State, p.Confirmed
+}
+
+func pinned(a *area) bool { return a.Pinned }
+
+// turnedSlow reports whether an area that is called in every round has been slow twice running, and
+// should rather be asked for a plan.
+func turnedSlow(b *branch) bool {
+	return b.run.standInsAllowed() && !b.Market.every(func(a *area) bool { return a.StandIn || !b.run.Budget.slow(a.Index) })
+}
