@@ -166,7 +166,7 @@ func (r *Run) Progress() *pb.Progress {
 		Solves: map[string]uint32{}, Warm: r.Base.Warm,
 	}
 	if len(r.Branches) > 0 {
-		progress.Stage = publicStages[r.Branches[0].Stage.name()]
+		progress.Stage = r.publicStage()
 	} else if r.Failure == nil {
 		progress.MismatchMw = r.Best.MismatchMW
 	}

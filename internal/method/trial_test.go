@@ -100,7 +100,13 @@ func (m *trial) play() (*Agreement, *Failure) {
 	for ; m.now < trialDeadline; m.now += time.Second / 4 {
 		m.run.Tick(trialDeadline - m.now)
 		for _, request := range m.run.Calls() {
+			before, attempts := m.run.Progress(), m.run.Attempts
 			m.serve(request)
+			// To a client that means starting over, as a run does only if it gives up its warm start or loses a state.
+			if after := m.run.Progress(); after.Stage == pb.Progress_STAGE_PRICE && before.Stage != after.Stage &&
+				before.Warm == after.Warm && m.run.Attempts >= attempts {
+				m.t.Fatalf("the run is reported to be pricing again: %v, and then %v", before, after)
+			}
 		}
 		if agreement, failure := m.run.Outcome(); agreement != nil || failure != nil {
 			return agreement, failure
