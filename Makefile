@@ -30,11 +30,11 @@ test: lint .venv/pypsa ## Run every linter, type check and test
 	OPENBLAS_NUM_THREADS=1 pytest --numprocesses $(JOBS) --dist loadgroup
 
 simulate: go ## Simulate a million schedules of faults
-	go test ./internal/sim -run '^TestSchedules' -timeout 0 -v -schedules 1000000
+	go test ./internal/testonly/sim -run '^TestSchedules' -timeout 0 -v -schedules 1000000
 
 fuzz: install ## Fuzz the border's messages and the study files, for FUZZ_SECONDS each
-	for target in $$(go test ./internal/hostile -list '^Fuzz' | grep '^Fuzz'); do \
-		go test ./internal/hostile -run '^$$' -fuzz "^$$target$$" -parallel $(JOBS) \
+	for target in $$(go test ./internal/testonly/hostile -list '^Fuzz' | grep '^Fuzz'); do \
+		go test ./internal/testonly/hostile -run '^$$' -fuzz "^$$target$$" -parallel $(JOBS) \
 			-fuzztime $(FUZZ_SECONDS)s -fuzzminimizetime 20x; \
 	done
 	FUZZ_EXAMPLES=$$((200 * $(FUZZ_SECONDS))) pytest --numprocesses $(JOBS) tests/study/test_fuzz.py
@@ -113,7 +113,7 @@ requirements: ## Pin the dependencies in pyproject.toml (needs uv)
 		--no-header --no-annotate --quiet | grep -vxFf requirements.txt > requirements-pypsa.txt
 
 page-libraries: ## Fetch the page's libraries again, at the versions in the script (needs npm)
-	internal/controlroom/fetch-libraries
+	internal/serve/controlroom/fetch-libraries
 
 clean: ## Remove all that was installed or built
 	rm -rf .venv build

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from dataclasses import replace
 from typing import Any
 
-from tieline.area.search_settings import Scope, SearchSettings
+from tieline.area.engines.search_settings import Scope, SearchSettings
 
 NEVER = 10**6
 ABLATIONS: dict[str, dict[str, Any]] = {

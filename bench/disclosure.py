@@ -15,12 +15,12 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import numpy as np
-from tieline.area.audit import audit
-from tieline.area.build import study_problem
-from tieline.area.responder import Responder
-from tieline.area.state import State
-from tieline.arrays import Floats
+from tieline.area.model.build import study_problem
+from tieline.area.tasks.responder import Responder
+from tieline.area.tasks.state import State
+from tieline.common.arrays import Floats
 from tieline.generate import Day, Settings, generate
+from tieline.reference.audit import audit
 from tieline.solvers.problem import AreaProblem
 from tieline.study import Study, load_study
 from tieline.v1.border_pb2 import Answer, BoundTask, PriceTask, QuoteTask, Task, Terms

@@ -18,8 +18,8 @@ from pathlib import Path
 
 from tieline.client import Coordinator, Gateway, UnavailableError
 from tieline.client.coordinator import seconds_taken
-from tieline.cluster import Cluster, lifecycle, processes
-from tieline.cluster.layout import Node
+from tieline.operations.cluster import Cluster, lifecycle, processes
+from tieline.operations.cluster.layout import Node
 from tieline.v1.coordinator_pb2 import Progress, Run
 
 from bench import main_job
@@ -130,7 +130,7 @@ def measure(
             trial.wait_for(lambda progress: progress.round >= fatal_round)
             time.sleep(random.uniform(0, 0.1))  # not always just after a checkpoint
         else:  # These are the longest solves, and gain most from a worker's warm state.
-            trial.wait_for(lambda progress: progress.stage >= Progress.STAGE_COMMIT)
+            trial.wait_for(lambda progress: progress.stage >= Progress.STAGE_FIX)
         victim = trial.choose(role)
         if moment == "publishing":
             trial.wait_until_publishing()

@@ -7,9 +7,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from tieline.area.audit import audit
 from tieline.cli.options import generator_range
 from tieline.generate import Settings
+from tieline.reference.audit import audit
 from tieline.study import Result, load_study, read_result
 
 from bench.main_job import running, tieline, workspace

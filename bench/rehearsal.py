@@ -20,9 +20,9 @@ from pathlib import Path
 from typing import Any, NamedTuple, Self
 
 from tieline.api.trace_round import Round
-from tieline.area.responder import Responder
-from tieline.area.search_settings import SearchSettings
-from tieline.area.solver_choice import load_solver
+from tieline.area.engines.search_settings import SearchSettings
+from tieline.area.engines.solver_choice import load_solver
+from tieline.area.tasks.responder import Responder
 from tieline.study import Result, Study
 from tieline.v1.border_pb2 import Task
 from tieline.v1.coordinator_pb2 import Progress

@@ -5,9 +5,9 @@ import sys
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from tieline.area.audit import audit
 from tieline.cli.options import solve_floors
 from tieline.client import BadRequestError
+from tieline.reference.audit import audit
 from tieline.study import InputError, Study, load_study, write_result
 
 from bench.main_job import INVALID, REFUSED, add_checker_option, objections

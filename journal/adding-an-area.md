@@ -39,7 +39,7 @@ at version 0 after a what-if. We had first dropped that ability as unavoidable.
 
 Two failures were the new test's own: it gave up loading the area's file at the first store error, and it audited
 the newcomer in the middle of an outage that it had injected itself, since no run had to wait for that area.
-After these, 30,000 seeds pass (`go test ./internal/sim -run NewArea -schedules 150000`).
+After these, 30,000 seeds pass (`go test ./internal/testonly/sim -run NewArea -schedules 150000`).
 
 By reading, not by a seed: a restored coordinator asked only the areas of its backup. A newcomer can be the only
 one to have heard of a version, so it now asks every area that is trusted, and the trust file is not in the backup.

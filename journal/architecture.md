@@ -16,16 +16,16 @@ machine that was busy with other work.
 |---|---|
 | Goroutines under `testing/synctest` | It has a fake clock, but promises no repeatable order, so a seed would not reproduce a failure. |
 | One step function that returns effects, as etcd's raft does | Right for the rounds. But publication is "write, read the clock, write", and as a table of states that argument can no longer be read. |
-| State machines that start *errands* | Chosen. |
+| State machines that start *effects* | Chosen. |
 
-A leader handles one event at a time and never blocks. What is slow is an errand: ordinary sequential
+A leader handles one event at a time and never blocks. What is slow is an effect: ordinary sequential
 code against a `Store`, which touches none of the leader's state. In production it is a goroutine.
 In simulation it is a coroutine (`iter.Pull`) that gives way at every read, write and glance at the
 clock. A schedule of a few runs, with faults and a final audit, costs 4 to 6 ms.
 
-The price is a rule that the compiler cannot check: an errand must copy what it needs before it
+The price is a rule that the compiler cannot check: an effect must copy what it needs before it
 starts. The simulator, on one thread, would not notice a breach. `go test -race
-./internal/daemon` can, and found none.
+./internal/serve/daemon` can, and found none.
 
 ## The border
 
@@ -49,7 +49,7 @@ client never notices who leads.
 
 ## What a round costs
 
-`go test ./internal/daemon -bench Round`: 12 areas, 30 ties, 48 periods, 39 real replicas with TLS in
+`go test ./internal/serve/daemon -bench Round`: 12 areas, 30 ties, 48 periods, 39 real replicas with TLS in
 one process, and solves that take no time.
 
 | | ms a round |

@@ -3,7 +3,7 @@
 The promise is that only tie values, multipliers and residuals leave an area, and
 that one misbehaving area cannot crash the coordinator. These tests were written by
 someone who had not written the code. `tests/privacy` attacks real processes;
-`internal/hostile` pins the schema and fuzzes.
+`internal/testonly/hostile` pins the schema and fuzzes.
 
 **No leak was found, and no call admits the wrong caller.** The bugs were all in what
 the coordinator was willing to believe or to allocate.
@@ -65,7 +65,7 @@ Our first run showed only 6, because the liar's name sorted after an honest area
 | The coordinator signs each decision | The only defence against every lie. It puts bytes on the border, and a restored group would need its old keys. Not built. |
 | Believe the majority | There is none with two areas, and it ignores what the protocol offers. |
 | Believe the area that remembers least | One area could then erase versions. |
-| Check each version against every area, and wait if they differ | **Chosen**, in `fbcd170`: see `internal/publish/testimony.go`. |
+| Check each version against every area, and wait if they differ | **Chosen**, in `fbcd170`: see `internal/protocol/publish/recollections.go`. |
 
 No version commits without every area's plan, so each area that still has its disk has
 installed that key or holds it prepared. Waiting gives a liar nothing new, since an

@@ -1,6 +1,6 @@
 # Bugs found by simulation
 
-`internal/sim` was written after the service and before any fault had been tried on real processes.
+`internal/testonly/sim` was written after the service and before any fault had been tried on real processes.
 Seeds are those of the simulator as it then stood; any change to it deals the schedules afresh.
 So each of these bugs is now also a story that fails without its fix.
 

@@ -11,7 +11,7 @@ evaluates those on its own database. The follower found that the leader's claim 
 every fenced write, and then served records that were old but had perfect checksums.
 
 We looked for every other way in which a file decides what a member applies or answers, and wrote a test for
-each. These went wrong on eb95a54 (`internal/replica/damage_linux_test.go`):
+each. These went wrong on eb95a54 (`internal/platform/replica/damage_linux_test.go`):
 
 | One bit of | What happened |
 |---|---|

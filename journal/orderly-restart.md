@@ -15,7 +15,7 @@ upgrade or a change of settings restarts replicas too, and stopped all publishin
 | Record the stop in the group's store before B leaves | Durable | B goes on acknowledging entries after that write. And an old copy of the store has an old record. |
 | **C remembers B's stop in memory, and confirms it for B's next start only** | Memory cannot be swapped for an older copy | It is lost if C restarts meanwhile. |
 
-## The rule (`internal/replica/rejoin/orderly.go`)
+## The rule (`internal/platform/replica/rejoin/orderly.go`)
 
 After etcd has stopped, B tells the others which life of it has ended. From those that answer it chooses its
 *witnesses*, as many as make a majority with it, and writes them to its disk with its term and last entry. At its next

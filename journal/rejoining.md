@@ -22,7 +22,7 @@ We built only the last. It is the recovery protocol of Viewstamped Replication
 (Liskov and Cowling 2012), which assumes that a restarted member remembers
 nothing, plus a rule for cold starts, which that protocol does not survive.
 
-## The rule (`internal/replica/rejoin`)
+## The rule (`internal/platform/replica/rejoin`)
 
 A starting member must recover every promise of its earlier lives. Either of two
 things is enough.

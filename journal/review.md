@@ -46,11 +46,11 @@ its backup.
 
 ### 3. Enough open runs could hang a failover (fixed in d44ac16)
 
-A new leader read each open run separately, within one errand that times out after 5 s and then starts
+A new leader read each open run separately, within one effect that times out after 5 s and then starts
 again. Each read is a round trip between replicas. With 100 runs it made 104 reads before its first order:
 at 50 ms between sites that never ends, and 41 runs would add 2 s to each failover (arithmetic, not measured).
 An area's inquiry, the list of runs and a recollection had the same shape. Each now takes a few reads. The
-simulator missed it because its errands have no time-out, so the test counts reads.
+simulator missed it because its effects have no time-out, so the test counts reads.
 
 ## The changed tests
 

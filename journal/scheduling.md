@@ -78,7 +78,7 @@ so one race settles it: `TestASlowSolverIsRacedOnceAndNeverStopped`.
 
 A lock with priorities would still make a publishing run wait for the step in hand, about 10 ms at
 150 ties. A second leader for what-ifs would have to share the agenda and the epoch. Instead a what-if's step is an
-errand, like a write, so the simulator drives it too. Its checkpoints are still encoded in an event, once a
+effect, like a write, so the simulator drives it too. Its checkpoints are still encoded in an event, once a
 second at most while a run publishes.
 
 An exact limit on open runs needs a counter that every submission compares, and 40 at once would then

@@ -25,7 +25,7 @@ always the first. The published figures are older than that change.
 **Left as it is.**
 - `durable` is 35 lines of our own. We did not try a library for it.
 - `Ledger.Follow` (slots) and `Area.Follow` (the agenda) share a verb. A planted bug's patch quotes the first.
-- `Testimony.version` is the longest function. Its cases are one argument about a restore, and read best together.
+- `Recollections.version` is the longest function. Its cases are one argument about a restore, and read best together.
 - Both servers have a `session` and a `lead`. They share little but the shape.
 - The page's JavaScript has no unused export, and the protos' field numbers are in stored records.
 

@@ -16,7 +16,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
-	"tieline/internal/release"
+	"tieline/internal/platform/release"
 )
 
 const (

@@ -13,8 +13,8 @@ from queue import SimpleQueue
 import numpy as np
 from tieline.client import BadRequestError, Coordinator, Gateway, accepting, revising
 from tieline.client.results import start_of
-from tieline.cluster import Cluster, lifecycle, processes
-from tieline.cluster.layout import Node
+from tieline.operations.cluster import Cluster, lifecycle, processes
+from tieline.operations.cluster.layout import Node
 from tieline.study.documents import Source
 from tieline.study.grid_file import parse_grid
 from tieline.v1.coordinator_pb2 import Run

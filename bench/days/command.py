@@ -15,11 +15,11 @@ from typing import Any
 
 import numpy as np
 from tieline import generate
-from tieline.area.build import build_problem
-from tieline.area.inputs import AreaInputs
+from tieline.area.model.build import build_problem
+from tieline.area.model.inputs import AreaInputs
 from tieline.cli.options import generator_range
 from tieline.client import Coordinator
-from tieline.cluster import Cluster, Settings, founding, lifecycle
+from tieline.operations.cluster import Cluster, Settings, founding, lifecycle
 from tieline.solvers.plain.joint import JointModel
 from tieline.solvers.plain.search import Effort
 from tieline.study.documents import write_json

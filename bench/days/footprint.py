@@ -6,8 +6,8 @@ from contextlib import suppress
 from pathlib import Path
 
 import psutil
-from tieline.cluster import Cluster, processes
-from tieline.cluster.layout import Node
+from tieline.operations.cluster import Cluster, processes
+from tieline.operations.cluster.layout import Node
 
 from bench.days.actors import is_spared
 from bench.spread import ask_monitor

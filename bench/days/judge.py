@@ -10,9 +10,9 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-from tieline.area.audit import audit
 from tieline.client import Access
 from tieline.client.results import ask_gateways, flows_by_tie, start_of
+from tieline.reference.audit import audit
 from tieline.study import Result, load_study, write_result
 from tieline.study.documents import merge_patch, write_json
 from tieline.v1.coordinator_pb2 import Run

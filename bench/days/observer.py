@@ -8,8 +8,8 @@ from dataclasses import dataclass, field
 from datetime import UTC
 from pathlib import Path
 
-from tieline.area.inputs import AreaInputs
-from tieline.area.plan import Plan
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
 from tieline.area.validator import validate
 from tieline.client import Access, Coordinator, results
 from tieline.client.coordinator import seconds_taken

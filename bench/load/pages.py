@@ -11,7 +11,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from tieline.client import Access, ControlRoom
-from tieline.cluster import Cluster
+from tieline.operations.cluster import Cluster
 from tieline.v1.control_room_pb2 import GetHealthResponse
 
 

@@ -20,10 +20,10 @@ from pathlib import Path
 from statistics import median, quantiles
 from typing import Any, TypeVar
 
-from tieline.area.audit import audit
 from tieline.client import Access, Coordinator, Gateway, results
 from tieline.client.coordinator import seconds_taken
-from tieline.cluster.loading import load_own_part
+from tieline.operations.cluster.loading import load_own_part
+from tieline.reference.audit import audit
 from tieline.study import load_study, read_result, scenario_names
 from tieline.v1.coordinator_pb2 import Run, Schedule
 

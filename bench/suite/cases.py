@@ -15,7 +15,7 @@ from tempfile import mkdtemp
 from typing import Any, TypeVar
 
 from tieline import generate
-from tieline.area.solver_choice import load_solver
+from tieline.area.engines.solver_choice import load_solver
 from tieline.generate import Day, Fleet, Networks, Settings
 from tieline.generate.updates import ONE_MORE_MW, update_periods
 from tieline.study import Study

@@ -6,11 +6,11 @@ from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from tieline.area.audit import audit
-from tieline.area.inputs import AreaInputs
-from tieline.central import solve_central
+from tieline.area.model.inputs import AreaInputs
 from tieline.generate import Day
 from tieline.generate.files import ROTA
+from tieline.reference.audit import audit
+from tieline.reference.central import solve_central
 from tieline.study import Result, Study, load_study
 
 from bench.rehearsal import Setting, build_negotiator, rehearse

@@ -13,7 +13,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import numpy as np
-from tieline.area.audit import audit
+from tieline.reference.audit import audit
 from tieline.study import Result, Study, load_study, read_result, write_result
 
 from bench.main_job import (

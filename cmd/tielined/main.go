@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline/internal/config"
-	"tieline/internal/coordinator"
-	"tieline/internal/daemon"
-	"tieline/internal/release"
-	"tieline/internal/replica"
+	"tieline/internal/platform/config"
+	"tieline/internal/platform/release"
+	"tieline/internal/platform/replica"
+	"tieline/internal/protocol/coordinator"
+	"tieline/internal/serve/daemon"
 )
 
 func main() {

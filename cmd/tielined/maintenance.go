@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline/internal/config"
-	"tieline/internal/durable"
-	"tieline/internal/replica"
-	"tieline/internal/replica/rejoin"
+	"tieline/internal/platform/config"
+	"tieline/internal/platform/durable"
+	"tieline/internal/platform/replica"
+	"tieline/internal/platform/replica/rejoin"
 )
 
 // maintenanceCommands are the procedures of docs/nodes.md.

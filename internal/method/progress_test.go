@@ -15,7 +15,7 @@ func TestAFeasibilityCheckIsNotReportedAsPricing(t *testing.T) {
 	m.watch = func() {
 		if m.in(feasibilityStage) {
 			m.traders["east"].stubborn = false
-			if got := m.run.Progress().GetStage(); got != pb.Progress_STAGE_COMMIT {
+			if got := m.run.Progress().GetStage(); got != pb.Progress_STAGE_FIX {
 				t.Fatalf("it is reported as %v", got)
 			}
 		}

@@ -131,8 +131,8 @@ var publicStages = map[stageName]pb.Progress_Stage{
 	keepStage:        pb.Progress_STAGE_PRICE,
 	planStage:        pb.Progress_STAGE_PRICE,
 	priceStage:       pb.Progress_STAGE_PRICE,
-	fixStage:         pb.Progress_STAGE_COMMIT,
-	feasibilityStage: pb.Progress_STAGE_COMMIT,
+	fixStage:         pb.Progress_STAGE_FIX,
+	feasibilityStage: pb.Progress_STAGE_FIX,
 	settleStage:      pb.Progress_STAGE_SETTLE,
 	confirmStage:     pb.Progress_STAGE_CONFIRM,
 }
@@ -145,7 +145,7 @@ func (r *Run) publicStage() pb.Progress_Stage {
 	case stage != pb.Progress_STAGE_PRICE && !holding(main):
 		return stage
 	case r.Attempts > 0:
-		return pb.Progress_STAGE_COMMIT
+		return pb.Progress_STAGE_FIX
 	}
 	return pb.Progress_STAGE_PRICE
 }

@@ -1,8 +1,8 @@
 from pathlib import Path
 
 import pytest
-from tieline.area.inputs import AreaInputs
-from tieline.area.own.conformance import Conformance
+from tieline.area.engines.own.conformance import Conformance
+from tieline.area.model.inputs import AreaInputs
 from tieline.study import load_study
 
 from tests.adapter.example import EXAMPLE, example_study

@@ -3,8 +3,8 @@ from typing import Any
 
 import numpy as np
 import pytest
-from tieline.area.own.charges import amount_due, charges_for
-from tieline.central import solve_central
+from tieline.area.engines.own.bid_curves import amount_due, bid_curves_for
+from tieline.reference.central import solve_central
 from tieline.solvers.problem import TieEnd
 from tieline.solvers.relaxation import Terms
 from tieline.study import InputError, load_study
@@ -44,5 +44,5 @@ def test_the_charges_interpolate_the_terms() -> None:
     off_mw = exports_mw - targets_mw
     linear = (terms.multipliers * off_mw + 7 * np.abs(off_mw)).sum()
     square = ((terms.tie_weights * off_mw**2).sum() + (off_mw.sum(axis=0) ** 2).sum()) / 2
-    due = amount_due(charges_for(ties, terms), dict(zip("ab", exports_mw, strict=True)))
+    due = amount_due(bid_curves_for(ties, terms), dict(zip("ab", exports_mw, strict=True)))
     assert square <= due - linear <= square * 9 / 8

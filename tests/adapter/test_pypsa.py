@@ -10,10 +10,10 @@ import numpy as np
 import pandas as pd
 import pytest
 from tieline.adapter.pypsa import write_area
-from tieline.area.inputs import AreaInputs
-from tieline.area.own.conformance import Conformance
-from tieline.area.own.model import OwnModel
-from tieline.area.plan import Plan
+from tieline.area.engines.own.conformance import Conformance
+from tieline.area.engines.own.model import OwnModel
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
 from tieline.area.validator import validate
 from tieline.solvers.relaxation import prices_only
 from tieline.study import InputError, load_study, parse_area
@@ -80,7 +80,7 @@ def folder(tmp_path_factory: pytest.TempPathFactory) -> Path:
 def plan(folder: Path) -> Plan:
     model = OwnModel(inputs_of(folder))
     terms = prices_only(-HOURS * PRICES[None], 0)
-    return model.plan(model.solve(terms, model.nothing_fixed(), whole=True))
+    return model.plan(model.solve(terms, model.nothing_fixed(), integral=True))
 
 
 def test_the_plan_is_pypsas_own_optimum(folder: Path, plan: Plan) -> None:

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
-from tieline.area.inputs import AreaInputs
-from tieline.area.plan import Plan, UnitPlan
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan, UnitPlan
 from tieline.study import parse_area
 from tieline.v1 import border_pb2
 

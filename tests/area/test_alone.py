@@ -2,9 +2,9 @@ from pathlib import Path
 
 import pytest
 from tieline.area.alone import Alone, Finding, go_alone
-from tieline.area.inputs import AreaInputs
-from tieline.central import solve_central
+from tieline.area.model.inputs import AreaInputs
 from tieline.generate import Networks, Settings, generate
+from tieline.reference.central import solve_central
 from tieline.study import load_study
 
 from tests.adapter.example import EXAMPLE, example_study

@@ -7,14 +7,14 @@ from typing import Any
 import numpy as np
 import pytest
 from tieline.area.alone import Finding, go_alone
-from tieline.area.assemble import assemble_plan
-from tieline.area.build import build_problem
-from tieline.area.builtin_engine import BuiltinEngine
-from tieline.area.inputs import AreaInputs
-from tieline.area.plan import RESERVE_SHORT, SHED, Initial, Plan
-from tieline.area.rolling import roll
-from tieline.area.search_settings import DEFAULT_SETTINGS
-from tieline.area.terms import TermsReader
+from tieline.area.engines.builtin_engine import BuiltinEngine
+from tieline.area.engines.search_settings import DEFAULT_SETTINGS
+from tieline.area.engines.terms import TermsReader
+from tieline.area.model.assemble import assemble_plan
+from tieline.area.model.build import build_problem
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import RESERVE_SHORT, SHED, Initial, Plan
+from tieline.area.model.rolling import roll
 from tieline.area.validator import validate
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.plain import PlainRelaxation

@@ -3,7 +3,7 @@ from typing import Any
 
 import numpy as np
 import pytest
-from tieline.area.plan import Plan
+from tieline.area.model.plan import Plan
 from tieline.area.validator import Verdict, validate
 
 from tests.area.handmade import PERIODS, RUNNING, inputs, plan

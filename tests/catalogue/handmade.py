@@ -4,8 +4,8 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
-from tieline.area.plan import UnitPlan
-from tieline.arrays import Floats
+from tieline.area.model.plan import UnitPlan
+from tieline.common.arrays import Floats
 from tieline.generate.draft import BASE, COLD_SNAP, WIND_FORECAST, AreaDraft, Draft
 from tieline.generate.ties import TieDraft
 from tieline.generate.weather import Weather

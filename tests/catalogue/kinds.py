@@ -4,7 +4,7 @@ from dataclasses import replace
 from itertools import cycle
 
 import numpy as np
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 from tieline.generate import Fleet, Networks, Settings
 from tieline.generate.draft import BASE, AreaDraft, Draft, draft_study
 

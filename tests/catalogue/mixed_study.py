@@ -14,8 +14,8 @@ import numpy as np
 import pandas as pd
 import pypsa
 from tieline.adapter.pypsa import write_area
-from tieline.area.inputs import AreaInputs
-from tieline.area.plan import Plan
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
 from tieline.generate import Settings, generate
 from tieline.study import AreaFile, Result, Study, load_study, scenario_names
 from tieline.study.area_file import ThermalGenerator

@@ -3,9 +3,9 @@
 from pathlib import Path
 
 import pytest
-from tieline.area.audit import audit
-from tieline.central import Outcome, relax_central, solve_central
 from tieline.generate import GeneratedStudy, Settings
+from tieline.reference.audit import audit
+from tieline.reference.central import Outcome, relax_central, solve_central
 from tieline.study import Study, load_study
 
 from tests.catalogue import FEASIBLE, INFEASIBLE_IN_RELAXATION, INFEASIBLE_WITH_INTEGERS, TINY

@@ -46,7 +46,7 @@ def test_the_reference_has_every_command() -> None:
     ("modules", "unwanted"),
     [
         ("tieline.cli.app, tieline.api", {"pandas", "matplotlib", "numpy", "pydantic"}),
-        ("tieline.worker.loop, tieline.area.responder", {"pandas", "matplotlib"}),
+        ("tieline.area.worker.loop, tieline.area.tasks.responder", {"pandas", "matplotlib"}),
     ],
 )
 def test_a_start_imports_nothing_slow_that_it_can_do_without(

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import grpc
 from tieline.client import Credentials
-from tieline.party.party import Party
+from tieline.operations.party.party import Party
 
 
 class Servers:

@@ -11,10 +11,10 @@ from itertools import count
 from pathlib import Path
 from typing import Any
 
-from tieline.area.audit import audit
 from tieline.client import Coordinator, Gateway
-from tieline.cluster import Cluster, processes
 from tieline.generate import Networks, Settings, generate
+from tieline.operations.cluster import Cluster, processes
+from tieline.reference.audit import audit
 from tieline.study import load_study, read_result
 from tieline.v1.coordinator_pb2 import Run
 

@@ -3,7 +3,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from tieline.cluster import Cluster, processes
+from tieline.operations.cluster import Cluster, processes
 
 BENCH = Path(__file__).parents[2] / "bench" / "main_job.py"
 

@@ -1,4 +1,4 @@
-"""Several calls to one area at once, on real processes. internal/sim has the faults."""
+"""Several calls to one area at once, on real processes. internal/testonly/sim has the faults."""
 
 import json
 import subprocess
@@ -6,7 +6,7 @@ from datetime import datetime
 from itertools import combinations, product
 from pathlib import Path
 
-from tieline.cluster import Cluster, processes
+from tieline.operations.cluster import Cluster, processes
 
 from tests.cluster.rig import NORTH, Rig
 

@@ -10,8 +10,8 @@ from pathlib import Path
 
 import psutil
 import pytest
-from tieline.cluster import processes
 from tieline.generate import Settings, generate
+from tieline.operations.cluster import processes
 
 from tests.cluster.rig import BASIN, NORTH, Rig, write_json
 from tests.deploy.parties import cut_down

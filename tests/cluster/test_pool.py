@@ -1,4 +1,4 @@
-"""Scheduling and admission on real processes. internal/sim has the stories that depend on time."""
+"""Scheduling and admission on real processes. internal/testonly/sim has the stories that depend on time."""
 
 import json
 from collections.abc import Iterator
@@ -9,7 +9,7 @@ from pathlib import Path
 import psutil
 import pytest
 from tieline.client import Access, Coordinator, TurnedAwayError, results
-from tieline.cluster import processes
+from tieline.operations.cluster import processes
 from tieline.v1.coordinator_pb2 import Run
 
 from tests.cluster import stubborn

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import pytest
 from tieline.client import ControlRoom
-from tieline.cluster import Cluster
+from tieline.operations.cluster import Cluster
 
 from tests.cluster.rig import NORTH, Rig, tieline, write_json
 from tests.privacy import nodes

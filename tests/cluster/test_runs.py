@@ -11,7 +11,7 @@ import pytest
 from tieline import Client
 from tieline.client import Coordinator, Gateway
 from tieline.client.protocol import HEADER, PROTOCOL
-from tieline.cluster import Cluster
+from tieline.operations.cluster import Cluster
 from tieline.study import load_study
 from tieline.study.documents import Source
 from tieline.study.grid_file import parse_grid

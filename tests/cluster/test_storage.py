@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 import pytest
-from tieline.cluster import Cluster, processes
+from tieline.operations.cluster import Cluster, processes
 
 from tests.cluster.rig import NORTH, Done, Rig, tieline
 from tests.privacy import nodes

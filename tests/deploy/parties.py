@@ -18,8 +18,8 @@ from typing import Any
 
 from tieline.cli.app import app
 from tieline.client import Access, Coordinator
-from tieline.cluster.processes import program
-from tieline.party.party import Party, replica_name
+from tieline.operations.cluster.processes import program
+from tieline.operations.party.party import Party, replica_name
 from tieline.v1.coordinator_pb2 import Run
 from typer.testing import CliRunner
 

@@ -6,9 +6,9 @@ from pathlib import Path
 import pytest
 from tieline.client import BadRequestError
 from tieline.client.trust import Card
-from tieline.party import cards
-from tieline.party.authority import Authority
-from tieline.party.party import Party
+from tieline.operations.party import cards
+from tieline.operations.party.authority import Authority
+from tieline.operations.party.party import Party
 
 from tests.deploy.parties import tieline
 

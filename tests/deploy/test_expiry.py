@@ -5,9 +5,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from tieline.cluster import Cluster
-from tieline.party import authority
-from tieline.party.party import Party
+from tieline.operations.cluster import Cluster
+from tieline.operations.party import authority
+from tieline.operations.party.party import Party
 
 from tests.cluster.rig import BASIN, NORTH, Rig, tieline
 from tests.page.room import read

@@ -6,11 +6,11 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from tieline.client import Access, BadRequestError
+from tieline.client import Access, BadRequestError, exchange
 from tieline.client.trust import Trust
-from tieline.party import enrolment, exchange
-from tieline.party.cards import read_card, read_signatures
-from tieline.party.party import Party
+from tieline.operations.party import enrolment
+from tieline.operations.party.cards import read_card, read_signatures
+from tieline.operations.party.party import Party
 from tieline.v1.trust_pb2 import ExchangeTrustRequest, ExchangeTrustResponse
 from tieline.v1.trust_pb2_grpc import TrustServiceServicer, add_TrustServiceServicer_to_server
 

@@ -10,11 +10,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
-from tieline.area.audit import audit
 from tieline.client import Access, BadRequestError, Coordinator, Gateway, UnavailableError
 from tieline.client.protocol import PROTOCOL
 from tieline.client.trust import Trust
 from tieline.generate import Settings, generate
+from tieline.reference.audit import audit
 from tieline.study import Result, load_study
 
 from tests.cluster.rig import DEADLINE_S
@@ -195,7 +195,10 @@ def test_a_tie_and_then_an_area_are_added(service: Service) -> None:
 
 
 def test_a_rolling_upgrade_to_the_next_protocol(service: Service, tmp_path: Path) -> None:
-    future, flags = tmp_path / "tielined", f"-X tieline/internal/release.protocol={PROTOCOL + 1}"
+    future, flags = (
+        tmp_path / "tielined",
+        f"-X tieline/internal/platform/release.protocol={PROTOCOL + 1}",
+    )
     build = ["go", "build", "-buildvcs=false", "-ldflags", flags, "-o", future, "./cmd/tielined"]
     environment = os.environ | {"CGO_ENABLED": "0"}
     subprocess.run(list(map(str, build)), check=True, env=environment, timeout=DEADLINE_S)

@@ -11,8 +11,8 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-from tieline.party.cards import read_signatures
-from tieline.party.party import CARD, Party
+from tieline.operations.party.cards import read_signatures
+from tieline.operations.party.party import CARD, Party
 
 FIRST_PORT = 7400
 

@@ -8,10 +8,10 @@ from typing import Any
 
 import numpy as np
 import pytest
-from tieline.area.audit import audit
-from tieline.central import Outcome, relax_central, solve_central
 from tieline.generate import Day, Fleet, GeneratedStudy, Networks, Settings, generate
 from tieline.generate.updates import update_periods
+from tieline.reference.audit import audit
+from tieline.reference.central import Outcome, relax_central, solve_central
 from tieline.study import InputError, load_study, scenario_names
 
 SMALL = Settings(areas=5, generators=(20, 30), periods=24)

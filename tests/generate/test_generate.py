@@ -4,10 +4,10 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from tieline.area.audit import audit
-from tieline.area.inputs import AreaInputs
-from tieline.central import relax_central
+from tieline.area.model.inputs import AreaInputs
 from tieline.generate import Fleet, Networks, Settings, generate
+from tieline.reference.audit import audit
+from tieline.reference.central import relax_central
 from tieline.study import InputError, load_study, scenario_names
 
 SMALL = Settings(areas=3, generators=(10, 20), periods=24)

@@ -3,9 +3,9 @@
 from pathlib import Path
 
 import pytest
-from tieline.area.audit import audit
-from tieline.central import solve_central
 from tieline.generate import GeneratedStudy, Settings
+from tieline.reference.audit import audit
+from tieline.reference.central import solve_central
 from tieline.study import Study, load_study
 
 from bench.rehearsal import Rehearsal, Setting, rehearse

@@ -7,12 +7,12 @@ from typing import Any
 
 import numpy as np
 import pytest
-from tieline.area.audit import audit
-from tieline.area.build import build_problem
-from tieline.area.inputs import AreaInputs
-from tieline.area.plan import Plan
-from tieline.central import solve_central
+from tieline.area.model.build import build_problem
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
 from tieline.generate import Networks, Settings
+from tieline.reference.audit import audit
+from tieline.reference.central import solve_central
 from tieline.solvers.plain.joint import JointModel
 from tieline.solvers.plain.search import Effort
 from tieline.study import Study, load_study

@@ -10,8 +10,8 @@ from urllib.error import HTTPError
 from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
 
 from tieline.client import Access, ControlRoom
-from tieline.cluster import Cluster, processes
 from tieline.generate import Networks, Settings, generate
+from tieline.operations.cluster import Cluster, processes
 
 from tests.cluster.rig import PERIODS, Rig
 from tests.waiting import PATIENCE_S

@@ -7,8 +7,8 @@ from collections.abc import Iterator
 
 import pytest
 from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
-from tieline.cluster import Cluster
-from tieline.party.party import Party
+from tieline.operations.cluster import Cluster
+from tieline.operations.party.party import Party
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS
 from tests.page.room import Room, ask, read

@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from tieline.client import ControlRoom, Coordinator
-from tieline.cluster import Cluster
-from tieline.party.party import Party
+from tieline.operations.cluster import Cluster
+from tieline.operations.party.party import Party
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS, tieline, write_json
 from tests.page.room import SERVICE, Room, ask, read

@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from tieline import files
-from tieline.cluster import Cluster, Node, Settings, lifecycle, processes
-from tieline.cluster.founding import found
+from tieline.common import files
+from tieline.operations.cluster import Cluster, Node, Settings, lifecycle, processes
+from tieline.operations.cluster.founding import found
 
 from tests.privacy.markers import AREAS, write_study
 

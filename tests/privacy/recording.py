@@ -11,9 +11,9 @@ from typing import Any
 
 import pytest
 from google.protobuf.message import Message
-from tieline.area.audit import audit
 from tieline.client import BadRequestError, Coordinator, Gateway, results
-from tieline.cluster import Cluster, processes
+from tieline.operations.cluster import Cluster, processes
+from tieline.reference.audit import audit
 from tieline.study import load_study, read_result
 from tieline.v1 import border_pb2 as border
 from tieline.v1.acceptance_pb2 import WhatIfCap
@@ -100,8 +100,11 @@ def record(folder: Path) -> Recording:
                 nodes.configure(node, coordinator=[wiretap.addresses[node.area]])
         nodes.up(cluster)
         recording = Recording(cluster, wiretap.connections)
-        with Coordinator(cluster.endpoint()) as desk, Gateway(cluster.endpoint("north")) as north:
-            _Script(recording, desk, north).play()
+        with (
+            Coordinator(cluster.endpoint()) as coordinator,
+            Gateway(cluster.endpoint("north")) as north,
+        ):
+            _Script(recording, coordinator, north).play()
     return recording
 
 

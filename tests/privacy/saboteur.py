@@ -5,7 +5,7 @@ import signal
 from dataclasses import replace
 from pathlib import Path
 
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import Fixings, Solution, Terms

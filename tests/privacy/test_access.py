@@ -12,8 +12,8 @@ import psutil
 import pytest
 import tieline.v1
 from tieline.client.protocol import HEADER, PROTOCOL
-from tieline.cluster import Cluster, Node, processes
-from tieline.party.party import Party
+from tieline.operations.cluster import Cluster, Node, processes
+from tieline.operations.party.party import Party
 
 from tests.privacy import nodes
 from tests.privacy.certificates import forge

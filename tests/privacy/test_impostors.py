@@ -11,8 +11,8 @@ from pathlib import Path
 
 import pytest
 from tieline.client import Gateway, UnavailableError
-from tieline.cluster import Cluster, processes
-from tieline.party.party import Party
+from tieline.operations.cluster import Cluster, processes
+from tieline.operations.party.party import Party
 
 from tests.privacy import nodes
 from tests.privacy.certificates import forge

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 from google.protobuf.message import Message
 from google.protobuf.unknown_fields import UnknownFieldSet
-from tieline.cluster import Node
+from tieline.operations.cluster import Node
 from tieline.v1.border_pb2 import Answer, Instruction, Report, Task
 from tieline.v1.coordinator_pb2 import Run
 

@@ -11,7 +11,7 @@ from contextlib import ExitStack, closing, suppress
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from tieline.client import ControlRoom
-from tieline.cluster import Cluster, Node, processes
+from tieline.operations.cluster import Cluster, Node, processes
 from tieline.v1.control_room_pb2 import GetHealthResponse
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS, Rig, tieline, write_json

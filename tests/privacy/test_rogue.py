@@ -9,7 +9,7 @@ from datetime import timedelta
 import grpc
 import pytest
 from tieline.client import Coordinator, Credentials, Endpoint, UnavailableError
-from tieline.cluster import Cluster, processes
+from tieline.operations.cluster import Cluster, processes
 from tieline.v1 import border_pb2 as pb
 from tieline.v1.border_pb2_grpc import BorderServiceStub
 from tieline.v1.coordinator_pb2 import Run

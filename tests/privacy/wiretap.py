@@ -11,7 +11,7 @@ from pathlib import Path
 
 import hpack
 from hyperframe import frame as http2
-from tieline.cluster import Cluster
+from tieline.operations.cluster import Cluster
 
 _PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 _FRAME_HEADER_BYTES = 9

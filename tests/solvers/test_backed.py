@@ -7,7 +7,7 @@ from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.program import SolverError
 from tieline.v1.border_pb2 import Answer, BoundTask, PriceTask
 
-from tests.area.test_responder import ask, terms
+from tests.area.tasks.test_responder import ask, terms
 
 
 def test_a_run_goes_on_when_the_column_solver_fails(monkeypatch: pytest.MonkeyPatch) -> None:

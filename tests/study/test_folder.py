@@ -6,8 +6,8 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from tieline.area.build import build_problem, study_problem
-from tieline.area.inputs import AreaInputs
+from tieline.area.model.build import build_problem, study_problem
+from tieline.area.model.inputs import AreaInputs
 from tieline.study import InputError, load_study, parse_area, scenario_names
 from tieline.study.documents import merge_patch
 from tieline.v1 import border_pb2
@@ -183,6 +183,8 @@ def test_every_pglib_instance_is_an_area() -> None:
 
 
 def test_reading_and_checking_load_no_solver() -> None:
-    code = "import sys, tieline.study, tieline.area.audit; print(*sys.modules)"
+    code = "import sys, tieline.study, tieline.reference.audit; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", code], text=True).split()
-    assert not {"scipy", "numba", "highspy", "tieline.solvers", "tieline.area.build"} & set(loaded)
+    assert not {"scipy", "numba", "highspy", "tieline.solvers", "tieline.area.model.build"} & set(
+        loaded
+    )

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from tieline.area.build import study_problem
+from tieline.area.model.build import study_problem
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.study import InputError, load_study
 

@@ -4,10 +4,10 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from tieline.area.worker.config import WorkerConfig
 from tieline.client import BadRequestError
 from tieline.study import load_study
 from tieline.study.documents import merge_patch
-from tieline.worker.config import WorkerConfig
 
 from tests.study.cases import documents, patch_at, write
 from tests.study.test_folder import AREA, GRID, LINE, UNIT, rejection

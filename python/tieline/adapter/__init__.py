@@ -1,5 +1,5 @@
 """What an operator writes its own solver against. docs/solvers.md is the guide."""
 
-from tieline.adapter.interface import Area, Charge, Dispatch, Request, Solution, Solver
+from tieline.common.solver_interface import Area, Charge, Dispatch, Request, Solution, Solver
 
 __all__ = ["Area", "Charge", "Dispatch", "Request", "Solution", "Solver"]

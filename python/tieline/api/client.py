@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Self
 from tieline.api.schedule import Schedule
 from tieline.api.trace import Trace
 from tieline.client import Access, ControlRoom, Coordinator, Gateway, results
-from tieline.cluster import Cluster, Settings, loading
+from tieline.operations.cluster import Cluster, Settings, loading
 from tieline.v1.coordinator_pb2 import Run
 
 if TYPE_CHECKING:
@@ -42,7 +42,7 @@ class Client:
     @contextmanager
     def local(cls, study: Path | str, replicas: int = 3, workers: int = 1) -> Iterator[Self]:
         """Starts a whole cluster on this machine, and afterwards stops and deletes it."""
-        from tieline.cluster import lifecycle
+        from tieline.operations.cluster import lifecycle
 
         settings = Settings(str(Path(study).resolve()), replicas, workers)
         with (

@@ -13,13 +13,13 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
+from tieline.api.exports.tables import plan_csv
 from tieline.api.schedule import Schedule
 from tieline.area.alone import Alone, go_alone
-from tieline.area.inputs import AreaInputs
-from tieline.area.plan import Plan
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
 from tieline.area.validator import validate
 from tieline.area.validator.cost import shortage_cost
-from tieline.exports.tables import plan_csv
 from tieline.v1.gateway_pb2 import GetPlanResponse
 
 if TYPE_CHECKING:

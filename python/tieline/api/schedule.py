@@ -21,13 +21,13 @@ class Schedule(ScheduleData):
         return plot_schedule(self)
 
     def to_csv(self) -> str:
-        from tieline.exports.tables import schedule_csv
+        from tieline.api.exports.tables import schedule_csv
 
         return schedule_csv(self)
 
     def to_market_document(self, area: str, codes: Path | str | None = None) -> str:
         """One area's IEC 62325-451-2 document. Without a file of EICs, names stand in for them."""
-        from tieline.exports.codes import Codes, RegisteredCodes
-        from tieline.exports.market_document import market_document
+        from tieline.api.exports.codes import Codes, RegisteredCodes
+        from tieline.api.exports.market_document import market_document
 
         return market_document(self, area, RegisteredCodes(Path(codes)) if codes else Codes())

@@ -10,14 +10,14 @@ from enum import StrEnum
 
 import numpy as np
 
-from tieline.area.assemble import assemble_plan
-from tieline.area.build import build_problem
-from tieline.area.dive import Diver
-from tieline.area.engine import NOISE_MW
-from tieline.area.inputs import AreaInputs
-from tieline.area.own.model import NoSolutionError, OwnModel
-from tieline.area.recommit import polish, recommit_exactly
-from tieline.area.terms import least_shortfall_price
+from tieline.area.engines.dive import Diver
+from tieline.area.engines.engine import NOISE_MW
+from tieline.area.engines.own.model import NoSolutionError, OwnModel
+from tieline.area.engines.recommit import polish, recommit_exactly
+from tieline.area.engines.terms import least_shortfall_price
+from tieline.area.model.assemble import assemble_plan
+from tieline.area.model.build import build_problem
+from tieline.area.model.inputs import AreaInputs
 from tieline.area.validator import validate
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.money import typical_price
@@ -64,7 +64,7 @@ def _ask_own_solver(inputs: AreaInputs) -> Alone:
     model = OwnModel(inputs)
     terms = prices_only(np.zeros((len(model.ties), model.periods)), shortfall_price=0)
     try:
-        answer = model.solve(terms, model.nothing_fixed(), whole=True)
+        answer = model.solve(terms, model.nothing_fixed(), integral=True)
     except NoSolutionError:
         return Alone(Finding.IMPOSSIBLE)
     return Alone(Finding.POSSIBLE, answer.cost, answer.cost - answer.gap)

@@ -21,8 +21,8 @@ def conform(
     as_json: options.Json = False,
 ) -> None:
     """Say what an area's own solver gets wrong. The exit status is 1 if there is anything."""
-    from tieline.area.inputs import AreaInputs
-    from tieline.area.own.conformance import Conformance
+    from tieline.area.engines.own.conformance import Conformance
+    from tieline.area.model.inputs import AreaInputs
     from tieline.study import load_study
 
     loaded = load_study(study, scenario, only=[area])
@@ -37,8 +37,8 @@ def conform(
                 print(textwrap.indent(textwrap.fill(finding.fault, 85), " " * 9), flush=True)
     conforms = all(finding.passed for finding in findings)
     seconds = {
-        "relaxed": examination.seconds(whole=False),
-        "whole": examination.seconds(whole=True),
+        "relaxed": examination.seconds(integral=False),
+        "whole": examination.seconds(integral=True),
     }
     if as_json:
         checks = [asdict(finding) for finding in findings]

@@ -16,7 +16,7 @@ from tieline.cli.exits import Status, tell
 from tieline.cli.outcome import report_of, summary_of
 from tieline.cli.runs import await_outcome
 from tieline.client import Coordinator, results
-from tieline.cluster import Settings
+from tieline.operations.cluster import Settings
 
 GENERATORS = (20, 40)
 DEADLINE = timedelta(minutes=15)
@@ -29,7 +29,7 @@ def demo(
     """Start a cluster, commit a schedule for twelve small areas, show it, and stop."""
     from tieline import generate
     from tieline.cli import screen, studies
-    from tieline.cluster import lifecycle
+    from tieline.operations.cluster import lifecycle
 
     commentary = sys.stderr if as_json else sys.stdout
     say = partial(print, file=commentary, flush=True)

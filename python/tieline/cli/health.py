@@ -7,8 +7,8 @@ from dataclasses import dataclass, field
 
 from tieline.cli import expiries, stores
 from tieline.client import Access, ControlRoom, Endpoint, Gateway, UnavailableError
-from tieline.cluster import Cluster, processes
-from tieline.cluster.survey import awaits_confirmation, survey
+from tieline.operations.cluster import Cluster, processes
+from tieline.operations.cluster.survey import awaits_confirmation, survey
 from tieline.v1.control_room_pb2 import GetHealthResponse
 from tieline.v1.coordinator_pb2 import GetStatusResponse, StoreHealth
 from tieline.v1.trust_pb2 import Expiry

@@ -10,7 +10,7 @@ from typer import Argument, Exit, Option
 from tieline.cli import login, options
 from tieline.cli.exits import Status, tell
 from tieline.client import Access, BadRequestError, Coordinator, Gateway
-from tieline.cluster import Cluster, Settings, loading
+from tieline.operations.cluster import Cluster, Settings, loading
 
 
 def up(
@@ -28,7 +28,7 @@ def up(
     as_json: options.Json = False,
 ) -> None:
     """Start a whole cluster on this machine, or those of its nodes that are down."""
-    from tieline.cluster import lifecycle
+    from tieline.operations.cluster import lifecycle
 
     if replicas not in (1, 3, 5):
         raise BadRequestError(f"--replicas: must be 1, 3 or 5, not {replicas}")
@@ -107,7 +107,7 @@ def confirm(folder: options.Dir, as_json: options.Json = False) -> None:
 
 def down(folder: options.Dir, as_json: options.Json = False) -> None:
     """Stop every node. A later `up` brings the cluster back with all its versions."""
-    from tieline.cluster import lifecycle
+    from tieline.operations.cluster import lifecycle
 
     lifecycle.down(Cluster.open(folder))
     tell("Every node has stopped.", {"stopped": True}, as_json=as_json)
@@ -118,9 +118,9 @@ def worker(
     _: Annotated[bool, Option("--json", help="Print an error as JSON. The log always is.")] = False,
 ) -> None:
     """Run one worker in the foreground."""
-    from tieline.worker.config import WorkerConfig
-    from tieline.worker.logs import log_as_json
-    from tieline.worker.loop import Worker
+    from tieline.area.worker.config import WorkerConfig
+    from tieline.area.worker.logs import log_as_json
+    from tieline.area.worker.loop import Worker
 
     checked = WorkerConfig.read(config)
     log_as_json()

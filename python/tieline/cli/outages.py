@@ -73,7 +73,7 @@ def _moment(option: str, text: str) -> int | datetime | None:
 def _area_of(access: Access, area: str | None, name: str) -> str | None:
     """The area whose unit has this name, or None for a tie. If there are both, --area decides."""
     from tieline.client.outages import TieOutages, UnitOutages
-    from tieline.known_fields import suggestion
+    from tieline.common.known_fields import suggestion
 
     known: list[str] = []
     if area or access.is_one_area():

@@ -11,16 +11,15 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Argument, Exit, Option
 
-from tieline import files
 from tieline.cli import options
 from tieline.cli.exits import Status, tell
-from tieline.client import BadRequestError
+from tieline.client import BadRequestError, exchange
 from tieline.client.trust import Card, Trust
-from tieline.party import exchange
+from tieline.common import files
 
 # These are slow to import, so the functions that need them import them themselves.
 if TYPE_CHECKING:
-    from tieline.party.party import Party
+    from tieline.operations.party.party import Party
 
 party_app = typer.Typer(help="Be an organisation's own authority.", no_args_is_help=True)
 enrol_app = typer.Typer(help="Get a certificate for a node or a person.", no_args_is_help=True)
@@ -49,7 +48,7 @@ def found(
     as_json: options.Json = False,
 ) -> None:
     """Make a party's authority, and the card by which other parties will know it."""
-    from tieline.party.party import Party
+    from tieline.operations.party.party import Party
 
     party = Party.found(folder, area or None, replica)
     places = {r.name: r.api for r in party.trust.own.replicas}
@@ -68,7 +67,7 @@ def admit(
     as_json: options.Json = False,
 ) -> None:
     """Trust another party, or take a later card that its trusted authority has signed."""
-    from tieline.party.cards import read_card, read_signatures
+    from tieline.operations.party.cards import read_card, read_signatures
 
     sent = read_card(card)
     if fingerprint.lower().replace("-", "") != sent.fingerprint.replace("-", ""):
@@ -189,8 +188,8 @@ def status(folder: Own, as_json: options.Json = False) -> None:
     It is 3 if they have, but a certificate or an authority expires within 30 days.
     """
     from tieline.cli import expiries, screen
-    from tieline.party import expiry
-    from tieline.party.party import Party
+    from tieline.operations.party import expiry
+    from tieline.operations.party.party import Party
 
     party, replies = Party(folder), exchange.publish(folder)
     shown = {reply.certificate for reply in replies.values()}
@@ -230,7 +229,7 @@ def status(folder: Own, as_json: options.Json = False) -> None:
 @enrol_app.command()
 def request(holder: Holder, as_json: options.Json = False) -> None:
     """Make a new key, which stays here, and a request to take to `tieline party sign`."""
-    from tieline.party import enrolment
+    from tieline.operations.party import enrolment
 
     path = enrolment.request(holder)
     _say(as_json, [f"Take {path} to your party, for `tieline party sign`."], request=str(path))
@@ -244,7 +243,7 @@ def accept(
     as_json: options.Json = False,
 ) -> None:
     """Install the certificate. A running node takes it up by itself."""
-    from tieline.party import enrolment
+    from tieline.operations.party import enrolment
 
     answer = enrolment.Grant.read(grant)
     enrolment.accept(holder, answer, **_settings(settings or []))
@@ -263,7 +262,7 @@ def _changing(folder: Path) -> Iterator[Party]:
 
 @contextmanager
 def _signing(folder: Path) -> Iterator[Party]:
-    from tieline.party.party import Party
+    from tieline.operations.party.party import Party
 
     Trust.read(folder)
     with files.locked(folder / ".lock"):

@@ -14,7 +14,7 @@ from tieline.cli import options
 from tieline.cli.exits import Status
 from tieline.cli.outcome import outcome_of, report_of, summary_of
 from tieline.client import Access, BadRequestError, Coordinator, UnavailableError, results
-from tieline.cluster import Cluster, loading
+from tieline.operations.cluster import Cluster, loading
 from tieline.v1.coordinator_pb2 import Run
 
 log = logging.getLogger(__name__)

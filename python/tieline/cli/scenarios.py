@@ -8,7 +8,7 @@ from typer import Option
 from tieline.cli import options
 from tieline.cli.exits import tell
 from tieline.client import Access, BadRequestError, Coordinator, Gateway
-from tieline.cluster import Cluster, loading
+from tieline.operations.cluster import Cluster, loading
 from tieline.v1.coordinator_pb2 import ListScenariosResponse
 
 

@@ -115,7 +115,7 @@ def check(
     as_json: options.Json = False,
 ) -> None:
     """Check a result against its study, and price it. The exit status is 1 if it is invalid."""
-    from tieline.area.audit import audit
+    from tieline.reference.audit import audit
     from tieline.study import load_study, read_result
 
     if from_period and base is None:
@@ -154,7 +154,7 @@ def central(
     as_json: options.Json = False,
 ) -> None:
     """Solve all areas as one problem, for reference. The exit status is 3 if that fails."""
-    from tieline.central import Outcome, relax_central, solve_central
+    from tieline.reference.central import Outcome, relax_central, solve_central
     from tieline.study import load_study, read_result, write_result
 
     limit_s = options.seconds("--time-limit", time_limit)

@@ -10,7 +10,7 @@ from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.client.results import start_of
 from tieline.client.unit_outages import RECORDED, STATED, Document, Outage
-from tieline.known_fields import suggestion
+from tieline.common.known_fields import suggestion
 from tieline.study.documents import Source
 from tieline.study.times import read_time, time_text
 from tieline.v1.coordinator_pb2 import Schedule, TieOutage

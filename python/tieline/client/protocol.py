@@ -4,7 +4,7 @@ from typing import Any, NamedTuple
 
 import grpc
 
-# internal/release/release.go has the same number, and the rule.
+# internal/platform/release/release.go has the same number, and the rule.
 PROTOCOL = 3
 HEADER = "tieline-protocol"
 

@@ -9,9 +9,9 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any, Self
 
-from tieline import files
 from tieline.client.endpoint import Credentials, Endpoint
 from tieline.client.errors import BadRequestError
+from tieline.common import files
 
 FILE = "trust.json"
 

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 from tieline.generate.fleet import draw_fleet
 from tieline.generate.settings import Networks, Settings
 from tieline.generate.ties import TieDraft, draw_ties

@@ -7,8 +7,8 @@ from typing import Any
 
 import numpy as np
 
-from tieline.area.plan import SHED, Plan
-from tieline.arrays import Floats
+from tieline.area.model.plan import SHED, Plan
+from tieline.common.arrays import Floats
 from tieline.generate.draft import BASE, COLD_SNAP, WIND_FORECAST, Draft
 from tieline.generate.network import draw_network
 from tieline.generate.ties import TieDraft

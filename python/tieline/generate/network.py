@@ -5,8 +5,8 @@ from typing import Any
 
 import numpy as np
 
-from tieline.area.plan import Plan
-from tieline.arrays import Floats
+from tieline.area.model.plan import Plan
+from tieline.common.arrays import Floats
 from tieline.generate.ties import TieDraft
 
 MESH_SHARE = 0.5  # lines beyond a tree, for each bus

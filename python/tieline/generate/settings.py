@@ -6,7 +6,7 @@ from enum import StrEnum
 
 import numpy as np
 
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 from tieline.study import InputError
 from tieline.study.fields import MOST_PERIODS
 

@@ -7,7 +7,7 @@ from itertools import combinations
 
 import numpy as np
 
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 from tieline.generate.settings import Settings
 
 MOST_TIES_AN_AREA = 6  # exceeded only if the number of ties asked for leaves no choice

@@ -6,7 +6,7 @@ from typing import Self
 
 import numpy as np
 
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 from tieline.generate.settings import Settings
 
 RESERVE_SHARE = 0.04  # of demand

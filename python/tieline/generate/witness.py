@@ -10,8 +10,8 @@ from itertools import groupby
 
 import numpy as np
 
-from tieline.area.plan import UnitPlan
-from tieline.arrays import Bools, Floats
+from tieline.area.model.plan import UnitPlan
+from tieline.common.arrays import Bools, Floats
 from tieline.generate.weather import Weather
 from tieline.study.area_file import ThermalGenerator
 

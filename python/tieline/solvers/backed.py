@@ -3,7 +3,7 @@
 import logging
 from functools import cached_property
 
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import AreaProblem

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 from scipy import sparse
 
-from tieline.arrays import Floats, Ints
+from tieline.common.arrays import Floats, Ints
 
 Shape = int | tuple[int, ...]
 

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from tieline.arrays import Ints
+from tieline.common.arrays import Ints
 from tieline.solvers.builder import Builder
 from tieline.solvers.problem import Line
 

@@ -8,7 +8,7 @@ and right-hand sides, so the basis stays warm.
 import numpy as np
 from numpy.typing import ArrayLike
 
-from tieline.arrays import Floats, Ints
+from tieline.common.arrays import Floats, Ints
 from tieline.solvers.builder import Builder
 from tieline.solvers.money import money_unit, typical_price
 from tieline.solvers.program import Program

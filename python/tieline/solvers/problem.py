@@ -10,7 +10,7 @@ from enum import IntEnum
 
 import numpy as np
 
-from tieline.arrays import Bools, Floats
+from tieline.common.arrays import Bools, Floats
 
 NOISE_MW = 1e-3  # how far a solver may have left an earlier plan beyond a limit
 

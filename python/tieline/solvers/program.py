@@ -11,7 +11,7 @@ import numpy as np
 from highspy import HighsModelStatus as Status
 from numpy.typing import ArrayLike, NDArray
 
-from tieline.arrays import Floats, Ints
+from tieline.common.arrays import Floats, Ints
 from tieline.solvers.builder import Builder, spread
 
 # What to try from scratch, in turn, when the warm simplex ends without a verdict.

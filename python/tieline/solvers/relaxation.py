@@ -6,7 +6,7 @@ from typing import NamedTuple, Protocol, runtime_checkable
 import numpy as np
 from numpy.typing import NDArray
 
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 
 Fixings = NDArray[np.int8]
 """[unit, period]: ON, OFF or FREE. They apply on top of the units' own must-be-on and -off."""

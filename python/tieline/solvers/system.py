@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from tieline.arrays import Floats, Ints
+from tieline.common.arrays import Floats, Ints
 from tieline.solvers.builder import Builder
 from tieline.solvers.network import add_network
 from tieline.solvers.problem import AreaProblem, Need, Relief, Renewable, TieEnd

@@ -5,7 +5,7 @@ from typing import Annotated, Any, Self
 import numpy as np
 from pydantic import BeforeValidator, Field, ValidationInfo, field_validator, model_validator
 
-from tieline.arrays import Bools
+from tieline.common.arrays import Bools
 from tieline.study.documents import Source, check_removals, parse
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import (

@@ -9,7 +9,7 @@ from typing import Any, Self, TypeVar
 
 from pydantic import BaseModel, ValidationError
 
-from tieline.known_fields import dotted, mistaken_removals
+from tieline.common.known_fields import dotted, mistaken_removals
 from tieline.study.errors import FieldError, InputError
 
 Parsed = TypeVar("Parsed")

@@ -14,8 +14,8 @@ from pydantic import (
     ValidationInfo,
 )
 
-from tieline.arrays import Bools, Floats
-from tieline.known_fields import unknown_fields
+from tieline.common.arrays import Bools, Floats
+from tieline.common.known_fields import unknown_fields
 from tieline.study.errors import FieldError
 from tieline.study.times import read_time
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from tieline.known_fields import COMMENT_PREFIX
+from tieline.common.known_fields import COMMENT_PREFIX
 from tieline.study.area_file import AreaFile, parse_area_sources
 from tieline.study.documents import Source
 from tieline.study.errors import FieldError, InputError

@@ -7,7 +7,7 @@ from typing import Literal, Self
 import numpy as np
 from pydantic import Field, model_validator
 
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 from tieline.study.errors import FieldError
 from tieline.study.fields import AmountSeries, Model, Number
 

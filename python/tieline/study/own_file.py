@@ -8,8 +8,8 @@ from typing import Any
 
 from pydantic import ValidationError
 
-from tieline.adapter import Area, Solver
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
+from tieline.common.solver_interface import Area, Solver
 from tieline.study.errors import FieldError
 from tieline.study.fields import Model, Time
 from tieline.study.times import MS, start_of, time_text

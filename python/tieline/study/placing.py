@@ -4,7 +4,7 @@ from datetime import datetime
 
 import numpy as np
 
-from tieline.arrays import Ints
+from tieline.common.arrays import Ints
 from tieline.study.area_file import AreaFile, Outage, RenewableGenerator
 from tieline.study.errors import InputError
 from tieline.study.times import MS, start_of, time_text

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
 
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 from tieline.study.documents import Source, parse, write_json, write_whole
 from tieline.study.errors import InputError
 from tieline.study.fields import Count, Model, Number, Time

@@ -218,7 +218,7 @@ class Progress(_message.Message):
         STAGE_UNSPECIFIED: Progress._Stage.ValueType  # 0
         STAGE_QUEUED: Progress._Stage.ValueType  # 1
         STAGE_PRICE: Progress._Stage.ValueType  # 2
-        STAGE_COMMIT: Progress._Stage.ValueType  # 3
+        STAGE_FIX: Progress._Stage.ValueType  # 3
         STAGE_SETTLE: Progress._Stage.ValueType  # 4
         STAGE_CONFIRM: Progress._Stage.ValueType  # 5
         STAGE_PUBLISH: Progress._Stage.ValueType  # 6
@@ -227,7 +227,7 @@ class Progress(_message.Message):
     STAGE_UNSPECIFIED: Progress.Stage.ValueType  # 0
     STAGE_QUEUED: Progress.Stage.ValueType  # 1
     STAGE_PRICE: Progress.Stage.ValueType  # 2
-    STAGE_COMMIT: Progress.Stage.ValueType  # 3
+    STAGE_FIX: Progress.Stage.ValueType  # 3
     STAGE_SETTLE: Progress.Stage.ValueType  # 4
     STAGE_CONFIRM: Progress.Stage.ValueType  # 5
     STAGE_PUBLISH: Progress.Stage.ValueType  # 6

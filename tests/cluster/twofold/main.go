@@ -9,12 +9,12 @@ import (
 	"os"
 	"time"
 
-	"tieline/internal/config"
-	"tieline/internal/coordinator"
-	"tieline/internal/daemon"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method"
-	"tieline/internal/replica"
+	"tieline/internal/platform/config"
+	"tieline/internal/platform/replica"
+	"tieline/internal/protocol/coordinator"
+	"tieline/internal/serve/daemon"
 )
 
 type twofold struct {

@@ -13,8 +13,8 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
-from tieline.area.audit import audit
-from tieline.central import solve_central
+from tieline.reference.audit import audit
+from tieline.reference.central import solve_central
 from tieline.study import Result, Study, load_study, parse_area, write_result
 
 Read = dict[str, Any]

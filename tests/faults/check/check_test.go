@@ -66,7 +66,7 @@ func (s *story) run(request record.Request, start float64, decision record.Decis
 		s.Calls = append(s.Calls, record.Call{Span: when, Op: op, Node: "c", Request: request, Run: run})
 	}
 	add(record.Submit, span(start, start+0.1))
-	run.Progress = record.Progress{Stage: "commit", Round: 20, Solves: 40, Warm: request.Key == "2"}
+	run.Progress = record.Progress{Stage: "fix", Round: 20, Solves: 40, Warm: request.Key == "2"}
 	add(record.Follow, span(start+1, start+1.1))
 	run.Round, run.Decision, run.Decided, run.Reason = 40, decision, at(start+2.9), decision.Refusal
 	run.Flows = fmt.Sprint("flows ", decision.Version)
@@ -237,13 +237,13 @@ var doctorings = []doctoring{
 	{"an overtaken run counts afresh", func(s *story) { s.overlap(); s.report("2", 21.2, "price", 1, true) }, []string{"resumes"}},
 	{"a run prices again before it is overtaken", func(s *story) {
 		s.overlap()
-		s.report("2", 12.2, "commit", 10, true)
+		s.report("2", 12.2, "fix", 10, true)
 		s.report("2", 12.4, "price", 15, true)
 		// The later submission reports round 0, which would be a complaint of its own.
 		s.Calls = slices.DeleteFunc(s.Calls, func(c record.Call) bool { return c.Op == record.Submit && c.Start.Equal(at(20)) })
 	}, []string{"resumes"}},
 	{"a run that gave up its warm start unseen prices again", func(s *story) {
-		s.report("2", 21.4, "commit", 30, false)
+		s.report("2", 21.4, "fix", 30, false)
 		s.report("2", 21.6, "price", 35, false)
 		s.endCold()
 	}, []string{"resumes"}},

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"tieline/internal/release"
+	"tieline/internal/platform/release"
 
 	"tieline/tests/faults/record"
 )

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"tieline/internal/replica/disk/disktest"
+	"tieline/internal/platform/replica/disk/disktest"
 )
 
 // kindOf is the first part of a key. Each of the replica's own keys is a kind.

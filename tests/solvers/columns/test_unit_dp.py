@@ -6,8 +6,8 @@ from importlib import resources
 import numpy as np
 import pytest
 from numpy.random import Generator
-from tieline.area.build import build_problem
-from tieline.area.inputs import AreaInputs
+from tieline.area.model.build import build_problem
+from tieline.area.model.inputs import AreaInputs
 from tieline.solvers.builder import Builder
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 from tieline.solvers.columns.start_cost import start_cost

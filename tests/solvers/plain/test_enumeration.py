@@ -11,12 +11,12 @@ from pathlib import Path
 import numpy as np
 import pytest
 from scipy.optimize import linprog
-from tieline.area.assemble import assemble_plan
-from tieline.area.build import build_problem
-from tieline.area.inputs import AreaInputs
-from tieline.area.plan import Plan, UnitPlan
+from tieline.area.model.assemble import assemble_plan
+from tieline.area.model.build import build_problem
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan, UnitPlan
 from tieline.area.validator import validate
-from tieline.arrays import Bools, Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import Unit
 from tieline.solvers.relaxation import FREE, ImpossibleFixingsError, prices_only

@@ -3,7 +3,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from tieline.area.build import study_problem
+from tieline.area.model.build import study_problem
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import (

@@ -31,7 +31,7 @@ const (
 	Progress_STAGE_UNSPECIFIED Progress_Stage = 0
 	Progress_STAGE_QUEUED      Progress_Stage = 1
 	Progress_STAGE_PRICE       Progress_Stage = 2
-	Progress_STAGE_COMMIT      Progress_Stage = 3
+	Progress_STAGE_FIX         Progress_Stage = 3
 	Progress_STAGE_SETTLE      Progress_Stage = 4
 	Progress_STAGE_CONFIRM     Progress_Stage = 5
 	Progress_STAGE_PUBLISH     Progress_Stage = 6
@@ -43,7 +43,7 @@ var (
 		0: "STAGE_UNSPECIFIED",
 		1: "STAGE_QUEUED",
 		2: "STAGE_PRICE",
-		3: "STAGE_COMMIT",
+		3: "STAGE_FIX",
 		4: "STAGE_SETTLE",
 		5: "STAGE_CONFIRM",
 		6: "STAGE_PUBLISH",
@@ -52,7 +52,7 @@ var (
 		"STAGE_UNSPECIFIED": 0,
 		"STAGE_QUEUED":      1,
 		"STAGE_PRICE":       2,
-		"STAGE_COMMIT":      3,
+		"STAGE_FIX":         3,
 		"STAGE_SETTLE":      4,
 		"STAGE_CONFIRM":     5,
 		"STAGE_PUBLISH":     6,
@@ -3087,7 +3087,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\x12\x16\n" +
-	"\x06absent\x18\x05 \x01(\bR\x06absent\"\x8e\a\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absent\"\x8b\a\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +
@@ -3121,12 +3121,12 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06branch\x18\f \x01(\rR\x06branch\x12\x12\n" +
 	"\x04line\x18\r \x01(\rR\x04lineB\f\n" +
 	"\n" +
-	"_gap_bound\"\x8b\x01\n" +
+	"_gap_bound\"\x88\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTAGE_QUEUED\x10\x01\x12\x0f\n" +
-	"\vSTAGE_PRICE\x10\x02\x12\x10\n" +
-	"\fSTAGE_COMMIT\x10\x03\x12\x10\n" +
+	"\vSTAGE_PRICE\x10\x02\x12\r\n" +
+	"\tSTAGE_FIX\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
 	"\rSTAGE_PUBLISH\x10\x06\"\xa9\t\n" +

@@ -17,7 +17,7 @@ from pydantic import (
 )
 
 from tieline.adapter import Area
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 from tieline.study.errors import FieldError
 from tieline.study.fields import Amount, Count, Flag, Model, Name, Number, Series, Time
 

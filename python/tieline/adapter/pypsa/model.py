@@ -11,7 +11,7 @@ import numpy as np
 from tieline.adapter import Area, Charge, Request, Solution
 from tieline.adapter.pypsa.file import COMPONENTS, NetworkFile
 from tieline.adapter.pypsa.network import build_network
-from tieline.arrays import Floats, Ints
+from tieline.common.arrays import Floats, Ints
 from tieline.solvers.builder import Builder
 from tieline.solvers.money import money_unit
 from tieline.solvers.program import (

@@ -16,7 +16,7 @@ from tieline.adapter.pypsa.file import (
     StorageUnit,
     Store,
 )
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 
 pypsa.options.api.legacy_string_dtype = False
 # It would warn of carriers and resistances, which play no part here.

@@ -11,7 +11,7 @@ import numpy as np
 from tieline.adapter import Area, Dispatch
 from tieline.adapter.pypsa.file import Generator, NetworkFile, StorageUnit, Store
 from tieline.area.validator.findings import TOLERANCE_MW
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 
 Excesses = Iterator[tuple[str, Floats]]
 """What would be wrong, and by how much in each period. Zero, less or NaN is right."""

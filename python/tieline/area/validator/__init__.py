@@ -6,9 +6,9 @@ mistake there cannot hide here.
 
 from dataclasses import dataclass
 
-from tieline.area.inputs import AreaInputs
-from tieline.area.paperwork import paperwork
-from tieline.area.plan import Plan
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.overhead import overhead
+from tieline.area.model.plan import Plan
 from tieline.area.validator.cost import plan_cost
 from tieline.area.validator.findings import Findings, Violation
 from tieline.area.validator.own import check_own
@@ -31,7 +31,7 @@ class Verdict:
         return not self.violations
 
 
-@paperwork
+@overhead
 def validate(inputs: AreaInputs, plan: Plan) -> Verdict:
     """Check that the past is unchanged, and that the rest obeys every rule and follows from it."""
     findings = Findings(inputs.name, inputs.brief.from_period)

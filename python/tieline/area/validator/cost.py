@@ -6,8 +6,8 @@ from itertools import pairwise
 
 import numpy as np
 
-from tieline.area.inputs import AreaInputs
-from tieline.area.plan import RESERVE_SHORT, SHED, Plan, UnitPlan
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import RESERVE_SHORT, SHED, Plan, UnitPlan
 from tieline.study.area_file import ThermalGenerator
 
 

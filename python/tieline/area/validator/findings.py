@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from tieline.arrays import Bools, Floats
+from tieline.common.arrays import Bools, Floats
 
 TOLERANCE_MW = 0.005  # on every limit and balance
 

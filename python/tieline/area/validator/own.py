@@ -5,11 +5,11 @@ The ties and the past are checked here, and the area's own rules by the operator
 
 import numpy as np
 
-from tieline.adapter import Dispatch
-from tieline.area.inputs import AreaInputs
-from tieline.area.plan import Plan
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
 from tieline.area.validator.findings import Findings
 from tieline.area.validator.system import check_flow
+from tieline.common.solver_interface import Dispatch
 
 
 def check_own(findings: Findings, inputs: AreaInputs, plan: Plan) -> float | None:

@@ -4,10 +4,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from tieline.area.inputs import AreaInputs
-from tieline.area.plan import Plan
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
 from tieline.area.validator.findings import Findings
-from tieline.arrays import Bools, Floats
+from tieline.common.arrays import Bools, Floats
 
 Rows = tuple[Floats | Bools, ...]
 

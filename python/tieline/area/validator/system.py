@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from tieline.area.inputs import AreaInputs
-from tieline.area.plan import RESERVE_SHORT, SHED, Plan
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import RESERVE_SHORT, SHED, Plan
 from tieline.area.validator.findings import TOLERANCE_MW, Findings
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 from tieline.study.network import Network
 from tieline.v1 import border_pb2
 

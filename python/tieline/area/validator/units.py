@@ -7,10 +7,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from tieline.area.inputs import AreaInputs
-from tieline.area.plan import Plan
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
 from tieline.area.validator.findings import TOLERANCE_MW, Findings
-from tieline.arrays import Bools, Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.study.area_file import ThermalGenerator
 
 

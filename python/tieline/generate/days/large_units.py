@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from tieline.area.plan import UnitPlan
+from tieline.area.model.plan import UnitPlan
 from tieline.generate.draft import BASE, AreaDraft, Draft, draft_area, draft_study, peaks_mw
 from tieline.generate.files import ROTA
 from tieline.generate.fleet import rescaled

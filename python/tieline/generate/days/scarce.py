@@ -5,7 +5,7 @@ from functools import partial
 
 import numpy as np
 
-from tieline.arrays import Bools, Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.generate.draft import BASE, AreaDraft, Draft, area_of, draft_study, peaks_mw
 from tieline.generate.settings import Settings
 from tieline.generate.weather import RESERVE_SHARE, Weather, draw_weather

@@ -12,7 +12,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from tieline.arrays import Floats, Ints
+from tieline.common.arrays import Floats, Ints
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.fleet import Prices
 from tieline.solvers.columns.groups import sum_by_index

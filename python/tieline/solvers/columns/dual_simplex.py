@@ -13,7 +13,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from tieline.arrays import Bools, Floats, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.compiled import compiled, helper, summing_helper
 from tieline.solvers.columns.factors import Etas, Factoriser, Factors
 from tieline.solvers.columns.last_resort import solve_with_highs

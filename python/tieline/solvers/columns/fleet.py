@@ -5,7 +5,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from tieline.arrays import Bools, Floats, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.compiled import compiled
 from tieline.solvers.columns.groups import sum_rows_by_index
 from tieline.solvers.problem import NOISE_MW, Unit

@@ -12,7 +12,7 @@ from functools import cached_property
 
 import numpy as np
 
-from tieline.arrays import Bools, Floats, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.arcs import Arcs
 from tieline.solvers.columns.compiled import compiled
 from tieline.solvers.columns.groups import begins_group, sum_by_index

@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from tieline.arrays import Bools, Floats, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.groups import sum_by_index
 from tieline.solvers.columns.sparse import Block

@@ -10,7 +10,7 @@ from copy import copy
 
 import numpy as np
 
-from tieline.arrays import Bools, Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.solvers.columns.arcs import Arcs, cut_into_arcs
 from tieline.solvers.columns.compiled import compiled
 from tieline.solvers.columns.coupling import Coupling

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tieline.arrays import Bools, Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.solvers.columns.arcs import Arcs
 from tieline.solvers.columns.compiled import compiled
 from tieline.solvers.columns.fleet import Masks

@@ -10,7 +10,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.dual_simplex import minimise
 from tieline.solvers.money import money_unit

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tieline.arrays import Bools, Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 from tieline.solvers.columns.master import Master

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from tieline.arrays import Bools, Floats, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.sparse import Sparse
 

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.groups import sum_rows_by_index
 from tieline.solvers.columns.sparse import Block

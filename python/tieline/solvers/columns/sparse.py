@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tieline.arrays import Floats, Ints
+from tieline.common.arrays import Floats, Ints
 from tieline.solvers.columns.compiled import compiled
 
 Indices = NDArray[np.uint32]  # unsigned, which spares compiled code a test at every look-up

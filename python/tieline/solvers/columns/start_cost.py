@@ -4,7 +4,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from tieline.arrays import Bools
+from tieline.common.arrays import Bools
 from tieline.solvers.problem import Unit
 
 

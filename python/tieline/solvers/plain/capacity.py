@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tieline.arrays import Floats, Ints
+from tieline.common.arrays import Floats, Ints
 from tieline.solvers.builder import Builder
 from tieline.solvers.plain.headroom import headroom
 from tieline.solvers.plain.status import Status

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 from tieline.solvers.builder import Builder
 from tieline.solvers.plain.capacity import Output, add_output
 from tieline.solvers.plain.ramps import add_ramps

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tieline.arrays import Bools, Floats, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.builder import Builder
 from tieline.solvers.money import money_unit, typical_price
 from tieline.solvers.plain.fleet import Fleet
@@ -67,7 +67,7 @@ class JointModel:
         return JointSolution(optimum.objective, areas)
 
     def commit(self, fixings: Fixings, effort: Effort, start: Bools | None = None) -> Commitment:
-        """Search for the cheapest whole commitment, or raise InfeasibleError."""
+        """Search for the cheapest integral commitment, or raise InfeasibleError."""
         self._switching.fix(self._program, fixings)
         return search(self._program, self._switching, effort, start)
 

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 import numpy as np
 
-from tieline.arrays import Bools, Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.solvers.builder import Builder
 from tieline.solvers.money import money_unit, typical_price
 from tieline.solvers.penalty import Penalty
@@ -24,7 +24,7 @@ from tieline.solvers.system import System
 
 
 class PlainRelaxation:
-    """The linear relaxation, kept warm between calls, and a search for whole commitments."""
+    """The linear relaxation, kept warm between calls, and a search for integral commitments."""
 
     def __init__(self, problem: AreaProblem) -> None:
         builder = Builder()

@@ -6,7 +6,7 @@ import highspy
 import numpy as np
 from highspy import HighsModelStatus as Status
 
-from tieline.arrays import Bools, Ints
+from tieline.common.arrays import Bools, Ints
 from tieline.solvers.plain.switching import Switching
 from tieline.solvers.program import (
     INFEASIBLE,
@@ -40,7 +40,7 @@ class Commitment:
 def search(
     program: Program, switching: Switching, effort: Effort, start: Bools | None = None
 ) -> Commitment:
-    """Minimise over whole commitments, beginning from `start`, or raise InfeasibleError."""
+    """Minimise over integral commitments, beginning from `start`, or raise InfeasibleError."""
     on = switching.on
     if on.size == 0:  # HiGHS would report no bound
         objective = program.solve().objective
@@ -55,7 +55,7 @@ def search(
 
 
 def _load_milp(program: Program, switching: Switching, effort: Effort) -> highspy.Highs:
-    """Return a HiGHS that holds a copy of `program` in which the switching is whole."""
+    """Return a HiGHS that holds a copy of `program` in which the switching is integral."""
     highs = load_highs(program.highs.getLp(), effort.threads)
     highs.setOptionValue("time_limit", max(float(effort.time_limit_s), 0.0))
     highs.setOptionValue("mip_rel_gap", float(effort.gap))

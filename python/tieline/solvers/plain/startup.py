@@ -7,7 +7,7 @@ costs in unit commitment, Mathematical Programming Computation 12, 2020.
 
 import numpy as np
 
-from tieline.arrays import Floats
+from tieline.common.arrays import Floats
 from tieline.solvers.builder import Builder
 from tieline.solvers.plain.status import Status
 from tieline.solvers.problem import Unit

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tieline.arrays import Bools, Floats, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.builder import Builder
 from tieline.solvers.plain.headroom import ROUNDING_MW, headroom, initial_above_mw
 from tieline.solvers.problem import Unit

@@ -1,4 +1,4 @@
-"""The variables that must be whole in a plan, and how fixings bound them."""
+"""The variables that must be integral in a plan, and how fixings bound them."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -6,7 +6,7 @@ from typing import Self
 
 import numpy as np
 
-from tieline.arrays import Bools, Ints
+from tieline.common.arrays import Bools, Ints
 from tieline.solvers.program import InfeasibleError, Program
 from tieline.solvers.relaxation import FREE, OFF, ON, Fixings
 

@@ -1,0 +1,118 @@
+// Package machine hosts a state machine that does no I/O of its own.
+//
+// A machine handles one event at a time and never blocks. For anything slow it starts an effect,
+// which reads and writes the store or asks another group, and touches none of the machine's state.
+// Loop runs effects as goroutines. The simulator runs the same effects as coroutines, and may
+// delay, fail or abandon one at each of its reads, writes and glances at the clock.
+package machine
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	// TickInterval is how often a machine is told that time has passed.
+	TickInterval = 100 * time.Millisecond
+	// EffectTimeout ends an effect that the store or the network has left hanging.
+	EffectTimeout = 5 * time.Second
+)
+
+var eventSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+	Name: "tieline_event_seconds", Help: "Events that this replica's state machine handled, one at a time.",
+	Buckets: prometheus.ExponentialBuckets(0.0001, 10, 5),
+})
+
+// Effect is slow work. The function that it returns is its result: an event for the machine.
+type Effect func(ctx context.Context) (then func())
+
+// Host is all that a machine knows of the world, besides the messages that it is given.
+type Host interface {
+	// Now is for measuring intervals, which setting the machine's clock does not change. It is not to
+	// be trusted for the time of day: see package clock.
+	Now() time.Time
+	Go(Effect)
+}
+
+// Loop is the Host of a real process. It lasts as long as its context.
+type Loop struct {
+	ctx     context.Context
+	mu      sync.Mutex
+	effects sync.WaitGroup
+}
+
+// NewLoop returns a loop that has no machine yet.
+func NewLoop(ctx context.Context) *Loop { return &Loop{ctx: ctx} }
+
+// Now reads the clock.
+func (l *Loop) Now() time.Time { return time.Now() }
+
+// Go starts an effect. Only an event may call it.
+func (l *Loop) Go(effect Effect) {
+	l.effects.Go(func() {
+		ctx, cancel := context.WithTimeout(l.ctx, EffectTimeout)
+		defer cancel()
+		l.Do(effect(ctx))
+	})
+}
+
+// Do handles one event, unless the loop has ended.
+func (l *Loop) Do(event func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ctx.Err() == nil {
+		began := time.Now()
+		event()
+		eventSeconds.Observe(time.Since(began).Seconds())
+	}
+}
+
+// Done is closed when the loop ends.
+func (l *Loop) Done() <-chan struct{} { return l.ctx.Done() }
+
+// Run ticks until the loop ends, and then waits for its effects.
+func (l *Loop) Run(tick func()) {
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for l.ctx.Err() == nil {
+		l.Do(tick)
+		select {
+		case <-ticker.C:
+		case <-l.ctx.Done():
+		}
+	}
+	l.Do(func() {}) // An event still under way may yet start an effect.
+	l.effects.Wait()
+}
+
+// Periodic is an effect that recurs, one at a time. Its zero value is due at once.
+type Periodic struct {
+	busy bool
+	due  time.Time
+}
+
+// Hasten makes the effect due, even if it is under way.
+func (c *Periodic) Hasten() { c.due = time.Time{} }
+
+// Due reports whether Start would start the effect.
+func (c *Periodic) Due(now time.Time) bool { return !c.busy && !now.Before(c.due) }
+
+// Start starts the effect if it is due, and makes it due again after the interval.
+func (c *Periodic) Start(host Host, interval time.Duration, effect Effect) {
+	now := host.Now()
+	if !c.Due(now) {
+		return
+	}
+	c.busy, c.due = true, now.Add(interval)
+	host.Go(func(ctx context.Context) func() {
+		then := effect(ctx)
+		return func() {
+			c.busy = false
+			then()
+		}
+	})
+}

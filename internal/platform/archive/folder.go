@@ -1,0 +1,101 @@
+// Package archive keeps records that never change, and are seldom read, outside a group's store.
+package archive
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"tieline/internal/platform/durable"
+)
+
+// Folder has a file for each key, such as version/000000000007.gz. All of a group's replicas share
+// it. Gzip's checksum shows damage, and its header a file under the wrong name.
+type Folder string
+
+func (f Folder) path(key string) string {
+	kind, name, _ := strings.Cut(key, "/")
+	return filepath.Join(string(f), kind, url.PathEscape(name)+".gz")
+}
+
+// readPatience leaves a replica time to say that it is unavailable, within the 4 s that a call has.
+const readPatience = 3 * time.Second
+
+// reading bounds the threads that a folder which hangs can hold, since a read cannot be interrupted.
+var reading = make(chan struct{}, 64)
+
+// Get reads a value. The error is fs.ErrNotExist if there is no such file. It gives up on a folder
+// that hangs, as a network mount does when its server is gone.
+func (f Folder) Get(key string) ([]byte, error) {
+	var value []byte
+	timeout, done := time.After(readPatience), make(chan error, 1)
+	for turn := reading; ; turn = nil {
+		select {
+		case turn <- struct{}{}:
+			go func() {
+				defer func() { <-reading }()
+				var err error
+				value, err = f.read(key)
+				done <- err
+			}()
+		case err := <-done:
+			return value, err
+		case <-timeout:
+			return nil, fmt.Errorf("%s could not be read within %s", f.path(key), readPatience)
+		}
+	}
+}
+
+func (f Folder) read(key string) ([]byte, error) {
+	file, err := os.Open(f.path(key))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	reader, err := gzip.NewReader(file)
+	var value []byte
+	if err == nil {
+		value, err = io.ReadAll(reader)
+	}
+	if err == nil && reader.Name != key {
+		err = fmt.Errorf("it holds %q", reader.Name)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", file.Name(), err)
+	}
+	return value, nil
+}
+
+// Put returns once a value is on disk and has been read back. The folder itself must exist.
+// A file that is there already stays as it is, and the error is then fs.ErrExist.
+func (f Folder) Put(key string, value []byte) error {
+	path := f.path(key)
+	if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	err := durable.Create(path, func(file *os.File) error {
+		writer := gzip.NewWriter(file)
+		writer.Name = key
+		_, err := writer.Write(value)
+		return errors.Join(err, writer.Close())
+	})
+	// Whoever wrote an existing file may have stopped before its name was on disk.
+	if err := errors.Join(durable.SyncFolder(filepath.Dir(path)), durable.SyncFolder(string(f))); err != nil {
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	stored, err := f.Get(key)
+	if err == nil && !bytes.Equal(stored, value) {
+		return fmt.Errorf("%s does not hold what was written", path)
+	}
+	return err
+}

@@ -1,0 +1,131 @@
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+
+	"tieline/internal/platform/durable"
+	"tieline/internal/platform/identity"
+)
+
+func (n *Node) loadCredentials() error {
+	trust, err := readTrust(n.TLS.Trust)
+	if err != nil {
+		return err
+	}
+	if trust.Own.Area != n.Area {
+		return fmt.Errorf("tls.trust: %s belongs to another party", n.TLS.Trust)
+	}
+	if trust.Card("") == nil {
+		return errors.New("tls.trust: the coordination service has not been admitted: see `tieline party admit`")
+	}
+	certificate, err := n.readCertificate()
+	if err != nil {
+		return err
+	}
+	if n.Credentials, err = identity.NewCredentials(certificate, trust); err != nil {
+		return fmt.Errorf("tls.cert: %w", err)
+	}
+	if want := (identity.Identity{Area: n.Area, Role: n.Role, Name: n.Name}); n.Credentials.Self != want {
+		return fmt.Errorf("tls.cert: is for %s, but this node is %s", n.Credentials.Self, want)
+	}
+	if err := checkMembers(n.Group(), n.Name); err != nil {
+		return err
+	}
+	return n.checkHost(certificate)
+}
+
+func readTrust(path string) (*identity.Trust, error) {
+	document, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("tls.trust: %w", err)
+	}
+	trust, err := identity.ParseTrust(document)
+	if err != nil {
+		return nil, fmt.Errorf("tls.trust: %s: %w", path, err)
+	}
+	return trust, nil
+}
+
+func (n *Node) readCertificate() (tls.Certificate, error) {
+	certificate, err := tls.LoadX509KeyPair(n.TLS.Cert, n.TLS.Key)
+	if err != nil {
+		err = fmt.Errorf("tls.cert and tls.key: %w", err)
+	}
+	return certificate, err
+}
+
+func (n *Node) checkHost(certificate tls.Certificate) error {
+	host, _, _ := net.SplitHostPort(n.Self().Peer)
+	if err := certificate.Leaf.VerifyHostname(host); err != nil {
+		return fmt.Errorf("tls.cert: %w", err)
+	}
+	return nil
+}
+
+// Reload takes up a new certificate or a later trust file. After an error the old ones stay in use.
+func (n *Node) Reload() error { return errors.Join(n.reloadTrust(), n.reloadCertificate()) }
+
+// reloadTrust asks for no signature: whoever can write the file can also replace the program.
+func (n *Node) reloadTrust() error {
+	n.adopting.Lock()
+	defer n.adopting.Unlock()
+	current := n.Credentials.Trust()
+	if document, _ := os.ReadFile(n.TLS.Trust); bytes.Equal(document, current.Document) {
+		return nil
+	}
+	found, err := readTrust(n.TLS.Trust)
+	if err == nil && found.Own.Area == n.Area && found.Own.Serial > current.Own.Serial {
+		n.Credentials.Adopt(found)
+		return nil
+	}
+	return errors.Join(err, n.saveTrust(current.Document))
+}
+
+func (n *Node) reloadCertificate() error {
+	certificate, err := n.readCertificate()
+	if err != nil || certificate.Leaf.Equal(n.Credentials.Certificate().Leaf) {
+		return err
+	}
+	if err := n.checkHost(certificate); err != nil {
+		return err
+	}
+	if err := n.Credentials.Renew(certificate); err != nil {
+		return fmt.Errorf("tls.cert: %w", err)
+	}
+	return nil
+}
+
+// Offer takes a trust file from anybody, if the party has signed it and it is later than the node's.
+// It holds at once, even if it cannot be saved. Reload tries that again, and says why it fails.
+func (n *Node) Offer(document []byte) error {
+	n.adopting.Lock()
+	defer n.adopting.Unlock()
+	current := n.Credentials.Trust()
+	if bytes.Equal(document, current.Document) {
+		return nil
+	}
+	offered, err := identity.ParseTrust(document)
+	if err != nil {
+		return err
+	}
+	if err := current.Allows(offered); err != nil || offered.Own.Serial <= current.Own.Serial {
+		return err
+	}
+	n.Credentials.Adopt(offered)
+	_ = n.saveTrust(document)
+	return nil
+}
+
+// saveTrust leaves the file readable by all: it is public.
+func (n *Node) saveTrust(document []byte) error {
+	return durable.Replace(n.TLS.Trust, func(file *os.File) error {
+		_, err := file.Write(document)
+		return cmp.Or(err, file.Chmod(0o644))
+	})
+}

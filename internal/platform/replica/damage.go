@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"tieline/internal/platform/replica/disk"
+	"tieline/internal/platform/replica/rejoin"
+)
+
+// A replica that meets a damaged record while it reads or applies a write starts again at once, and
+// copies the group's state: see disk.Guard. This file is about damage that nothing has needed yet.
+// Such a replica still gives right answers, so it repairs itself only when the group can spare it.
+
+// scrubBytes is how much of the database is read at each upkeep: 8 GiB in an hour and a half.
+const scrubBytes = 16 << 20
+
+// Damage returns what is known to be wrong with the disk of a running replica, or nil.
+func (r *Replica) Damage() error {
+	if damage := r.damage.Load(); damage != nil {
+		return *damage
+	}
+	return nil
+}
+
+func (r *Replica) noteDamage(cause error) {
+	if cause != nil && r.damage.CompareAndSwap(nil, &cause) {
+		r.log.Error("this replica's disk is damaged. It will copy the group's state once a majority runs without it",
+			"cause", cause)
+	}
+}
+
+// giveWay makes a damaged replica unfit to lead, since other members copy from the leader. If no
+// other can lead, it still does.
+func (r *Replica) giveWay() error {
+	damage := r.Damage()
+	if damage == nil {
+		return nil
+	}
+	for _, name := range r.peers.others() {
+		if peer := r.Peer(name); !peer.Distance.IsCut() && peer.Answer.Unfit == "" {
+			return fmt.Errorf("its disk is damaged: %w", damage)
+		}
+	}
+	return nil
+}
+
+// repair starts a damaged follower again, if that leaves a majority.
+func (r *Replica) repair(ctx context.Context, e *etcd) {
+	damage := r.Damage()
+	if damage == nil || e.leads() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
+	defer cancel()
+	survey, _ := r.peers.survey(ctx, reportPath, r.peers.others(), nil)
+	voters := 0
+	for _, report := range survey {
+		if report.State == rejoin.Voting || report.State == rejoin.Leading {
+			voters++
+		}
+	}
+	if voters > len(r.group.PeerURLs)/2 {
+		r.fail(damage)
+	}
+}
+
+// complain tells a member that the state which it sent was damaged, if that is what err means.
+func (p peers) complain(ctx context.Context, source string, err error) {
+	if !errors.Is(err, disk.ErrUnusable) {
+		return
+	}
+	if body, err := p.post(ctx, source, damagedPath); err == nil {
+		_ = body.Close()
+	}
+}
+
+// serveDamaged ignores a complaint until etcd runs: a waiting replica inspects its disk again anyway.
+func (r *Replica) serveDamaged(http.ResponseWriter, *http.Request) error {
+	if r.etcd.Load() != nil {
+		r.noteDamage(errors.New("another member found damage in a copy of its database"))
+	}
+	return nil
+}
+
+// serveSnapshot passes a leader's database on to etcd only if it is sound.
+func (r *Replica) serveSnapshot(w http.ResponseWriter, request *http.Request) error {
+	e := r.etcd.Load()
+	if e == nil {
+		return errStarting
+	}
+	err := r.dir.CheckSnapshot(request.Body, func(body io.Reader) {
+		request.Body = io.NopCloser(body)
+		e.raft.ServeHTTP(w, request)
+	})
+	if leader := r.group.NameOf(e.server.Lead()); leader != "" {
+		r.peers.complain(request.Context(), leader, err)
+	}
+	return err
+}
+
+// readLiveLog reads the log of a running etcd. One failure may be a race with etcd's own writes.
+func (r *Replica) readLiveLog() (log disk.Log, err error) {
+	for range 3 {
+		if log, err = r.dir.ReadLog(); err == nil {
+			return log, nil
+		}
+		time.Sleep(heartbeat)
+	}
+	r.noteDamage(fmt.Errorf("its log cannot be read: %w", err))
+	return log, err
+}

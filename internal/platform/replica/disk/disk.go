@@ -1,0 +1,168 @@
+// Package disk reads and replaces a member's etcd files while etcd is stopped, and
+// checks them while it runs. It is the only package that knows their layout.
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"tieline/internal/platform/durable"
+
+	bolt "go.etcd.io/bbolt"
+)
+
+// The contents of a data directory.
+const (
+	live     = "member"   // etcd's own
+	incoming = "incoming" // a database received from another member
+	draft    = "draft"    // the next "member", being written
+	next     = "next"     // the next "member", complete
+
+	logDir       = "wal"
+	snapshotDir  = "snap"
+	databaseFile = "snap/db"
+)
+
+// ErrUnusable means that a state is missing or damaged.
+var ErrUnusable = errors.New("no usable state")
+
+// ErrInterrupted means that a directory must be opened and inspected again.
+var ErrInterrupted = errors.New("replacing the state was interrupted")
+
+// Image is a member's whole state: a database, and the log that continues it.
+type Image struct {
+	Database string // a file in the data directory
+	Log      Log
+}
+
+// Dir is a data directory that no other process has open.
+type Dir struct {
+	folder *os.File
+	group  Group
+}
+
+// Open locks a data directory, and completes an Install that a crash cut short.
+func Open(path string, group Group) (*Dir, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	folder, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	d := &Dir{folder: folder, group: group}
+	if err = syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		err = fmt.Errorf("%s is in use by another process: %w", path, err)
+	} else {
+		err = cmp.Or(durable.SyncFolder(filepath.Dir(path)), d.finishInstall())
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+// Close releases the directory. Closing alone would not, while a child that has been forked but not
+// yet executed holds a copy of the descriptor.
+func (d *Dir) Close() error {
+	return errors.Join(syscall.Flock(int(d.folder.Fd()), syscall.LOCK_UN), d.folder.Close())
+}
+
+func (d *Dir) path(parts ...string) string {
+	return filepath.Join(d.folder.Name(), filepath.Join(parts...))
+}
+
+// Inspect checks every file of the stopped member. It cannot tell that they are old.
+func (d *Dir) Inspect() (Image, error) {
+	if !exists(d.path(live)) {
+		return Image{}, fmt.Errorf("%w: the data directory is empty", ErrUnusable)
+	}
+	log, err := d.ReadLog()
+	if err != nil {
+		return Image{}, fmt.Errorf("%w: its log is damaged: %w", ErrUnusable, err)
+	}
+	// A crash can come between logging a leader's snapshot and moving it into place.
+	database := d.path(live, snapshotDir, fmt.Sprintf("%016x.snap.db", log.Base.Index))
+	if !exists(database) {
+		database = d.path(live, databaseFile)
+	}
+	return assemble(database, log)
+}
+
+func assemble(database string, log Log) (Image, error) {
+	applied, err := checkDatabase(database)
+	if err != nil {
+		return Image{}, err
+	}
+	log, err = log.continuing(applied)
+	return Image{Database: database, Log: log}, err
+}
+
+// ReadLog returns the log since its newest snapshot. etcd may be running.
+func (d *Dir) ReadLog() (Log, error) { return readLog(d.path(live, logDir)) }
+
+// Install makes an image the member's state. A crash leaves either the old state
+// or the new: were it ever neither, one power cut could blank a majority of good
+// disks. Any error but ErrInterrupted leaves the old.
+func (d *Dir) Install(image Image) error {
+	err := updateDatabase(image.Database, func(tx *bolt.Tx) error {
+		return cmp.Or(checkMembers(tx, d.group), putMembers(tx, d.group), dropCompaction(tx), raiseProtocol(tx))
+	})
+	if err == nil {
+		err = d.writeDraft(image)
+	}
+	if err != nil {
+		return errors.Join(err, d.finishInstall())
+	}
+	if err := cmp.Or(d.rename(draft, next), d.finishInstall()); err != nil {
+		return fmt.Errorf("%w: %w", ErrInterrupted, err)
+	}
+	return nil
+}
+
+func (d *Dir) writeDraft(image Image) error {
+	if err := os.MkdirAll(d.path(draft, snapshotDir), 0o700); err != nil {
+		return err
+	}
+	if err := os.Link(image.Database, d.path(draft, databaseFile)); err != nil {
+		return err
+	}
+	if err := writeLog(d.path(draft, logDir), image.Log, d.group); err != nil {
+		return err
+	}
+	return cmp.Or(
+		durable.SyncFolder(d.path(draft, snapshotDir)),
+		durable.SyncFolder(d.path(draft, logDir)),
+		durable.SyncFolder(d.path(draft)),
+	)
+}
+
+// finishInstall moves a complete replacement into place, and drops a partial one.
+func (d *Dir) finishInstall() error {
+	if exists(d.path(next)) {
+		if err := os.RemoveAll(d.path(live)); err != nil {
+			return err
+		}
+		if err := d.rename(next, live); err != nil {
+			return err
+		}
+	}
+	return errors.Join(os.RemoveAll(d.path(draft)), os.RemoveAll(d.path(incoming)))
+}
+
+func (d *Dir) rename(from, to string) error {
+	if err := os.Rename(d.path(from), d.path(to)); err != nil {
+		return err
+	}
+	return d.folder.Sync()
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}

@@ -1,0 +1,83 @@
+package disk
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"tieline/internal/host/store"
+	"tieline/internal/platform/replica/rejoin"
+)
+
+// Found writes the first generation of a group: the same on every member.
+func (d *Dir) Found() error {
+	if err := d.checkEmpty(); err != nil {
+		return err
+	}
+	log := Log{Generation: 1, Term: 1, Base: rejoin.Position{Term: 1, Index: 1}}
+	err := updateDatabase(d.path(incoming), func(tx *bolt.Tx) error {
+		return cmp.Or(createMeta(tx, log.Base), putMembers(tx, d.group))
+	})
+	if err == nil {
+		err = d.Install(Image{Database: d.path(incoming), Log: log})
+	}
+	return err
+}
+
+// Restore starts a new generation from a backup. Its first entry puts
+// store.RestoredKey, so no read can see the old state without that mark.
+func (d *Dir) Restore(backup io.Reader, now time.Time) error {
+	if err := d.checkEmpty(); err != nil {
+		return err
+	}
+	image, err := d.Receive(backup)
+	if err != nil {
+		return fmt.Errorf("the backup cannot be read: %w", err)
+	}
+	mark, err := proto.Marshal(&etcdserverpb.InternalRaftRequest{
+		Header: &etcdserverpb.RequestHeader{},
+		Put: &etcdserverpb.PutRequest{
+			Key:   []byte(store.RestoredKey),
+			Value: Seal(store.RestoredKey, []byte(now.UTC().Format(time.RFC3339))),
+		},
+	})
+	if err != nil {
+		return err
+	}
+	// Elections are slower than milliseconds, so this term is also above those
+	// that the old generation reached after the backup was taken.
+	log := &image.Log
+	log.Term = max(log.Term+1, uint64(now.UnixMilli()))
+	log.Generation = log.Term
+	dropAnnouncements(log.Entries)
+	log.Entries = append(log.Entries, Entry{Term: log.Term, Data: mark})
+
+	err = updateDatabase(image.Database, func(tx *bolt.Tx) error { return putMembers(tx, d.group) })
+	if err == nil {
+		err = d.Install(image)
+	}
+	return err
+}
+
+// dropAnnouncements blanks the entries in which members announce themselves:
+// etcd panics on one from a member that the restored group does not have.
+func dropAnnouncements(entries []Entry) {
+	for i, entry := range entries {
+		var request etcdserverpb.InternalRaftRequest
+		if proto.Unmarshal(entry.Data, &request) == nil && request.ClusterMemberAttrSet != nil {
+			entries[i].Data = nil
+		}
+	}
+}
+
+func (d *Dir) checkEmpty() error {
+	if exists(d.path(live)) {
+		return fmt.Errorf("%s already holds a replica's state", d.path())
+	}
+	return nil
+}

@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tieline/internal/platform/identity"
+)
+
+// Cramped shrinks the store and hurries its upkeep.
+func Cramped(quotaBytes int64) Option {
+	return func(s *settings) {
+		s.quotaBytes, s.slackBytes, s.upkeepInterval = quotaBytes, 1<<20, 200*time.Millisecond
+	}
+}
+
+// Hurried brings the next search for damage nearer.
+func Hurried(s *settings) {
+	s.upkeepInterval = time.Second
+}
+
+// DatabaseBytes returns the size of the database, free pages included.
+func (r *Replica) DatabaseBytes() int64 { return r.etcd.Load().server.Backend().Size() }
+
+// Leader returns the member believed to lead.
+func (r *Replica) Leader() (identity.Member, bool) {
+	name, members := r.LeaderName(), r.node.Group()
+	if i := slices.IndexFunc(members, func(m identity.Member) bool { return m.Name == name }); i >= 0 {
+		return members[i], true
+	}
+	return identity.Member{}, false
+}

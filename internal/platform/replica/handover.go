@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tieline/internal/platform/probe"
+	"tieline/internal/protocol/placement"
+)
+
+var handovers = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "tieline_handovers_total", Help: "Times that this replica handed over, because it was unfit or another was better placed.",
+})
+
+// candidacy is what decides whether this replica should lead its group.
+type candidacy struct {
+	peers *probe.Links[placement.Position]
+
+	mu         sync.Mutex
+	conditions []func() error
+	locate     func(*placement.Position)
+	succession placement.Succession
+}
+
+// RequireToLead adds a condition on leading. While check returns an error, which says why, the
+// replica is unfit: it ends its term and begins no other, hands raft's leadership to a member that
+// is fit, and is not handed it. It still votes. The check is made often, and must not block.
+func (r *Replica) RequireToLead(check func() error) {
+	r.candidacy.mu.Lock()
+	defer r.candidacy.mu.Unlock()
+	r.candidacy.conditions = append(r.candidacy.conditions, check)
+}
+
+// Unfit returns why the replica must not lead, or nil if it may.
+func (r *Replica) Unfit() error {
+	r.candidacy.mu.Lock()
+	conditions := r.candidacy.conditions
+	r.candidacy.mu.Unlock()
+	for _, check := range conditions {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	return r.Ready()
+}
+
+// LocateBy has a function fill in the replica's distances from those whom its leader serves.
+func (r *Replica) LocateBy(locate func(*placement.Position)) {
+	r.candidacy.mu.Lock()
+	defer r.candidacy.mu.Unlock()
+	r.candidacy.locate = locate
+}
+
+// Position returns how well the replica is placed to lead.
+func (r *Replica) Position() (own placement.Position) {
+	if err := r.Unfit(); err != nil {
+		own.Unfit = err.Error()
+	}
+	var others []placement.Distance
+	for _, name := range r.Others() {
+		others = append(others, r.Peer(name).Distance)
+	}
+	own.Majority = placement.ToMajority(others)
+	r.candidacy.mu.Lock()
+	locate := r.candidacy.locate
+	own.Handicap = r.candidacy.succession.Handicap()
+	r.candidacy.mu.Unlock()
+	if locate != nil {
+		locate(&own)
+	}
+	return own
+}
+
+// Others returns the names of the group's other members.
+func (r *Replica) Others() []string { return r.peers.others() }
+
+// Peer returns how far another member is, and the position that it last gave.
+func (r *Replica) Peer(name string) probe.Result[placement.Position] {
+	return r.candidacy.peers.Result(name)
+}
+
+// LeaderName returns the member that this one believes to lead, or "" if it knows of none.
+func (r *Replica) LeaderName() string {
+	if e := r.etcd.Load(); e != nil {
+		return r.group.NameOf(e.server.Lead())
+	}
+	return ""
+}
+
+// Pace returns the placement.Pace for the links behind one distance of a position.
+func (r *Replica) Pace(distance func(placement.Position) placement.Distance) func() time.Duration {
+	return func() time.Duration {
+		leader := r.LeaderName()
+		return placement.Pace(leader == r.node.Name, distance(r.Peer(leader).Answer))
+	}
+}
+
+// LeaderUnfit returns an error if the member that holds raft's leadership says that it must not lead.
+func (r *Replica) LeaderUnfit() error {
+	leader := r.LeaderName()
+	why := r.Peer(leader).Answer.Unfit
+	if leader == r.node.Name {
+		why = r.Position().Unfit
+	}
+	if why == "" {
+		return nil
+	}
+	return fmt.Errorf("%s is unfit to lead, and no replica has taken over: %s", leader, why)
+}
+
+func (r *Replica) servePosition(w http.ResponseWriter, _ *http.Request) error {
+	return json.NewEncoder(w).Encode(r.Position())
+}
+
+// keepPlacement probes the other members, and hands over to one that should lead, until ctx ends.
+func (r *Replica) keepPlacement(ctx context.Context) {
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	// Its connections stay open, so that a probe takes one round trip.
+	lasting := peers{group: r.group, route: newRoute(r.node, 0)}
+	defer lasting.route.transport.CloseIdleConnections()
+	for _, name := range lasting.others() {
+		probing.Go(func() {
+			r.candidacy.peers.Keep(ctx, name, func(ctx context.Context) (placement.Position, error) { return lasting.position(ctx, name) })
+		})
+	}
+	for e := r.awaitEtcd(ctx); e != nil && sleep(ctx, heartbeat); {
+		own, others := r.Position(), map[string]placement.Position{}
+		for _, name := range lasting.others() {
+			if peer := r.Peer(name); !peer.Distance.IsCut() {
+				others[name] = peer.Answer
+			}
+		}
+		r.candidacy.mu.Lock()
+		successor := r.candidacy.succession.Successor(time.Now(), own, others)
+		r.candidacy.mu.Unlock()
+		if successor != "" && e.leads() {
+			r.log.Warn("handing over", "successor", successor, "position", own, "successor_position", others[successor])
+			r.handOver(ctx, e, successor, own)
+		}
+	}
+}
+
+// handOver uses raft's transfer of leadership (Ongaro's dissertation, section 3.10). The group takes
+// no writes until that has succeeded, or has been given up after one election timeout.
+func (r *Replica) handOver(ctx context.Context, e *etcd, successor string, own placement.Position) {
+	ctx, cancel := context.WithTimeout(ctx, electionTimeout+2*heartbeat)
+	defer cancel()
+	err := fmt.Errorf("%s is no member", successor)
+	for _, member := range e.server.Cluster().Members() {
+		if r.group.NameOf(uint64(member.ID)) == successor {
+			err = e.server.MoveLeader(ctx, uint64(e.server.MemberID()), uint64(member.ID))
+		}
+	}
+	r.candidacy.mu.Lock()
+	defer r.candidacy.mu.Unlock()
+	if e.leads() {
+		r.log.Warn("handing over failed", "successor", successor, "cause", err)
+		r.candidacy.succession.Failed(successor)
+	} else {
+		handovers.Inc()
+		r.candidacy.succession.HandedOver(time.Now(), own)
+	}
+}
+
+func (p peers) position(ctx context.Context, member string) (position placement.Position, err error) {
+	body, err := p.post(ctx, member, positionPath)
+	if err != nil {
+		return position, err
+	}
+	defer body.Close()
+	text, err := io.ReadAll(body) // to its end, or the connection would not be used again
+	if err == nil {
+		err = json.Unmarshal(text, &position)
+	}
+	return position, err
+}

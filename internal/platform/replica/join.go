@@ -1,0 +1,170 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"tieline/internal/platform/release"
+	"tieline/internal/platform/replica/disk"
+	"tieline/internal/platform/replica/rejoin"
+)
+
+// The pause between attempts to join grows from the first to the second.
+const (
+	shortestPause = 50 * time.Millisecond
+	longestPause  = 500 * time.Millisecond
+)
+
+// join starts etcd once package rejoin says that it may vote. It returns nil
+// only if ctx ends first.
+func (r *Replica) join(ctx context.Context) *etcd {
+	if r.settings.failedBefore && !sleep(ctx, longestPause) { // a lasting fault must not spin
+		return nil
+	}
+	evidence := rejoin.Evidence{Others: r.peers.others()}
+	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
+		e, err := r.tryToJoin(ctx, &evidence)
+		if errors.Is(err, rejoin.ErrAskAgain) {
+			e, err = r.tryToJoin(ctx, &evidence)
+		}
+		if err == nil || ctx.Err() != nil {
+			return e
+		}
+		if !sleep(ctx, pause) {
+			return nil
+		}
+	}
+}
+
+// tryToJoin adds a survey to the evidence, and joins if that is enough.
+func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*etcd, error) {
+	if r.held.Load() == nil {
+		if err := r.inspectDisk(); err != nil {
+			return nil, r.wait(err)
+		}
+	}
+	r.inspectAgain()
+	own := *r.held.Load()
+	evidence.Self, evidence.Stop = r.reportHeld(own), r.dir.RecordedStop()
+	survey, failedCalls := r.survey(ctx, *evidence)
+	evidence.Override = r.override.Load()
+	evidence.Previous, evidence.Latest = evidence.Latest, survey
+	plan, err := rejoin.Decide(*evidence)
+	if err != nil {
+		return nil, r.wait(cmp.Or(mismatchAmong(failedCalls), err), "failed_calls", fmt.Sprint(failedCalls))
+	}
+	image, err := r.obtain(ctx, plan, own)
+	if err != nil {
+		r.peers.complain(ctx, plan.Source, err)
+		return nil, r.wait(fmt.Errorf("copying from %s: %w", plan.Source, err))
+	}
+	r.log.Info("joining the group", "state_from", plan.Source,
+		"had_entry", own.Log.Last().Index, "has_entry", image.Log.Last().Index, "override", evidence.Override)
+	return r.installAndStart(image)
+}
+
+// mismatchAmong says who must upgrade, if members gave no report because they have another protocol.
+func mismatchAmong(failedCalls []error) error {
+	var mismatches []string
+	for _, err := range failedCalls {
+		if errors.Is(err, release.ErrTurnedAway) {
+			mismatches = append(mismatches, err.Error())
+		}
+	}
+	if len(mismatches) == 0 {
+		return nil
+	}
+	slices.Sort(mismatches) // So that the same reason is logged only once.
+	return errors.New(strings.Join(mismatches, "; "))
+}
+
+// survey gives the others only a moment more once the witnesses have vouched for the disk, since a
+// dead machine refuses no call, and the group may be waiting.
+func (r *Replica) survey(ctx context.Context, evidence rejoin.Evidence) (rejoin.Survey, []error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return r.peers.survey(ctx, r.signed(reportPath), evidence.Others, func(survey rejoin.Survey) bool {
+		if evidence.Vouched(survey) {
+			time.AfterFunc(longestPause, cancel)
+		}
+		return survey.HasLeader()
+	})
+}
+
+func (r *Replica) inspectDisk() error {
+	dir, err := disk.Open(r.node.DataDir, r.group)
+	if err != nil {
+		return err
+	}
+	image, err := dir.Inspect()
+	if errors.Is(err, disk.ErrUnusable) {
+		r.log.Warn("this replica needs the group's state", "cause", err)
+	} else if err != nil {
+		return errors.Join(err, dir.Close())
+	}
+	r.dir, r.inspected = dir, time.Now()
+	r.held.Store(&image)
+	return nil
+}
+
+// inspectAgain keeps a long wait from ending with a database that was damaged meanwhile. The replica
+// then starts again, because other members rely on its report staying the same for its whole life.
+func (r *Replica) inspectAgain() {
+	if r.held.Load().Database == "" || time.Since(r.inspected) < r.settings.upkeepInterval {
+		return
+	}
+	if _, err := r.dir.Inspect(); errors.Is(err, disk.ErrUnusable) {
+		r.fail(err)
+	}
+	r.inspected = time.Now()
+}
+
+// obtain returns the state that the plan calls for. Another member's log comes
+// with its database: a copy of ours that was taken while it was in use can lack
+// records and yet pass inspection.
+func (r *Replica) obtain(ctx context.Context, plan rejoin.Plan, image disk.Image) (disk.Image, error) {
+	if plan.Source != r.node.Name {
+		transfer, err := r.peers.post(ctx, plan.Source, transferPath)
+		if err != nil {
+			return disk.Image{}, err
+		}
+		defer transfer.Close()
+		if image, err = r.dir.Receive(transfer); err != nil {
+			return disk.Image{}, err
+		}
+	}
+	if image.Log.Generation != plan.Generation || image.Log.Last().Compare(plan.Last) < 0 {
+		return disk.Image{}, errors.New("its log has gone back since it reported")
+	}
+	image.Log.Term = max(image.Log.Term, plan.Term)
+	return image, nil
+}
+
+func (r *Replica) installAndStart(image disk.Image) (*etcd, error) {
+	r.files.Lock()
+	defer r.files.Unlock()
+	database, err := os.Stat(image.Database)
+	if err != nil {
+		return nil, r.wait(err)
+	}
+	if err := r.dir.Install(image); errors.Is(err, disk.ErrInterrupted) {
+		r.fail(err)
+	} else if err != nil {
+		return nil, r.wait(fmt.Errorf("writing to the data directory: %w", err))
+	}
+	// From here etcd may change the disk at any time, so the held image would be
+	// a false report. The replica is silent until etcd can speak for it.
+	r.held.Store(nil)
+	e, err := r.startEtcd(database.Size())
+	if err != nil {
+		r.fail(err)
+	}
+	r.etcd.Store(e)
+	return e, nil
+}

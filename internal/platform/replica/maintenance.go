@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"tieline/internal/platform/config"
+	"tieline/internal/platform/replica/disk"
+	"tieline/internal/platform/replica/rejoin"
+)
+
+// Found writes the state of a new group to the node's empty data directory.
+func Found(node *config.Node) error {
+	dir, err := disk.Open(node.DataDir, groupOf(node))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Found(), dir.Close())
+}
+
+// Backup writes the state of the node's group, and returns the report of the
+// member that gave it. Only a leader's is sure to hold every acknowledged write;
+// without a leader it is the latest state among the members that answer.
+func Backup(ctx context.Context, node *config.Node, w io.Writer) (rejoin.Report, error) {
+	group := newPeers(node)
+	var source rejoin.Report
+	survey, failedCalls := group.survey(ctx, reportPath, group.all(), rejoin.Survey.HasLeader)
+	for _, report := range survey {
+		if source.State != rejoin.Leading && (report.State == rejoin.Leading || report.Last.Compare(source.Last) > 0) {
+			source = report
+		}
+	}
+	if source.Member == "" {
+		return source, errors.Join(errors.New("no member with a readable disk answers"), errors.Join(failedCalls...))
+	}
+	transfer, err := group.post(ctx, source.Member, transferPath)
+	if err != nil {
+		return source, err
+	}
+	defer transfer.Close()
+	if err := disk.CheckTransfer(io.TeeReader(transfer, w), filepath.Dir(node.DataDir)); err != nil {
+		group.complain(ctx, source.Member, err)
+		return source, fmt.Errorf("copying from %s: %w", source.Member, err)
+	}
+	return source, nil
+}
+
+// Restore writes a backup to the empty data directory of one member of a stopped
+// group. The others copy it when they start, and store.RestoredKey is then present.
+func Restore(node *config.Node, backup io.Reader) error {
+	dir, err := disk.Open(node.DataDir, groupOf(node))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Restore(backup, time.Now()), dir.Close())
+}
+
+// Override tells the waiting members of the node's group to go on without the
+// silent ones, and returns who was told. It holds until each has joined.
+func Override(ctx context.Context, node *config.Node) ([]string, error) {
+	group := newPeers(node)
+	survey, _ := group.survey(ctx, reportPath, group.all(), rejoin.Survey.HasLeader)
+	var waiting []string
+	for _, member := range group.all() {
+		switch survey[member].State {
+		case rejoin.Leading:
+			return nil, fmt.Errorf("%s leads the group, so no override is needed", member)
+		case rejoin.Waiting, rejoin.Blank:
+			waiting = append(waiting, member)
+		}
+	}
+	if len(survey) <= len(node.Group())/2 {
+		return nil, fmt.Errorf("only %d of %d members answer, and an override needs a majority", len(survey), len(node.Group()))
+	}
+	for _, member := range waiting {
+		body, err := group.post(ctx, member, overridePath)
+		if err != nil {
+			return nil, err
+		}
+		_ = body.Close()
+	}
+	return waiting, nil
+}

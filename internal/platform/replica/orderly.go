@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"sync"
+
+	"tieline/internal/platform/replica/rejoin"
+)
+
+// witness is this replica's memory of the others' orderly stops: see rejoin.Stop.
+type witness struct {
+	mu    sync.Mutex
+	stops rejoin.Witness
+}
+
+// signed adds to a path of the peer port which life of this replica is calling.
+func (r *Replica) signed(path string) string {
+	return path + "?" + url.Values{"member": {r.node.Name}, "life": {r.life}}.Encode()
+}
+
+func (r *Replica) serveStopped(_ http.ResponseWriter, request *http.Request) error {
+	member := request.FormValue("member")
+	if r.etcd.Load() == nil || r.group.PeerURLs[member] == "" {
+		return errors.New("cannot be a witness")
+	}
+	r.witness.mu.Lock()
+	defer r.witness.mu.Unlock()
+	r.witness.stops.Note(member, request.FormValue("life"))
+	return nil
+}
+
+func (r *Replica) vouch(request *http.Request) string {
+	r.witness.mu.Lock()
+	defer r.witness.mu.Unlock()
+	return r.witness.stops.Vouch(request.FormValue("member"), request.FormValue("life"))
+}
+
+// stopEtcd hands over only if the others can go on. Otherwise the election would be for nothing, and
+// a stop in the middle of it would leave the successor with an entry that this replica cannot account for.
+func (r *Replica) stopEtcd(e *etcd, othersCanGoOn bool) {
+	if !othersCanGoOn {
+		e.server.HardStop()
+	}
+	e.stop()
+}
+
+// othersCanGoOn reports whether a majority without this replica has answered its probes lately.
+func (r *Replica) othersCanGoOn() bool {
+	missing := 1
+	for _, name := range r.peers.others() {
+		if r.Peer(name).Distance.IsCut() {
+			missing++
+		}
+	}
+	return missing <= (len(r.group.PeerURLs)-1)/2
+}
+
+// recordStop follows etcd's stop. Without the record, the next start is like one after a crash.
+func (r *Replica) recordStop(e *etcd) {
+	leader := r.group.NameOf(e.server.Lead())
+	witnesses := rejoin.ChooseWitnesses(r.announceStop(), leader, len(r.group.PeerURLs))
+	if len(witnesses) == 0 {
+		return
+	}
+	log, err := r.dir.ReadLog()
+	if err == nil {
+		err = r.dir.RecordStop(rejoin.Stop{
+			Life: r.life, Generation: log.Generation, Term: log.Term, Last: log.Last(), Leader: leader, Witnesses: witnesses,
+		})
+	}
+	r.log.Info("stopped in order", "witnesses", witnesses, "error", err)
+}
+
+// announceStop returns the members that have noted the stop.
+func (r *Replica) announceStop() (noted []string) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*electionTimeout)
+	defer cancel()
+	answers := make(chan string)
+	for _, member := range r.peers.others() {
+		go func() {
+			if body, err := r.peers.post(ctx, member, r.signed(stoppedPath)); err != nil {
+				answers <- ""
+			} else {
+				_ = body.Close()
+				answers <- member
+			}
+		}()
+	}
+	for range r.peers.others() {
+		if member := <-answers; member != "" {
+			noted = append(noted, member)
+		}
+	}
+	return noted
+}

@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+
+	"tieline/internal/platform/connlimit"
+	"tieline/internal/platform/identity"
+	"tieline/internal/platform/release"
+	"tieline/internal/platform/replica/disk"
+	"tieline/internal/platform/replica/rejoin"
+)
+
+// The peer port's own paths. All others are etcd's.
+const (
+	reportPath   = "/tieline/report"
+	transferPath = "/tieline/transfer"
+	overridePath = "/tieline/override"
+	damagedPath  = "/tieline/damaged"
+	stoppedPath  = "/tieline/stopped"
+	trustPath    = "/tieline/trust"
+	positionPath = "/tieline/position"
+	clockPath    = "/tieline/clock"
+)
+
+var errStarting = errors.New("starting")
+
+// servePeers opens the peer port, which answers before etcd runs.
+func (r *Replica) servePeers() error {
+	listener, err := connlimit.Bind(r.node.Listen.Peer)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.Handle("POST "+reportPath, fallible(r.serveReport))
+	mux.Handle("POST "+transferPath, fallible(r.serveTransfer))
+	mux.Handle("POST "+overridePath, fallible(r.serveOverride))
+	mux.Handle("POST "+trustPath, fallible(r.serveTrust))
+	mux.Handle("POST "+positionPath, fallible(r.servePosition))
+	mux.Handle("POST "+stoppedPath, fallible(r.serveStopped))
+	mux.Handle("POST "+damagedPath, fallible(r.serveDamaged))
+	mux.Handle("POST "+rafthttp.RaftSnapshotPrefix, fallible(r.serveSnapshot))
+	mux.Handle("POST "+clockPath, fallible(r.serveClock))
+	mux.Handle("/", fallible(r.serveRaft))
+	r.peerServer = &http.Server{
+		Handler:           r.ofOurProtocol(mux),
+		ReadHeaderTimeout: peerPatience,
+		MaxHeaderBytes:    8 << 10,
+		IdleTimeout:       5 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(r.log.Handler(), slog.LevelDebug),
+	}
+	go r.peerServer.Serve(r.node.Credentials.PeerListener(writeTimeouts{listener}))
+	return nil
+}
+
+// writeTimeouts makes a write to a dead peer time out, which etcd's streams rely on.
+type writeTimeouts struct{ net.Listener }
+
+func (l writeTimeouts) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return writeTimeoutConn{conn}, err
+}
+
+type writeTimeoutConn struct{ net.Conn }
+
+func (c writeTimeoutConn) Write(p []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(rafthttp.ConnWriteTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(p)
+}
+
+// ofOurProtocol turns away a member whose build cannot work with this one.
+func (r *Replica) ofOurProtocol(next http.Handler) http.Handler {
+	return identity.Middleware(fallible(func(w http.ResponseWriter, request *http.Request) error {
+		err := release.Check(request, identity.FromContext(request.Context()).Name, r.node.Name)
+		if err == nil {
+			next.ServeHTTP(w, request)
+		}
+		return err
+	}))
+}
+
+func fallible(serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) {
+		if err := serve(w, request); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		}
+	}
+}
+
+func (r *Replica) serveRaft(w http.ResponseWriter, request *http.Request) error {
+	e := r.etcd.Load()
+	if e == nil {
+		return errStarting
+	}
+	e.raft.ServeHTTP(w, request)
+	return nil
+}
+
+func (r *Replica) serveOverride(http.ResponseWriter, *http.Request) error {
+	if r.etcd.Load() == nil {
+		r.log.Warn("an operator has declared the silent members gone for good")
+		r.override.Store(true)
+	}
+	return nil
+}
+
+func (r *Replica) serveReport(w http.ResponseWriter, request *http.Request) error {
+	if held := r.held.Load(); held != nil {
+		return json.NewEncoder(w).Encode(r.reportHeld(*held))
+	}
+	e := r.etcd.Load()
+	if e == nil {
+		return errStarting
+	}
+	state, vouchesFor := rejoin.Voting, r.vouch(request)
+	if e.leads() {
+		ctx, cancel := context.WithTimeout(request.Context(), 2*electionTimeout)
+		defer cancel()
+		go e.cancelWhenDeposed(ctx, cancel)
+		if committed := e.commitNothing(ctx) == nil; e.leads() {
+			if state = rejoin.Leading; !committed {
+				return errors.New("leading without a majority")
+			}
+		}
+	}
+	log, err := r.readLiveLog()
+	if err != nil {
+		return err
+	}
+	report := r.report(state, log)
+	report.VouchesFor = vouchesFor
+	return json.NewEncoder(w).Encode(report)
+}
+
+func (r *Replica) reportHeld(held disk.Image) rejoin.Report {
+	if held.Database == "" {
+		return r.report(rejoin.Blank, disk.Log{})
+	}
+	return r.report(rejoin.Waiting, held.Log)
+}
+
+func (r *Replica) report(state rejoin.State, log disk.Log) rejoin.Report {
+	return rejoin.Report{
+		Member: r.node.Name, Life: r.life, State: state,
+		Generation: log.Generation, Term: log.Term, Last: log.Last(),
+	}
+}
+
+// snapshot begins with a commit, which a damaged page can cut short with etcd's locks held.
+func (r *Replica) snapshot(e *etcd) backend.Snapshot {
+	defer disk.Survive(r.fail)()
+	return e.server.Backend().Snapshot()
+}
+
+func (r *Replica) serveTransfer(w http.ResponseWriter, _ *http.Request) error {
+	r.files.RLock()
+	defer r.files.RUnlock()
+	if e := r.etcd.Load(); e != nil {
+		database := r.snapshot(e)
+		defer database.Close()
+		log, err := r.readLiveLog() // second, so that it reaches at least as far
+		if err != nil {
+			return err
+		}
+		return disk.Send(w, log, database)
+	}
+	held := r.held.Load()
+	if held == nil || held.Database == "" {
+		return errors.New("no state to send")
+	}
+	database, err := os.Open(held.Database)
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	return disk.Send(w, held.Log, database)
+}

@@ -1,0 +1,200 @@
+// Package replica makes a process one member of a replicated group, on an
+// embedded etcd. It adds what etcd leaves to its users: epochs that fence a
+// deposed leader, a safe return from a lost or old disk, and upkeep.
+package replica
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tieline/internal/host/store"
+	"tieline/internal/platform/config"
+	"tieline/internal/platform/probe"
+	"tieline/internal/platform/replica/disk"
+	"tieline/internal/platform/replica/rejoin"
+	"tieline/internal/protocol/placement"
+)
+
+// Replica is a running member of a group. It is a store.Store.
+type Replica struct {
+	node       *config.Node
+	group      disk.Group
+	log        *slog.Logger
+	life       string
+	peers      peers
+	clockPeers peers
+	peerServer *http.Server
+	settings   settings
+	candidacy  candidacy
+
+	dir       *disk.Dir // set before held
+	inspected time.Time
+	// held is the state on disk until etcd starts, and nil until it has been inspected.
+	held atomic.Pointer[disk.Image]
+	// files keeps the held database from changing while another member copies it.
+	files    sync.RWMutex
+	etcd     atomic.Pointer[etcd]
+	override atomic.Bool
+	witness  witness
+	usage    atomic.Pointer[store.Usage]
+	damage   atomic.Pointer[error]
+	heeded   atomic.Int64 // the revision of the stored trust file that a read last took up
+	calls    sync.RWMutex // keeps etcd from stopping under a read or write
+
+	waitingFor atomic.Pointer[error]
+	caughtUp   chan struct{}
+	closed     context.Context
+	close      context.CancelFunc
+	done       chan struct{}
+}
+
+type settings struct {
+	quotaBytes     int64
+	upkeepInterval time.Duration
+	slackBytes     int64 // the free space in a database that is worth a defragmentation
+	abort          func(cause error)
+	failedBefore   bool
+	wallClock      func() time.Time
+}
+
+// Option changes how a Replica runs.
+type Option func(*settings)
+
+// Start binds the peer address and returns. The replica joins its group in the
+// background, for as long as that takes; Ready tells how far it has come.
+func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, error) {
+	r := &Replica{
+		node:       node,
+		group:      groupOf(node),
+		log:        log,
+		life:       rand.Text(),
+		peers:      newPeers(node),
+		clockPeers: newClockPeers(node),
+		caughtUp:   make(chan struct{}),
+		done:       make(chan struct{}),
+		witness:    witness{stops: rejoin.Witness{}},
+		settings: settings{
+			quotaBytes:     node.Store.QuotaBytes(),
+			upkeepInterval: 10 * time.Second,
+			slackBytes:     64 << 20,
+			wallClock:      time.Now,
+			abort:          func(cause error) { panic(cause) },
+		},
+	}
+	r.candidacy.peers = probe.NewLinks[placement.Position](r.Pace(func(p placement.Position) placement.Distance { return p.Majority }))
+	for _, option := range options {
+		option(&r.settings)
+	}
+	r.waitingFor.Store(new(errors.New("checking the disk")))
+	r.RequireToLead(r.giveWay)
+	r.askPeersForTrust()
+	if err := r.servePeers(); err != nil {
+		return nil, fmt.Errorf("listen.peer: %w", err)
+	}
+	r.closed, r.close = context.WithCancel(context.Background())
+	go r.run(r.closed)
+	return r, nil
+}
+
+func (r *Replica) run(ctx context.Context) {
+	defer close(r.done)
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { r.keepTrust(ctx) })
+	background.Go(func() { r.keepPlacement(ctx) })
+	e := r.join(ctx)
+	if e == nil {
+		return
+	}
+	_ = r.wait(errors.New("catching up, which needs a majority of the group"))
+	select {
+	case <-e.server.ReadyNotify(): // a write of its own has been committed, and applied here
+		_ = r.node.Offer(r.readOwnCopy(ctx, trustKey)) // before it answers. keepTrust reports a failure.
+		r.log.Info("caught up with the group")
+		r.measure(ctx, e)
+		close(r.caughtUp)
+		r.keepUp(ctx, e)
+	case <-e.server.StopNotify():
+	case <-ctx.Done():
+	}
+	if ctx.Err() == nil {
+		r.fail(errors.New("etcd stopped"))
+	}
+}
+
+// wait records and returns why the replica is not ready, and logs each new reason.
+func (r *Replica) wait(reason error, details ...any) error {
+	if previous := r.waitingFor.Swap(&reason); (*previous).Error() != reason.Error() {
+		r.log.With("reason", reason).Info("waiting to join the group", details...)
+	}
+	return reason
+}
+
+// Ready returns nil once the replica has caught up with its group, and until
+// then a store.ErrUnavailable that says what it is waiting for.
+func (r *Replica) Ready() error {
+	if r.closed.Err() != nil {
+		return fmt.Errorf("%w: %s is stopping", store.ErrUnavailable, r.node.Name)
+	}
+	select {
+	case <-r.caughtUp:
+		return nil
+	default:
+		return fmt.Errorf("%w: %s is waiting: %v", store.ErrUnavailable, r.node.Name, *r.waitingFor.Load())
+	}
+}
+
+// awaitEtcd returns etcd once it has caught up, or nil if ctx ends first.
+func (r *Replica) awaitEtcd(ctx context.Context) *etcd {
+	select {
+	case <-r.caughtUp:
+		return r.etcd.Load()
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// Close stops the replica. A leader first hands over to another member.
+func (r *Replica) Close() {
+	othersCanGoOn := r.othersCanGoOn() // while the probes still run
+	r.close()
+	<-r.done
+	r.calls.Lock()
+	defer r.calls.Unlock()
+	e := r.etcd.Load()
+	if e != nil {
+		r.stopEtcd(e, othersCanGoOn)
+	}
+	_ = r.peerServer.Close()
+	r.clockPeers.route.transport.CloseIdleConnections()
+	if e != nil {
+		r.recordStop(e)
+	}
+	if r.dir != nil {
+		_ = r.dir.Close()
+	}
+}
+
+// within returns a context that ends with either of two.
+func within(ctx, bound context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(bound, cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
+// sleep reports whether ctx outlived the pause.
+func sleep(ctx context.Context, pause time.Duration) bool {
+	select {
+	case <-time.After(pause):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"tieline/internal/host/store"
+	"tieline/internal/platform/identity"
+)
+
+// A node's trust file is copied to the group's store, and from there to every member. So a
+// revocation is as durable as a version, and a member with an old disk has it before it answers.
+const (
+	trustKey      = "replica/trust"
+	trustInterval = time.Second
+	maxTrustBytes = 4 << 20
+)
+
+// keepTrust follows the node's files and the group's store, until ctx ends.
+func (r *Replica) keepTrust(ctx context.Context) {
+	written, ticker := r.Watch(ctx, trustKey), time.NewTicker(trustInterval)
+	defer ticker.Stop()
+	credentials, log := r.node.Credentials, news{log: r.log, last: map[string]string{}}
+	for {
+		err := r.node.Reload()
+		if r.Ready() == nil {
+			if shared := r.shareTrust(ctx, r.readOwnCopy(ctx, trustKey)); shared != errTrustRaced && ctx.Err() == nil {
+				err = errors.Join(err, shared)
+			}
+		}
+		credentials.CloseExpired(time.Now())
+		log.tell(slog.LevelInfo, "trust file in force", "serial", credentials.Trust().Own.Serial)
+		log.tell(slog.LevelWarn, "cannot keep the credentials up to date", "cause", err)
+		log.tell(slog.LevelWarn, "refused a certificate", "cause", credentials.LastRefusal())
+		select {
+		case <-written:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// news logs a message only when its value has changed, and is not nil.
+type news struct {
+	log  *slog.Logger
+	last map[string]string
+}
+
+func (n news) tell(level slog.Level, message, key string, value any) {
+	text := fmt.Sprint(value)
+	if value != nil && text != n.last[message] {
+		n.log.Log(context.Background(), level, message, key, value)
+	}
+	n.last[message] = text
+}
+
+// heedTrust takes up a snapshot's trust file before anything is read from it. A member that was cut
+// off during a revocation would otherwise answer the holder's waiting calls as it catches up.
+func (r *Replica) heedTrust(ctx context.Context, snapshot mvcc.ReadView) error {
+	found, err := readSpan(ctx, snapshot, store.Span{Key: trustKey, KeysOnly: true})
+	if len(found) == 0 || found[0].Revision == r.heeded.Load() {
+		return err
+	}
+	if found, err = readSpan(ctx, snapshot, store.Key(trustKey)); err == nil {
+		_ = r.node.Offer(found[0].Value) // keepTrust logs what is wrong with it.
+		r.heeded.Store(found[0].Revision)
+	}
+	return err
+}
+
+// ShareTrust returns nil once a majority of the group has stored the node's trust file.
+func (r *Replica) ShareTrust(ctx context.Context) error {
+	for {
+		var stored []byte
+		if err := store.Read(ctx, r, store.Bytes(trustKey, &stored)); err != nil {
+			return err
+		}
+		if err := r.shareTrust(ctx, stored); err != errTrustRaced {
+			return err
+		}
+	}
+}
+
+var errTrustRaced = errors.New("another member has just stored a trust file")
+
+// shareTrust leaves the node and the store with the later of their files.
+func (r *Replica) shareTrust(ctx context.Context, stored []byte) error {
+	if stored != nil {
+		// One that is not signed is from a retired authority, or came with a backup.
+		err := r.node.Offer(stored)
+		if err != nil && !errors.Is(err, identity.ErrNotSigned) {
+			return fmt.Errorf("the group's trust file: %w", err)
+		}
+	}
+	own := r.node.Credentials.Trust()
+	if own.SaysTheSameAs(stored) {
+		return nil
+	}
+	done, err := r.Write(ctx, store.Change{
+		If:  []store.Condition{{Key: trustKey, Exists: stored != nil, Value: stored}},
+		Put: []store.Entry{{Key: trustKey, Value: own.Document}},
+	})
+	if err == nil && !done {
+		return errTrustRaced
+	}
+	return err
+}
+
+// askPeersForTrust comes before a replica opens its port or believes a report. If its whole disk is
+// an old copy, it would otherwise trust a revoked member until it had caught up.
+func (r *Replica) askPeersForTrust() {
+	ctx, cancel := context.WithTimeout(context.Background(), electionTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, member := range r.peers.others() {
+		calls.Go(func() {
+			if body, err := r.peers.post(ctx, member, trustPath); err == nil {
+				defer body.Close()
+				document, _ := io.ReadAll(io.LimitReader(body, maxTrustBytes))
+				_ = r.node.Offer(document)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func (r *Replica) serveTrust(w http.ResponseWriter, _ *http.Request) error {
+	_, err := w.Write(r.node.Credentials.Trust().Document)
+	return err
+}

@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tieline/internal/platform/replica/disk"
+)
+
+// flushesPerUpkeep makes it one a second.
+const flushesPerUpkeep = 10
+
+// keepUp writes the database, looks for damage in it and bounds its size, until ctx ends or etcd stops.
+func (r *Replica) keepUp(ctx context.Context, e *etcd) {
+	defer disk.Survive(r.fail)()
+	ticker := time.NewTicker(r.settings.upkeepInterval / flushesPerUpkeep)
+	defer ticker.Stop()
+	var flushed int64
+	var scrubber disk.Scrubber
+	for tick := 1; ; tick++ {
+		select {
+		case <-ctx.Done():
+			_, _ = disk.Flush(ctx, e.server) // if this fails, the last census stands
+			return
+		case <-e.server.StopNotify():
+			return
+		case <-ticker.C:
+		}
+		var err error
+		earlier := flushed // which every member's census has reached by now
+		if e.server.KV().Rev() != flushed {
+			flushed, err = disk.Flush(ctx, e.server)
+		}
+		if tick%flushesPerUpkeep == 0 {
+			err = errors.Join(err, compact(ctx, e, earlier), r.defragment(e), r.liftAlarms(ctx, e), r.recordGrowth(ctx, e))
+			r.noteDamage(scrubber.Scrub(e.server.Backend(), flushed, scrubBytes))
+		}
+		r.measure(ctx, e)
+		r.repair(ctx, e)
+		if err != nil && ctx.Err() == nil {
+			r.log.Warn("upkeep failed", "cause", err)
+		}
+	}
+}
+
+// compact drops the history before a revision, since store.Store offers none.
+func compact(ctx context.Context, e *etcd, revision int64) error {
+	if !e.leads() || revision <= e.server.KV().FirstRev() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if _, err := e.client.Compact(ctx, revision); !errors.Is(err, rpctypes.ErrCompacted) {
+		return err
+	}
+	return nil
+}
+
+// defragment returns free pages to the file system. Meanwhile the member goes on
+// acknowledging entries but applies none, which a run would notice only on the
+// leader. So the leader just reuses its free pages, unless writes have stopped anyway.
+func (r *Replica) defragment(e *etcd) error {
+	database := e.server.Backend()
+	if database.Size() <= r.settings.slackBytes && !r.Usage().Filling() {
+		return nil
+	}
+	database.ForceCommit() // pages count as free only at a later commit, which an idle store never makes
+	size, used := database.Size(), database.SizeInUse()
+	wasteful := size-used > max(used, r.settings.slackBytes) && !e.leads()
+	curesAlarm := len(e.server.Alarms()) > 0 && !r.hasRoom(e, size) && r.hasRoom(e, used)
+	if !wasteful && !curesAlarm {
+		return nil
+	}
+	r.log.Info("defragmenting", "bytes", size, "bytes_in_use", used)
+	return e.server.Defragment()
+}
+
+// liftAlarms lets writes resume. etcd stops them when a member passes its limit,
+// and leaves them stopped. A member that is still too full raises a new alarm.
+func (r *Replica) liftAlarms(ctx context.Context, e *etcd) error {
+	if !e.leads() || !r.hasRoom(e, e.server.Backend().Size()) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for _, alarm := range e.server.Alarms() {
+		if alarm.Alarm == etcdserverpb.AlarmType_NOSPACE {
+			if _, err := e.client.AlarmDisarm(ctx, (*clientv3.AlarmMember)(alarm)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

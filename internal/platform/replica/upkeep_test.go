@@ -1,0 +1,98 @@
+package replica_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/platform/archive"
+	"tieline/internal/platform/replica"
+	"tieline/internal/protocol/publish"
+)
+
+func TestAFullStoreRefusesWritesAndRecoversWhenEmptied(t *testing.T) {
+	const quota = 8 << 20
+	g := startGroup(t, 3, replica.Cramped(quota))
+	leader, _, _ := g.roles()
+	plan := strings.Repeat("x", 256<<10)
+	var err error
+	for i := 0; !errors.Is(err, store.ErrFull); i++ {
+		if i > 4*quota/len(plan) {
+			t.Fatalf("still not full: %v", err)
+		}
+		_, err = leader.Write(t.Context(), put(fmt.Sprint("plan/", i), plan))
+	}
+	g.expect("plan/0", plan, g.members...)
+
+	_, err = leader.Write(t.Context(), store.Change{Delete: []store.Span{store.Under("plan/")}})
+	must(t, err)
+	g.put("after", plan)
+}
+
+// fillWithVersions writes what committed runs would, until the store refuses one.
+func fillWithVersions(t *testing.T, s store.Store, newWork bool) {
+	var err error
+	for number := uint64(1); !errors.Is(err, store.ErrFull); number++ {
+		_, err = s.Write(t.Context(), store.Change{NewWork: newWork, Put: []store.Entry{
+			store.Record(fmt.Sprintf("version/%012d", number), &pb.Version{Number: number, Key: &pb.PlanKey{}}),
+			{Key: fmt.Sprintf("plan/%012d", number), Value: make([]byte, 128<<10)},
+			store.Counter("latest", number),
+		}})
+		if err != nil && !errors.Is(err, store.ErrFull) {
+			number--
+		}
+	}
+}
+
+// The second case is that of a store which has also used its reserve, or was filled by an earlier release.
+func TestArchivingIsAWayOutOfAFullStore(t *testing.T) {
+	for name, atQuota := range map[string]bool{"at its quota": true, "refusing every write": false} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, 3, replica.Cramped(4<<20))
+			fillWithVersions(t, g.members[0], atQuota)
+			g.stop(g.members...) // as to add an archive to their files
+			g.start(g.members...)
+			_, term, _ := g.roles()
+			run := store.Change{NewWork: true, Put: []store.Entry{{Key: "run"}}}
+			if _, err := term.Write(t.Context(), run); !errors.Is(err, store.ErrFull) {
+				t.Fatalf("a new run in a full store gave %v", err)
+			}
+
+			shelved := publish.Archive{Store: g.members[0], Shelf: archive.Folder(t.TempDir())}
+			eventually(t, func() error {
+				_, moving := shelved.MoveOne(t.Context(), 2)
+				_, err := shelved.Write(t.Context(), run)
+				return errors.Join(moving, err)
+			})
+			if plan, err := get(t, shelved, "plan/000000000001"); len(plan) != 128<<10 {
+				t.Errorf("the first plan has %d bytes: %v", len(plan), err)
+			}
+		})
+	}
+}
+
+func TestHistoryIsDroppedAndFollowersShrinkWithinOneTerm(t *testing.T) {
+	g := startGroup(t, 3, replica.Cramped(1<<30))
+	_, term, followers := g.roles()
+	iterate := strings.Repeat("x", 4<<20)
+	for range 3 {
+		g.put("iterate", iterate)
+	}
+	g.put("iterate", "small")
+	g.expect("iterate", "small", followers...)
+	for _, follower := range followers {
+		eventually(t, func() error {
+			if size := follower.DatabaseBytes(); size > 2<<20 {
+				return fmt.Errorf("%s still has %d bytes", follower.Name, size)
+			}
+			return nil
+		})
+	}
+	g.expect("iterate", "small", g.members...)
+	if _, err := get(t, term, "iterate"); err != nil {
+		t.Fatalf("upkeep disturbed the term: %v", err)
+	}
+}

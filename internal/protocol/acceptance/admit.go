@@ -1,0 +1,153 @@
+package acceptance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/publish"
+)
+
+const whatIfStartsKey = "what-if-starts"
+
+// numberKey is the key which says that the area has joined a run. It has no other use for its value,
+// so that holds the run's number in the list, by which a new leader finds the entry to continue.
+func numberKey(run string) string { return publish.Joined(run).Key }
+
+// Admit decides whether the area answers the orders that have a brief, and enters the run in the
+// list. The area must have joined the run. The objection is nil if it answers.
+func Admit(ctx context.Context, area publish.Area, brief *pb.Brief, now time.Time) (*pb.AnsweredRun, *Objection, error) {
+	for {
+		a := admission{area: area, brief: brief, now: now}
+		if err := a.read(ctx); err != nil {
+			return nil, nil, err
+		}
+		objection, err := a.decide(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		if done, err := a.write(ctx); err != nil || done {
+			return a.entry, objection, err
+		}
+	}
+}
+
+// admission is one try at that. It is made again if another run has taken the next number meanwhile,
+// which also keeps two what-ifs from taking the cap's last place.
+type admission struct {
+	area  publish.Area
+	brief *pb.Brief
+	now   time.Time
+
+	accepted *pb.Acceptance
+	starts   *records.WhatIfStarts
+	count    uint64
+	// stored is the run's entry as it was read, or nil, and entry is what it is to become.
+	stored, entry *pb.AnsweredRun
+	change        store.Change
+}
+
+func (a *admission) read(ctx context.Context) error {
+	var joined bool
+	var number uint64
+	err := store.Read(ctx, a.area.Store,
+		store.One(acceptanceKey, &a.accepted), store.One(whatIfStartsKey, &a.starts), store.Count(countKey, &a.count),
+		store.Has(numberKey(a.brief.Run), &joined), store.Count(numberKey(a.brief.Run), &number))
+	if err == nil && !joined {
+		err = publish.ErrRunOver
+	}
+	if err == nil && number != 0 {
+		err = store.Read(ctx, a.area.Store, store.One(answeredKey(number), &a.stored))
+	}
+	if a.entry = proto.CloneOf(a.stored); a.entry == nil {
+		a.entry = &pb.AnsweredRun{
+			Number: a.count + 1, Received: timestamppb.New(a.now), WhatIf: a.brief.WhatIf, FromPeriod: a.brief.FromPeriod,
+			Run: fmt.Sprintf("%.*s", maxNameBytes, a.brief.Run), Scenario: fmt.Sprintf("%.*s", maxNameBytes, a.brief.Scenario),
+		}
+	}
+	return err
+}
+
+// decide notes in the entry either the objection or the limits that are now answered for.
+func (a *admission) decide(ctx context.Context) (*Objection, error) {
+	objection, err := a.checkBrief(ctx)
+	if objection == nil && a.brief.WhatIf && a.entry.Limits == nil {
+		objection = a.countWhatIf()
+	}
+	if objection != nil {
+		a.entry.Declined = objection.Text
+	} else {
+		a.entry.Limits, a.entry.FromPeriod = union(a.entry.Limits, limitsOf(a.brief)), a.brief.FromPeriod
+	}
+	return objection, err
+}
+
+func (a *admission) checkBrief(ctx context.Context) (*Objection, error) {
+	if fault := malformed(a.brief); fault != "" {
+		return object(pb.Decline_CAUSE_MALFORMED, 0, "%s", fault), nil
+	}
+	if a.brief.Scenario != a.entry.Scenario || a.brief.WhatIf != a.entry.WhatIf {
+		return object(pb.Decline_CAUSE_MALFORMED, 0, "the run has changed its scenario, or whether it is a what-if"), nil
+	}
+	asked, files := limitsOf(a.brief), a.accepted.GetFiles()
+	if a.entry.Limits != nil { // A run under way keeps the limits that it began with, as it does the files.
+		files = append(files, a.entry.Limits)
+	}
+	objection := check(asked, files, nil)
+	if objection == nil || a.brief.FromPeriod == 0 || a.brief.BaseVersion == 0 || !slices.ContainsFunc(asked.Ties, closed) {
+		return objection, nil
+	}
+	base, err := a.area.Schedule(ctx, publish.PastVersion(a.brief))
+	if errors.Is(err, publish.ErrNotFound) {
+		return objection, nil
+	}
+	var past []string
+	for _, flow := range base.GetFlows() {
+		past = append(past, flow.Tie)
+	}
+	return check(asked, files, past), err
+}
+
+// countWhatIf counts the run against the cap, if there is one and it has room.
+func (a *admission) countWhatIf() *Objection {
+	limit := a.accepted.GetWhatIfCap()
+	if limit == nil {
+		return nil
+	}
+	if limit.Most == 0 {
+		return object(pb.Decline_CAUSE_WHAT_IF_CAP, 0, "what-ifs are refused")
+	}
+	per := limit.Per.AsDuration()
+	// A time far ahead was read from a wrong clock, and must not hold a place until it comes.
+	recent := slices.DeleteFunc(a.starts.GetUnixMs(), func(ms int64) bool { return a.now.Sub(time.UnixMilli(ms)).Abs() >= per })
+	if len(recent) >= int(limit.Most) {
+		return object(pb.Decline_CAUSE_WHAT_IF_CAP, 0, "the cap of %d what-ifs in %v has been reached", limit.Most, per)
+	}
+	a.change.Put = append(a.change.Put, store.Record(whatIfStartsKey, &records.WhatIfStarts{UnixMs: append(recent, a.now.UnixMilli())}))
+	return nil
+}
+
+// write reports false if the admission must be tried again.
+func (a *admission) write(ctx context.Context) (bool, error) {
+	if proto.Equal(a.entry, a.stored) {
+		return true, nil
+	}
+	change, number := a.change, a.entry.Number
+	change.If = []store.Condition{publish.Joined(a.brief.Run), store.CounterAt(countKey, a.count)}
+	change.Put = append(change.Put, Entry(a.entry))
+	if a.stored == nil {
+		change.Put = append(change.Put, store.Counter(countKey, number), store.Counter(numberKey(a.brief.Run), number))
+		if number > RunsKept {
+			change.Delete = []store.Span{store.Key(answeredKey(number - RunsKept))}
+		}
+	}
+	return a.area.Store.Write(ctx, change)
+}

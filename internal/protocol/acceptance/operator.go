@@ -1,0 +1,110 @@
+package acceptance
+
+import (
+	"context"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/publish"
+)
+
+const (
+	acceptanceKey = "acceptance"
+
+	// A cap is enforced with a list of times, which is rewritten for each what-if.
+	largestCap    = 1000
+	longestCapPer = 366 * 24 * time.Hour
+)
+
+// Read returns all that the area's operator has agreed to.
+func Read(ctx context.Context, s store.Store) (*pb.Acceptance, error) {
+	accepted := &pb.Acceptance{}
+	err := store.Read(ctx, s, store.One(acceptanceKey, &accepted))
+	return accepted, err
+}
+
+// AcceptTies accepts the area's own ties in some public files, all in one write.
+func AcceptTies(ctx context.Context, s store.Store, area string, request *pb.AcceptTiesRequest) (*pb.Acceptance, error) {
+	var files []*pb.TieLimits
+	for _, scenario := range slices.Sorted(maps.Keys(request.Grids)) {
+		grid := request.Grids[scenario]
+		if scenario != "" && proto.Size(grid) == 0 {
+			continue
+		}
+		file, err := limitsIn(grid, area, scenario)
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, file)
+	}
+	_, replacesAll := request.Grids[""]
+	return update(ctx, s, func(accepted *pb.Acceptance) {
+		kept := slices.DeleteFunc(accepted.Files, func(old *pb.TieLimits) bool {
+			_, named := request.Grids[old.Scenario]
+			repeated := slices.ContainsFunc(files, func(file *pb.TieLimits) bool { return proto.Equal(file, old) })
+			return repeated || !request.KeepEarlier && (named || replacesAll)
+		})
+		accepted.Files = append(kept, files...)
+	})
+}
+
+// limitsIn returns the widest limits of an area's own ties in a grid.
+func limitsIn(grid *pb.Grid, area, scenario string) (*pb.TieLimits, error) {
+	file := "grid.json"
+	if scenario != "" {
+		file = path.Join("scenarios", scenario, file)
+	}
+	if !slices.Contains(grid.GetAreas(), area) {
+		return nil, machine.InputErrorf("%s: areas: does not list %q", file, area)
+	}
+	limits := &pb.TieLimits{Scenario: scenario, Periods: grid.Periods, PeriodMs: publish.HorizonOf(grid, nil).Period.Milliseconds()}
+	for _, tie := range publish.TiesOf(area, grid) {
+		if !wellFormed(tie, int(grid.Periods)) {
+			return nil, machine.InputErrorf("%s: ties.%s: must have a range of flows, in finite numbers, for each period", file, tie.Name)
+		}
+		limits.Ties = append(limits.Ties, widest(tie, 0))
+	}
+	slices.SortFunc(limits.Ties, byName)
+	return limits, nil
+}
+
+// CapWhatIfs sets the cap on what-ifs, or with nil lifts it.
+func CapWhatIfs(ctx context.Context, s store.Store, limit *pb.WhatIfCap) (*pb.Acceptance, error) {
+	if limit.GetMost() > largestCap {
+		return nil, machine.InputErrorf("most: must be at most %d, not %d", largestCap, limit.Most)
+	}
+	if per := limit.GetPer().AsDuration(); limit.GetMost() > 0 && (per <= 0 || per > longestCapPer) {
+		return nil, machine.InputErrorf("per: must be positive and at most %v, not %v", longestCapPer, per)
+	}
+	return update(ctx, s, func(accepted *pb.Acceptance) { accepted.WhatIfCap = limit })
+}
+
+// update edits the acceptance, and tries again if someone else has done so meanwhile.
+func update(ctx context.Context, s store.Store, edit func(*pb.Acceptance)) (*pb.Acceptance, error) {
+	const editsKey = acceptanceKey + "-edits"
+	for {
+		var edits uint64
+		before := &pb.Acceptance{}
+		if err := store.Read(ctx, s, store.One(acceptanceKey, &before), store.Count(editsKey, &edits)); err != nil {
+			return nil, err
+		}
+		after := proto.CloneOf(before)
+		if edit(after); proto.Equal(before, after) {
+			return after, nil
+		}
+		done, err := s.Write(ctx, store.Change{
+			If:  []store.Condition{store.CounterAt(editsKey, edits)},
+			Put: []store.Entry{store.Record(acceptanceKey, after), store.Counter(editsKey, edits+1)},
+		})
+		if err != nil || done {
+			return after, err
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package coordinator
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/publish"
+)
+
+// areasAfter returns the grid with the areas of a run that follows a version.
+//
+// Every area of that version takes part, with the ties that it had there if the grid is from before
+// it joined. An area answers reads alone only because no later version can commit without it.
+//
+// A new area joins with a run from period 0. It has no past for any other to keep, so those leave it out.
+func areasAfter(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
+	members := base.Areas()
+	forgotten, early := without(members, grid.Areas), without(grid.Areas, members)
+	if from == 0 || len(members) == 0 {
+		early = nil
+	}
+	if len(forgotten)+len(early) == 0 {
+		return grid
+	}
+	grid = leaveOut(grid, early)
+	grid.Areas = append(grid.Areas, forgotten...)
+	shift, _ := base.Shift(publish.HorizonOf(grid, grid.Start))
+	for _, tie := range base.Basis.Grid.Ties {
+		if endsIn(tie, forgotten) {
+			grid.Ties = slices.DeleteFunc(grid.Ties, func(other *pb.Tie) bool { return other.Name == tie.Name })
+			grid.Ties = append(grid.Ties, shifted(tie, shift))
+		}
+	}
+	sortTies(grid)
+	return grid
+}
+
+// leaveOut returns a copy of a grid without some areas and their ties.
+func leaveOut(grid *pb.Grid, areas []string) *pb.Grid {
+	grid = proto.CloneOf(grid)
+	grid.Areas = without(grid.Areas, areas)
+	grid.Ties = slices.DeleteFunc(grid.Ties, func(tie *pb.Tie) bool { return endsIn(tie, areas) })
+	return grid
+}
+
+// outgrown reports whether the latest version has an area that a grid lacks.
+func (l *Leader) outgrown(grid *pb.Grid) bool { return len(without(l.latest.Areas(), grid.Areas)) > 0 }
+
+func endsIn(tie *pb.Tie, areas []string) bool {
+	return slices.Contains(areas, tie.FromArea) || slices.Contains(areas, tie.ToArea)
+}
+
+func without(areas, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(areas), func(area string) bool { return slices.Contains(others, area) })
+}

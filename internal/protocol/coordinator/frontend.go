@@ -1,0 +1,253 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/clock"
+	"tieline/internal/host/machine"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/publish"
+)
+
+const (
+	// gridKey has grid.json.
+	gridKey = "grid/"
+	// gridRevisionKey counts the changes to the grid and to its outages.
+	gridRevisionKey = "grid-revision"
+	// shapeKey has the periods of the first run that was accepted, which stay, and its areas, which
+	// others may join: see areasAfter.
+	shapeKey = "shape"
+
+	maxDeadline = 7 * 24 * time.Hour
+)
+
+// Frontend takes grids, runs and cancellations at any replica. It needs no leader: each is one
+// conditional write, which the leader finds in the ledger.
+type Frontend struct {
+	Ledger publish.Ledger
+	Clock  clock.Source
+	Limits Limits
+	// Random returns 64 random bits.
+	Random func() uint64
+}
+
+// LoadGrid stores grid.json.
+func (d Frontend) LoadGrid(ctx context.Context, grid *pb.Grid) error {
+	sortTies(grid)
+	if err := checkGrid(grid); err != nil {
+		return machine.InputErrorf("grid.json: %w", err)
+	}
+	var shape *pb.Grid
+	if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape)); err != nil {
+		return err
+	}
+	if err := d.checkNoneLeaves(ctx, grid, shape); err != nil {
+		return err
+	}
+	return d.reviseGrid(ctx, func(current *pb.Grid) (*pb.Grid, error) {
+		grid.Outages = current.GetOutages() // A new file must not put a broken tie back in service.
+		return grid, nil
+	})
+}
+
+// reviseGrid replaces the grid in force, which may be nil, by what a function makes of a copy of it.
+func (d Frontend) reviseGrid(ctx context.Context, revise func(*pb.Grid) (*pb.Grid, error)) error {
+	for {
+		var current *pb.Grid
+		var revision uint64
+		if err := store.Read(ctx, d.Ledger.Store, store.One(gridKey, &current), store.Count(gridRevisionKey, &revision)); err != nil {
+			return err
+		}
+		next, err := revise(proto.CloneOf(current))
+		if err != nil || proto.Equal(next, current) {
+			return err
+		}
+		revised, err := d.Ledger.Store.Write(ctx, store.Change{
+			If:  []store.Condition{store.CounterAt(gridRevisionKey, revision)},
+			Put: []store.Entry{store.Record(gridKey, next), store.Counter(gridRevisionKey, revision+1)},
+		})
+		if err != nil || revised {
+			return err
+		}
+	}
+}
+
+// Grid reads grid.json, or nil if it has not been loaded.
+func (d Frontend) Grid(ctx context.Context) (grid *pb.Grid, err error) {
+	err = store.Read(ctx, d.Ledger.Store, store.One(gridKey, &grid))
+	return grid, err
+}
+
+// checkShape checks a grid that is to follow a version. It accepts any if the shape is nil.
+func checkShape(grid, shape *pb.Grid, latest publish.Base) error {
+	gone, added := without(shape.GetAreas(), grid.Areas), without(grid.Areas, shape.GetAreas())
+	switch {
+	case shape == nil:
+	case grid.Periods != shape.Periods || grid.PeriodMinutes != shape.PeriodMinutes:
+		return machine.InputErrorf("grid.json: periods and period_minutes: must stay %d and %v", shape.Periods, shape.PeriodMinutes)
+	case len(gone) > 0:
+		return machine.InputErrorf("grid.json: areas: %q must stay: an area can be added, but not removed", gone)
+	case len(added) > 0 && latest.Version.Number == 0: // See publish.JoinAs.
+		return machine.InputErrorf("grid.json: areas: %q can join once the others have committed a version", added)
+	}
+	return nil
+}
+
+// checkNoneLeaves also says at once what areasAfter would otherwise put right in silence.
+func (d Frontend) checkNoneLeaves(ctx context.Context, grid, shape *pb.Grid) error {
+	latest, err := d.Ledger.LatestBase(ctx)
+	if err != nil || shape == nil {
+		return err
+	}
+	shape.Areas = append(shape.Areas, without(latest.Areas(), shape.Areas)...)
+	return checkShape(grid, shape, latest)
+}
+
+// Submit accepts a run, or returns the one that the request's key has already started.
+func (d Frontend) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run, error) {
+	deadline := request.Deadline.AsDuration()
+	if deadline <= 0 || deadline > maxDeadline {
+		return nil, machine.InputErrorf("deadline: must be positive and at most %v, not %v", maxDeadline, deadline)
+	}
+	if request.Key != "" && !validName(request.Key) {
+		return nil, machine.InputErrorf("key: must be printable, and at most %d bytes long", maxNameBytes)
+	}
+	now, unconfirmed := d.Clock(ctx)
+	if request.Key != "" {
+		if run, err := d.Ledger.Submitted(ctx, request); !errors.Is(err, publish.ErrNotFound) {
+			return run, err
+		}
+	}
+	if unconfirmed != nil {
+		return nil, unconfirmed
+	}
+	work, err := d.draft(ctx, request, now.Earliest) // So that no wrong clock can put the deadline off.
+	if err == nil && request.BackToVersion != 0 {
+		err = d.warnOfUsedSlots(ctx, work.Run)
+	}
+	if err == nil {
+		err = d.checkRoom(ctx, request) // The timetable's runs do not come this way.
+	}
+	if err != nil {
+		return nil, err
+	}
+	if request.Scenario == "" {
+		return d.Ledger.Accept(ctx, work)
+	}
+	// A deletion refuses only the runs that are open by then, so none may be stored after it.
+	run, err := d.Ledger.Accept(ctx, work, store.Exists(scenarioPrefix+request.Scenario))
+	if errors.Is(err, publish.ErrNotFound) {
+		err = unknownScenario(request.Scenario)
+	}
+	return run, err
+}
+
+// draft checks a request, and returns its run and the grid over its horizon.
+func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.Time) (*publish.Work, error) {
+	// The grid is read last, so that it is no older than the version's, nor than a confirmation.
+	latest, err := d.Ledger.LatestBase(ctx)
+	var backTo publish.Base
+	if err == nil {
+		backTo, err = d.backTo(ctx, request, latest)
+	}
+	past := continued(backTo, latest)
+	var unconfirmed bool
+	if err == nil && !request.WhatIf {
+		unconfirmed, err = publish.FilesUnconfirmed(ctx, d.Ledger.Store)
+	}
+	var grid *pb.Grid
+	if err == nil {
+		grid, err = d.gridFor(ctx, request)
+	}
+	if err == nil {
+		grid, err = followLatest(request, grid, past)
+	}
+	if err == nil {
+		grid, err = d.fixShape(ctx, grid, latest)
+	}
+	if err != nil {
+		return nil, err
+	}
+	run := &pb.Run{
+		// Ids sort by time of submission, and a restored coordinator cannot repeat one.
+		Id:      fmt.Sprintf("%s-%08x", now.UTC().Format("20060102-150405.000"), uint32(d.Random())),
+		Request: request, Submitted: timestamppb.New(now), Deadline: timestamppb.New(now.Add(request.Deadline.AsDuration())),
+		Progress: &pb.Progress{Stage: pb.Progress_STAGE_QUEUED}, Start: grid.Start, PeriodMinutes: grid.PeriodMinutes,
+	}
+	if err := keepWhatHasBegun(run, grid, past); err != nil {
+		return nil, machine.InputErrorf("%w", err)
+	}
+	warnOfDroppedScenario(run, latest)
+	return &publish.Work{Run: run, Grid: grid, GridReadAfter: latest.Version.Number, GridUnconfirmed: unconfirmed, BackTo: backTo}, nil
+}
+
+// gridFor returns the grid in force, with the patch of the request's scenario applied.
+func (d Frontend) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Grid, error) {
+	var grid *pb.Grid
+	s := scenario{name: request.Scenario}
+	switch err := store.Read(ctx, d.Ledger.Store, append(s.queries(), store.One(gridKey, &grid))...); {
+	case err != nil:
+		return nil, err
+	case grid == nil:
+		return nil, machine.InputErrorf("grid.json: has not been loaded")
+	case request.FromPeriod >= grid.Periods:
+		return nil, machine.InputErrorf("from_period: must be from 0 to %d, not %d (grid.json: periods)", grid.Periods-1, request.FromPeriod)
+	}
+	return s.applyTo(grid)
+}
+
+// followLatest places the grid in time, and checks that the run can follow the latest version.
+func followLatest(request *pb.SubmitRunRequest, grid *pb.Grid, base publish.Base) (*pb.Grid, error) {
+	if request.FromPeriod > 0 && base.Version.Key == nil {
+		return nil, machine.InputErrorf("from_period: no version has been committed, so there are no earlier periods to keep")
+	}
+	grid, err := place(grid, request, base)
+	if err == nil {
+		_, err = gridAfter(grid, int(request.FromPeriod), base)
+	}
+	if errors.Is(err, errHorizonMoved) {
+		err = fmt.Errorf("%w. If it was rolled by mistake, go back to an earlier version with `tieline run --back-to`", err)
+	}
+	if err != nil {
+		return nil, machine.InputErrorf("%w", err)
+	}
+	return grid, nil
+}
+
+// fixShape returns a run's grid. Until a version exists that has the areas of the first run, even if
+// a larger grid was being loaded as that was accepted.
+func (d Frontend) fixShape(ctx context.Context, grid *pb.Grid, latest publish.Base) (*pb.Grid, error) {
+	for {
+		var shape *pb.Grid
+		if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape)); err != nil {
+			return nil, err
+		}
+		if shape != nil {
+			if latest.Version.Number == 0 {
+				grid = leaveOut(grid, without(grid.Areas, shape.Areas))
+			}
+			return grid, checkShape(grid, shape, latest)
+		}
+		first := store.Change{If: []store.Condition{store.Absent(shapeKey)}, Put: []store.Entry{store.Record(shapeKey, shapeOf(grid))}}
+		if fixed, err := d.Ledger.Store.Write(ctx, first); err != nil || fixed {
+			return grid, err
+		}
+	}
+}
+
+// Cancel refuses a run, unless it already has an outcome.
+func (d Frontend) Cancel(ctx context.Context, id string) (*pb.Run, error) {
+	run, err := d.Ledger.Run(ctx, id)
+	if err != nil || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED {
+		return run, err
+	}
+	outcome, err := d.Ledger.Refuse(ctx, run, publish.Refusal{Kind: pb.Run_REFUSAL_CANCELLED, Reason: "the run was cancelled"}, d.Clock)
+	return outcome.GetRun(), err
+}

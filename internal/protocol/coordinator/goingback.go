@@ -1,0 +1,58 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
+	"tieline/internal/protocol/publish"
+)
+
+// A horizon that was rolled by mistake cannot be undone by dropping versions, whose numbers never go
+// backwards. Instead a run goes back to an earlier version. It commits the next version as any run
+// does, on the files in force, but takes its horizon, its past and its units' state from that one.
+
+// pastOf returns the version that a run continues.
+func (l *Leader) pastOf(r *run) publish.Base { return continued(r.backTo, l.latest) }
+
+func continued(backTo, latest publish.Base) publish.Base {
+	if backTo.Version != nil {
+		return backTo
+	}
+	return latest
+}
+
+// backTo reads the version that a request goes back to. It is zero if the request names none.
+func (d Frontend) backTo(ctx context.Context, request *pb.SubmitRunRequest, latest publish.Base) (publish.Base, error) {
+	number := request.BackToVersion
+	if number == 0 {
+		return publish.Base{}, nil
+	}
+	if number > latest.Version.Number {
+		return publish.Base{}, machine.InputErrorf("back_to_version: must be at most %d, the latest, not %d", latest.Version.Number, number)
+	}
+	base, err := d.Ledger.Base(ctx, number)
+	switch joined := without(latest.Areas(), base.Areas()); {
+	case err != nil:
+		return base, err
+	case publish.StartOf(base.Version.GetKey()) == nil:
+		return base, machine.InputErrorf("back_to_version: version %d has no horizon in time to go back to", number)
+	case len(joined) > 0:
+		return base, machine.InputErrorf("back_to_version: %q joined after version %d, which has no past for them", joined, number)
+	}
+	return base, nil
+}
+
+// errJoinedMeanwhile keeps a run that goes back from leaving out an area of the latest version.
+var errJoinedMeanwhile = errors.New("back_to_version: an area has joined since the run was submitted")
+
+// warnOfUsedSlots says that going back leaves the timetable idle, if a wrong clock has used up its slots.
+func (d Frontend) warnOfUsedSlots(ctx context.Context, run *pb.Run) error {
+	read, err := d.Ledger.Timetable(ctx)
+	if read.GetTimetable() != nil && publish.RanAhead(read, run.Submitted.AsTime()) {
+		warn(run, "the timetable's slots are used up until %s: set the timetable again", read.Followed.AsTime().Format(time.RFC3339))
+	}
+	return err
+}

@@ -1,0 +1,146 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"unicode"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/publish"
+)
+
+const (
+	maxNameBytes = 200
+	maxPeriods   = 10_000
+	maxAreas     = 1000
+	// maxTies bounds what a run holds: no process survives running out of memory.
+	maxTies = 1000
+	// largestNumber is the study files' limit too. Sums and squares of such numbers stay finite.
+	largestNumber = 1e15
+)
+
+// checkGrid returns an error that names the first field at fault, as grid.json calls it.
+func checkGrid(grid *pb.Grid) error {
+	if n := grid.GetPeriods(); n < 1 || n > maxPeriods {
+		return fmt.Errorf("periods: must be from 1 to %d, not %d", maxPeriods, n)
+	}
+	if m := grid.PeriodMinutes; !finite(m) || m <= 0 {
+		return fmt.Errorf("period_minutes: must be positive, not %v", m)
+	}
+	if err := checkStart(grid, grid.Start); err != nil {
+		return err
+	}
+	if n := len(grid.Areas); n < 1 || n > maxAreas {
+		return fmt.Errorf("areas: must be from 1 to %d, not %d", maxAreas, n)
+	}
+	if n := len(grid.Ties); n > maxTies {
+		return fmt.Errorf("ties: must be at most %d, not %d", maxTies, n)
+	}
+	for i, area := range grid.Areas {
+		if !validName(area) || slices.Contains(grid.Areas[:i], area) {
+			return fmt.Errorf("areas[%d]: %q is repeated, or is not a usable name", i, area)
+		}
+	}
+	for i, tie := range grid.Ties {
+		if !validName(tie.Name) || i > 0 && grid.Ties[i-1].Name == tie.Name {
+			return fmt.Errorf("ties: %q is repeated, or is not a usable name", tie.Name)
+		}
+		if err := checkTie(tie, grid); err != nil {
+			return fmt.Errorf("ties.%s.%w", tie.Name, err)
+		}
+	}
+	return nil
+}
+
+func checkTie(tie *pb.Tie, grid *pb.Grid) error {
+	switch {
+	case !slices.Contains(grid.Areas, tie.FromArea):
+		return fmt.Errorf("from: %q is not an area", tie.FromArea)
+	case !slices.Contains(grid.Areas, tie.ToArea) || tie.ToArea == tie.FromArea:
+		return fmt.Errorf("to: %q is not another area", tie.ToArea)
+	case tie.Kind != pb.Tie_KIND_AC && tie.Kind != pb.Tie_KIND_HVDC:
+		return errors.New("kind: must be AC or HVDC")
+	case !finite(tie.GetFlowT0Mw()):
+		return fmt.Errorf("flow_t0_mw: must be a finite number no larger than %g", largestNumber)
+	}
+	if err := checkSeries("limit_mw", tie.LimitMw, grid.Periods); err != nil {
+		return err
+	}
+	if err := checkSeries("reverse_limit_mw", tie.ReverseLimitMw, grid.Periods); err != nil {
+		return err
+	}
+	for period, limit := range tie.LimitMw {
+		if limit < -tie.ReverseLimitMw[period] {
+			return fmt.Errorf("limit_mw[%d]: leaves no flow above the reverse limit", period)
+		}
+	}
+	if len(tie.RampMw) == 0 {
+		return nil
+	}
+	if period := slices.IndexFunc(tie.RampMw, func(mw float64) bool { return mw < 0 }); period >= 0 {
+		return fmt.Errorf("ramp_mw[%d]: must not be negative", period)
+	}
+	return checkSeries("ramp_mw", tie.RampMw, grid.Periods)
+}
+
+func checkSeries(field string, mw []float64, periods uint32) error {
+	if len(mw) != int(periods) {
+		return fmt.Errorf("%s: has %d numbers for %d periods", field, len(mw), periods)
+	}
+	if period := slices.IndexFunc(mw, func(x float64) bool { return !finite(x) }); period >= 0 {
+		return fmt.Errorf("%s[%d]: must be a finite number no larger than %g", field, period, largestNumber)
+	}
+	return nil
+}
+
+func finite(x float64) bool { return math.Abs(x) <= largestNumber }
+
+func validName(name string) bool {
+	return name != "" && len(name) <= maxNameBytes && !strings.ContainsFunc(name, unicode.IsControl)
+}
+
+func sortTies(grid *pb.Grid) {
+	slices.SortFunc(grid.GetTies(), func(a, b *pb.Tie) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// shapeOf returns the part of a grid that the first run fixes.
+func shapeOf(grid *pb.Grid) *pb.Grid {
+	return &pb.Grid{Periods: grid.Periods, PeriodMinutes: grid.PeriodMinutes, Areas: slices.Sorted(slices.Values(grid.Areas))}
+}
+
+// gridAfter returns the grid for a run that keeps a version's periods before `from`, with its outages
+// applied. A tie that carried power then, and that has since been removed, stays with no capacity: its
+// past is kept.
+func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
+	grid = areasAfter(grid, from, base)
+	horizon := publish.HorizonOf(grid, grid.Start)
+	if err := checkHorizon(horizon, from, base); err != nil {
+		return grid, err
+	}
+	if grid = withOutages(grid, from, base); from == 0 {
+		return grid, nil
+	}
+	grid, flows := proto.CloneOf(grid), base.FlowsIn(horizon)
+	for _, old := range base.Basis.GetGrid().GetTies() {
+		past := publish.FlowsOn([]*pb.Tie{old}, flows)[0].Mw[:from]
+		if !slices.ContainsFunc(past, func(mw float64) bool { return mw != 0 }) {
+			continue
+		}
+		i := slices.IndexFunc(grid.Ties, func(tie *pb.Tie) bool { return tie.Name == old.Name })
+		if i < 0 {
+			none := make([]float64, grid.Periods)
+			grid.Ties = append(grid.Ties, &pb.Tie{
+				Name: old.Name, FromArea: old.FromArea, ToArea: old.ToArea, Kind: old.Kind, LimitMw: none, ReverseLimitMw: none,
+			})
+		} else if grid.Ties[i].FromArea != old.FromArea || grid.Ties[i].ToArea != old.ToArea {
+			return nil, fmt.Errorf("grid.json: ties.%s: has other ends than in version %d, whose past is kept", old.Name, base.Version.Number)
+		}
+	}
+	sortTies(grid)
+	return grid, nil
+}

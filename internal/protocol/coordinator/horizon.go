@@ -1,0 +1,87 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
+	"tieline/internal/protocol/publish"
+)
+
+var errHorizonMoved = errors.New("the horizon has moved on")
+
+// checkStart checks a time at which a grid's periods are to begin. Any two that pass are a whole
+// number of periods apart, and near enough for a time.Duration.
+func checkStart(grid *pb.Grid, start *timestamppb.Timestamp) error {
+	h := publish.HorizonOf(grid, start)
+	switch {
+	case start == nil:
+	case !start.IsValid() || h.Start.Year() < 2000 || h.Start.Year() >= 2200:
+		return errors.New("start: must be in the years 2000 to 2199")
+	case h.Period <= 0 || grid.PeriodMinutes > 24*60:
+		return errors.New("start: needs periods of a millisecond to a day")
+	case h.Start.UnixNano()%int64(h.Period) != 0:
+		return fmt.Errorf("start: must be a multiple of %v after midnight UTC, not %s", h.Period, h.Start.Format(time.RFC3339Nano))
+	}
+	return nil
+}
+
+// place returns a grid as it stands over a run's horizon. That begins when the request says, or else
+// when the latest version's does, or else when the grid's own series do.
+func place(grid *pb.Grid, request *pb.SubmitRunRequest, latest publish.Base) (*pb.Grid, error) {
+	start := cmp.Or(request.Start, publish.StartOf(latest.Version.Key), grid.Start)
+	if err := checkStart(grid, start); err != nil || start == nil {
+		return grid, err
+	}
+	shift := publish.HorizonOf(grid, cmp.Or(grid.Start, start)).PeriodAt(start.AsTime())
+	placed := proto.CloneOf(grid)
+	placed.Start = start
+	for k, tie := range grid.Ties {
+		placed.Ties[k] = shifted(tie, shift)
+	}
+	return placed, nil
+}
+
+// shifted returns a tie over a horizon that begins so many periods later. Its last limits stay.
+func shifted(was *pb.Tie, shift int) *pb.Tie {
+	tie := proto.CloneOf(was)
+	for period := range tie.LimitMw {
+		source := min(max(period+shift, 0), len(tie.LimitMw)-1)
+		tie.LimitMw[period], tie.ReverseLimitMw[period] = was.LimitMw[source], was.ReverseLimitMw[source]
+		if len(tie.RampMw) > 0 {
+			tie.RampMw[period] = was.RampMw[source]
+		}
+	}
+	return tie
+}
+
+// checkHorizon checks that a run over a horizon can follow a version, and keep its periods before `from`.
+func checkHorizon(h publish.Horizon, from int, base publish.Base) error {
+	shift, leadsIn := base.Shift(h)
+	switch {
+	case shift < 0 || !h.Timed() && !leadsIn:
+		return fmt.Errorf("start: %w: version %d begins at %s", errHorizonMoved,
+			base.Version.Number, publish.StartOf(base.Version.Key).AsTime().Format(time.RFC3339))
+	case from > 0 && (!leadsIn || shift+from > h.Periods):
+		return fmt.Errorf("from_period: version %d does not have all the periods before %d to keep", base.Version.Number, from)
+	}
+	return nil
+}
+
+func (r *run) horizon() publish.Horizon { return publish.HorizonOf(r.submittedGrid, r.Start) }
+
+// followsOn reports whether the run's plans continue the base version's, and so hold on no other base.
+func (r *run) followsOn() bool { return r.Request.FromPeriod > 0 || r.Start != nil }
+
+// inherited returns the warm start of the version that a run continues, rolled on to the run's horizon.
+func (l *Leader) inherited(r *run) []byte {
+	past := l.pastOf(r)
+	shift, _ := past.Shift(r.horizon())
+	return method.Roll(past.Basis.GetWarmStart(), shift)
+}

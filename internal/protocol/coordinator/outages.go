@@ -1,0 +1,184 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
+	"tieline/internal/protocol/publish"
+)
+
+// maxTieOutages bounds the grid's record, of which every run has a copy.
+const maxTieOutages = 1000
+
+// ChangeTieOutages removes some outages and adds others, as one revision of the grid. It also forgets
+// those that were over before the latest version's horizon began.
+func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOutagesRequest) error {
+	latest, err := d.Ledger.LatestBase(ctx)
+	if err != nil {
+		return err
+	}
+	if len(request.Add) > maxTieOutages || len(request.Remove) > maxTieOutages {
+		return machine.InputErrorf("outages: at most %d can be changed at once", maxTieOutages)
+	}
+	now, err := d.Clock(ctx)
+	if err != nil {
+		return err
+	}
+	start := publish.StartOf(latest.Version.Key)
+	return d.reviseGrid(ctx, func(grid *pb.Grid) (*pb.Grid, error) {
+		if grid == nil {
+			return nil, machine.InputErrorf("grid.json: has not been loaded")
+		}
+		grid.Outages = slices.DeleteFunc(grid.Outages, func(o *pb.TieOutage) bool {
+			over := o.Until != nil && start != nil && o.Until.AsTime().Before(start.AsTime()) && o.Until.AsTime().Before(now.Earliest)
+			return over || hasOutage(request.Remove, o)
+		})
+		for _, outage := range request.Add {
+			if err := checkOutage(outage, grid, cmp.Or(start, grid.Start) != nil); err != nil {
+				return nil, machine.InputErrorf("the outage of tie %.200q: %w", outage.Tie, err)
+			}
+			if !hasOutage(grid.Outages, outage) {
+				grid.Outages = append(grid.Outages, outage)
+			}
+		}
+		if len(grid.Outages) > maxTieOutages {
+			return nil, machine.InputErrorf("outages: the ties can have at most %d", maxTieOutages)
+		}
+		return grid, nil
+	})
+}
+
+// TieOutages lists the outages, with what a client needs in order to state another.
+func (d Frontend) TieOutages(ctx context.Context) (*pb.ListTieOutagesResponse, error) {
+	grid, err := d.Grid(ctx)
+	if err != nil {
+		return nil, err
+	}
+	latest, err := d.Ledger.Schedule(ctx, 0)
+	response := &pb.ListTieOutagesResponse{
+		Outages: grid.GetOutages(), Start: cmp.Or(latest.GetStart(), grid.GetStart()), PeriodMinutes: grid.GetPeriodMinutes(),
+	}
+	for _, tie := range grid.GetTies() {
+		response.Ties = append(response.Ties, tie.Name)
+	}
+	return response, err
+}
+
+func hasOutage(outages []*pb.TieOutage, outage *pb.TieOutage) bool {
+	return slices.ContainsFunc(outages, func(o *pb.TieOutage) bool { return proto.Equal(o, outage) })
+}
+
+func checkOutage(o *pb.TieOutage, grid *pb.Grid, timed bool) error {
+	usable := func(t *timestamppb.Timestamp) bool {
+		return t == nil || t.IsValid() && t.AsTime().Year() >= 2000 && t.AsTime().Year() < 2200
+	}
+	switch {
+	case !slices.ContainsFunc(grid.Ties, func(tie *pb.Tie) bool { return tie.Name == o.Tie }):
+		return errors.New("tie: is not one of the grid's")
+	case timed && (o.From == nil || o.FromPeriod != 0 || o.UntilPeriod != 0):
+		return errors.New("from, until: must be times, since a roll of the horizon renumbers the periods")
+	case !timed && (o.From != nil || o.Until != nil):
+		return errors.New("from, until: must be periods, since the study has no times")
+	case !usable(o.From) || !usable(o.Until):
+		return errors.New("from, until: must be in the years 2000 to 2199")
+	case o.Until != nil && !o.Until.AsTime().After(o.From.AsTime()), o.UntilPeriod != 0 && o.UntilPeriod <= o.FromPeriod:
+		return errors.New("until: must be after from")
+	}
+	return nil
+}
+
+// withOutages returns a run's grid, in which each tie is closed in the periods that its outages touch.
+func withOutages(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
+	if len(grid.Outages) == 0 {
+		return grid
+	}
+	grid, h := proto.CloneOf(grid), publish.HorizonOf(grid, grid.Start)
+	for _, tie := range grid.Ties {
+		out := make([]bool, h.Periods)
+		for _, outage := range grid.Outages {
+			for period, end := periodsOf(outage, h); outage.Tie == tie.Name && period < end; period++ {
+				out[period] = true
+			}
+		}
+		low, high := flowBefore(tie, h, from, base)
+		for period := range out {
+			if out[period] {
+				tie.LimitMw[period], tie.ReverseLimitMw[period] = 0, 0
+			}
+		}
+		if len(tie.RampMw) > 0 && slices.Contains(out, true) {
+			liftRamps(tie, out, from, low, high)
+		}
+	}
+	grid.Outages = nil // The limits now say it all, and every version keeps its grid.
+	return grid
+}
+
+// periodsOf returns the first period of a horizon that an outage touches, and the one after the last.
+func periodsOf(o *pb.TieOutage, h publish.Horizon) (first, end int) {
+	first, end = int(o.FromPeriod), cmp.Or(int(o.UntilPeriod), h.Periods)
+	switch {
+	case h.Timed() && o.From != nil:
+		first = h.PeriodAt(o.From.AsTime().Add(time.Nanosecond)) - 1
+		if o.Until != nil {
+			end = h.PeriodAt(o.Until.AsTime())
+		}
+	case h.Timed() && o.UntilPeriod == 0:
+		// The study has gained times since. Its periods are laid on every horizon, as those of a file
+		// without a start are, but an outage with no end must not begin anew in each.
+		first = 0
+	}
+	return max(first, 0), min(end, h.Periods)
+}
+
+// flowBefore bounds the flow from which the areas ramp a tie into a run's first open period. Their own
+// figures may differ a little from the version's. If nothing binds them, the bounds cross.
+func flowBefore(tie *pb.Tie, h publish.Horizon, from int, base publish.Base) (lowMW, highMW float64) {
+	shift, leadsIn := base.Shift(h)
+	past := publish.FlowsOn([]*pb.Tie{tie}, base.Version.Flows)
+	switch continues := leadsIn && len(past) > 0; {
+	case continues && shift+from > 0:
+		mw := past[0].Mw[shift+from-1]
+		return mw - publish.ToleranceMW, mw + publish.ToleranceMW
+	case from > 0: // A new tie.
+		return 0, 0
+	case continues && h.Timed():
+		// The areas may have carried it from an earlier horizon. The version's period 0 is within a ramp of it.
+		reach := publish.ToleranceMW + slices.Max(append([]float64{0}, tie.RampMw...))
+		return past[0].Mw[0] - reach, past[0].Mw[0] + reach
+	case tie.FlowT0Mw != nil:
+		return *tie.FlowT0Mw, *tie.FlowT0Mw
+	}
+	return math.Inf(1), math.Inf(-1)
+}
+
+// liftRamps lets a tie trip. It ramps down for an outage in good order if it can, and otherwise its ramp
+// is lifted in the outage's first period. So is the ramp on its return, if its limits then force a flow.
+//
+// The loop follows the flows that the tie can reach, down and up, wherever it starts between lowMW and
+// highMW.
+func liftRamps(tie *pb.Tie, out []bool, from int, lowMW, highMW float64) {
+	anyJumpMW := max(slices.Max(tie.LimitMw), 0) + max(slices.Max(tie.ReverseLimitMw), 0)
+	if lowMW <= highMW {
+		anyJumpMW += max(highMW, -lowMW)
+	}
+	downToMW, upToMW := highMW, lowMW
+	for period := from; period < len(out); period++ {
+		least, most, ramp := -tie.ReverseLimitMw[period], tie.LimitMw[period], tie.RampMw[period]
+		stranded := downToMW-ramp > most || upToMW+ramp < least
+		if stranded && (out[period] || period > 0 && out[period-1]) {
+			ramp = math.Ceil(min(anyJumpMW, largestNumber))
+			tie.RampMw[period] = ramp
+		}
+		downToMW, upToMW = max(downToMW-ramp, least), min(upToMW+ramp, most)
+	}
+}

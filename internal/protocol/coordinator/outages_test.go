@@ -1,0 +1,73 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/publish"
+)
+
+var midnight = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func hour(h float64) *timestamppb.Timestamp {
+	return timestamppb.New(midnight.Add(time.Duration(h * float64(time.Hour))))
+}
+
+// rampedGrid has one tie of 500 MW, which ramps by 100 MW in each of six hours.
+func rampedGrid(start *timestamppb.Timestamp, outages ...*pb.TieOutage) *pb.Grid {
+	every := func(mw float64) []float64 { return slices.Repeat([]float64{mw}, 6) }
+	tie := &pb.Tie{LimitMw: every(500), ReverseLimitMw: every(500), RampMw: every(100)}
+	return &pb.Grid{Periods: 6, PeriodMinutes: 60, Start: start, Ties: []*pb.Tie{tie}, Outages: outages}
+}
+
+// marks has an x for each closed period, or an X if the ramp into it is lifted too.
+func marks(tie *pb.Tie) (marks string) {
+	for period, ramp := range tie.RampMw {
+		closed := tie.LimitMw[period] == 0 && tie.ReverseLimitMw[period] == 0
+		marks += map[[2]bool]string{{false, false}: "-", {false, true}: "^", {true, false}: "x", {true, true}: "X"}[[2]bool{closed, ramp > 100}]
+	}
+	return marks
+}
+
+func TestATieRampsDownForAnOutageIfItCanAndOtherwiseTrips(t *testing.T) {
+	carrying := publish.Base{Version: &pb.Version{
+		Key: &pb.PlanKey{StartUnixMs: midnight.UnixMilli()}, Flows: []*pb.Flow{{Mw: slices.Repeat([]float64{-250}, 6)}},
+	}}
+	forced := rampedGrid(hour(0), &pb.TieOutage{From: hour(1), Until: hour(3)})
+	forced.Ties[0].ReverseLimitMw[3] = -200
+	for name, test := range map[string]struct {
+		grid *pb.Grid
+		from int
+		want string
+	}{
+		"at once":               {rampedGrid(hour(0), &pb.TieOutage{From: hour(1)}), 1, "-Xxxxx"},
+		"before the run":        {rampedGrid(hour(0), &pb.TieOutage{From: hour(1)}), 3, "-xxXxx"},
+		"too soon to ramp":      {rampedGrid(hour(0), &pb.TieOutage{From: hour(2)}), 1, "--Xxxx"},
+		"with time to ramp":     {rampedGrid(hour(0), &pb.TieOutage{From: hour(3)}), 1, "---xxx"},
+		"in parts of hours":     {rampedGrid(hour(0), &pb.TieOutage{From: hour(3.9), Until: hour(4.1)}), 1, "---xx-"},
+		"twice":                 {rampedGrid(hour(0), &pb.TieOutage{From: hour(1), Until: hour(2)}, &pb.TieOutage{From: hour(4)}), 1, "-X--xx"},
+		"across a roll":         {rampedGrid(hour(4), &pb.TieOutage{From: hour(1), Until: hour(7)}), 0, "Xxx---"},
+		"from before any times": {rampedGrid(hour(4), &pb.TieOutage{FromPeriod: 3}), 0, "Xxxxxx"},
+		"with a forced return":  {forced, 1, "-Xx^--"},
+		"of another tie":        {rampedGrid(hour(0), &pb.TieOutage{Tie: "other", From: hour(1)}), 1, "------"},
+	} {
+		if got := marks(withOutages(test.grid, test.from, carrying).Ties[0]); got != test.want {
+			t.Errorf("%s: got %s, want %s", name, got, test.want)
+		}
+	}
+}
+
+func TestATieTripsFromItsInitialFlow(t *testing.T) {
+	grid, none := rampedGrid(nil, &pb.TieOutage{FromPeriod: 1, UntilPeriod: 3}), publish.Base{Version: &pb.Version{}}
+	for want, initial := range map[string]*float64{"-xx---": nil, "-Xx---": proto.Float64(201)} {
+		grid.Ties[0].FlowT0Mw = initial
+		if got := marks(withOutages(grid, 0, none).Ties[0]); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
+	"tieline/internal/protocol/publish"
+)
+
+// A publishing run is overtaken when another version commits while it is under way. That version may
+// rest on newer files, and no version may rest on older ones than the version before it.
+//
+// So a run builds on a version only with files that were in force at some time after that version
+// committed. The coordinator sees to that for the grid, and each gateway for its own area's files.
+// A revision alone never disturbs a run, and no revision numbers need be compared.
+
+// hardRunRounds is as many as a hard run needs. One that has had more may have no schedule to find.
+const hardRunRounds = 300
+
+// overtaking is the part of a run that deals with being overtaken.
+type overtaking struct {
+	// gridReadAfter is the latest version that the run's grid is known to be new enough for.
+	gridReadAfter uint64
+	readingGrid   machine.Periodic
+	// filesRevised is set while the negotiation rests on files that are known to be too old.
+	filesRevised bool
+
+	// firstBase is the latest version when this leader took the run up.
+	firstBase    uint64
+	renegotiated bool
+}
+
+// followBase moves a publishing run on to a version that overtook it.
+func (l *Leader) followBase(r *run) {
+	latest := l.latest.Version.Number
+	if r.Request.WhatIf {
+		return
+	}
+	if r.proposes() && r.proposal.Key.BaseVersion != latest {
+		r.withdraw()
+	}
+	if l.awaitsGrid(r) {
+		l.readGridAgain(r)
+		return
+	}
+	if r.filesRevised || r.base != latest && !l.holdsOnLatest(r) {
+		warmStart := l.inherited(r)
+		if agreement, _ := r.negotiation.Outcome(); agreement != nil {
+			warmStart = agreement.WarmStart
+		}
+		l.Log.Info("negotiating again", "run", r.Id, "base_version", latest, "files_revised", r.filesRevised)
+		r.withdraw()
+		r.filesRevised, r.renegotiated = false, true
+		l.negotiate(r, warmStart)
+	}
+}
+
+// holdsOnLatest reports whether a negotiation on an earlier base is worth finishing. An agreement with no
+// past holds on any base and need only be prepared again, unless its files have been revised. Any other
+// was reached on the wrong past. So was one that lacks an area which has joined since.
+func (l *Leader) holdsOnLatest(r *run) bool {
+	_, leadsIn := l.latest.Shift(r.horizon())
+	// A run that was publishing just as this one began again must not cost it a whole negotiation more.
+	justBegunAgain := r.renegotiated && r.ownRounds() <= 1
+	return leadsIn && !r.followsOn() && !l.outgrown(r.grid) && !justBegunAgain
+}
+
+// ownRounds counts the rounds of the present negotiation.
+func (r *run) ownRounds() int { return int(r.progress.GetRound()) - int(r.earlier.GetRound()) }
+
+// awaitsGrid reports whether the run's grid may be older than the latest version's. Until that is
+// settled, the run gives no new order and writes no checkpoint.
+func (l *Leader) awaitsGrid(r *run) bool {
+	return !isWhatIf(r) && r.gridReadAfter < l.latest.Version.Number
+}
+
+func (l *Leader) readGridAgain(r *run) {
+	latest := l.latest
+	r.readingGrid.Start(l.Host, 0, func(ctx context.Context) func() {
+		work, err := Frontend{Ledger: l.Ledger}.updateGrid(ctx, r.Id, latest)
+		return func() {
+			switch {
+			case r.phase == refusing || r.busy:
+			case errors.As(err, &machine.InputError{}):
+				r.refuse(pb.Run_REFUSAL_BAD_INPUT, err.Error())
+			case err != nil:
+				l.Log.Warn("cannot read the grid for an overtaken run", "run", r.Id, "error", err)
+			case work != nil: // Otherwise it has been decided, and the next refresh drops it.
+				r.filesRevised = r.filesRevised || !proto.Equal(work.Grid, r.submittedGrid)
+				r.submittedGrid, r.gridReadAfter = work.Grid, work.GridReadAfter
+				l.guard(r, func() { l.advance(r) })
+			}
+		}
+	})
+}
+
+// updateGrid returns an undecided run once its stored grid is new enough to follow a version.
+func (d Frontend) updateGrid(ctx context.Context, id string, latest publish.Base) (*publish.Work, error) {
+	for {
+		works, err := d.Ledger.Resume(ctx, id)
+		if err != nil || len(works) == 0 {
+			return nil, err
+		}
+		work := works[0]
+		if work.GridReadAfter >= latest.Version.Number {
+			return work, nil
+		}
+		grid, err := d.gridInForce(ctx, work.Run, latest)
+		if err == nil {
+			_, err = d.Ledger.UpdateGrid(ctx, work, grid, latest.Version.Number)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// gridInForce returns the grid that a run would get if it were submitted now, for the same horizon.
+func (d Frontend) gridInForce(ctx context.Context, run *pb.Run, latest publish.Base) (*pb.Grid, error) {
+	grid, err := d.gridFor(ctx, run.Request)
+	if err != nil {
+		return nil, err
+	}
+	if run.Start == nil {
+		grid.Start = nil
+	} else if grid, err = place(grid, &pb.SubmitRunRequest{Start: run.Start}, latest); err != nil {
+		return nil, machine.InputErrorf("%w", err)
+	}
+	return d.fixShape(ctx, grid, latest)
+}
+
+// waitsItsTurn reports whether a run that has reached agreement holds back for an earlier one, which
+// a stream of quicker runs would otherwise send back for ever. It spends at most half of its time so,
+// which leaves it enough to negotiate again. The timetable's runs never wait.
+func (l *Leader) waitsItsTurn(r *run) bool {
+	if isWhatIf(r) || r.Slot != nil || r.phase != negotiating || 2*l.left(r) <= r.Request.Deadline.AsDuration() {
+		return false
+	}
+	return slices.ContainsFunc(l.runs, func(other *run) bool { return other.Id < r.Id && l.isStarving(other) })
+}
+
+// isStarving reports whether a run has had to start again, and has been overtaken more than once.
+func (l *Leader) isStarving(r *run) bool {
+	hopeful := r.phase != refusing && r.ownRounds() < hardRunRounds
+	return r.renegotiated && l.latest.Version.Number >= r.firstBase+2 && hopeful
+}

@@ -1,0 +1,85 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/publish"
+)
+
+// begun counts the periods of a horizon that a version has planned, and that begin before a time.
+func begun(h publish.Horizon, version publish.Base, by time.Time) int {
+	shift, leadsIn := version.Shift(h)
+	if !h.Timed() || !leadsIn {
+		return 0
+	}
+	return max(0, min(h.Periods-shift, h.PeriodAt(by)))
+}
+
+// keepWhatHasBegun completes a new publishing run in a study with times. Unless its request says which
+// periods to keep, it keeps those that have begun, and must be done before its first open period ends.
+func keepWhatHasBegun(run *pb.Run, grid *pb.Grid, latest publish.Base) error {
+	h, request := publish.HorizonOf(grid, grid.Start), run.Request
+	if request.WhatIf || !h.Timed() {
+		return nil
+	}
+	now := run.Submitted.AsTime()
+	if from := int(request.FromPeriod); from > 0 || request.RewritePast {
+		if passed := begun(h, latest, now.Add(-h.Period)); from < passed {
+			warn(run, "the run plans periods %d to %d anew, although they have passed", from, passed-1)
+		}
+		return nil
+	}
+	from := begun(h, latest, now)
+	if from == h.Periods {
+		return fmt.Errorf("from_period: every period of version %d has begun: roll the horizon on with a later start, "+
+			"or give from_period (0 for all) to plan past hours anew", latest.Version.Number)
+	}
+	run.Request, run.FromPeriodChosen = proto.CloneOf(request), true
+	run.Request.FromPeriod = uint32(from)
+	passes := h.Start.Add(time.Duration(from+1) * h.Period)
+	if passes.Before(run.Deadline.AsTime()) && from < begun(h, latest, passes) {
+		run.Deadline = timestamppb.New(passes)
+		warn(run, "the deadline is brought forward to %s, when period %d will have passed", passes.Format(time.RFC3339), from)
+	}
+	kept, err := gridAfter(grid, from, latest)
+	if waiting := without(grid.Areas, kept.GetAreas()); err == nil && len(waiting) > 0 {
+		warn(run, "%q cannot join a run that keeps a past: start the horizon at the next period", waiting)
+	}
+	return err
+}
+
+// checkKeepsWhatHasBegun checks a run that did not choose its own past against a version that may have
+// overtaken it. One that began with too little past to keep must not plan anew the periods that this
+// version has planned, and that have begun.
+func checkKeepsWhatHasBegun(r *run, latest publish.Base, now time.Time) error {
+	h, kept := r.horizon(), 0
+	if r.Slot != nil {
+		kept = begun(h, latest, r.Slot.Closes.AsTime())
+	} else if r.FromPeriodChosen {
+		kept = max(begun(h, latest, r.Submitted.AsTime()), begun(h, latest, now.Add(-h.Period)))
+	}
+	if int(r.Request.FromPeriod) < kept {
+		return fmt.Errorf("%w: version %d has meanwhile planned periods that have begun", errHorizonMoved, latest.Version.Number)
+	}
+	return nil
+}
+
+// warnOfDroppedScenario notes that a run would undo a scenario, which may stand for a real event.
+func warnOfDroppedScenario(run *pb.Run, latest publish.Base) {
+	if scenario := latest.Basis.GetScenario(); scenario != "" && scenario != run.Request.Scenario && !run.Request.WhatIf {
+		warn(run, "the run drops scenario %q, under which the version that it follows was made: "+
+			"if that stands for a real event, record it with `tieline outage` or in the files", scenario)
+	}
+}
+
+func warn(run *pb.Run, format string, values ...any) {
+	if warning := fmt.Sprintf(format, values...); !slices.Contains(run.Warnings, warning) {
+		run.Warnings = append(run.Warnings, warning)
+	}
+}

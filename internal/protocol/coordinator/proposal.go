@@ -1,0 +1,138 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
+	"tieline/internal/protocol/publish"
+)
+
+// propose asks each area that has not yet done so to prepare its plan for the agreement.
+func (l *Leader) propose(r *run, agreement *method.Agreement) {
+	r.progress.Stage, r.progress.WaitingFor = pb.Progress_STAGE_PUBLISH, nil
+	if r.phase == negotiating {
+		r.enter(preparing)
+		key := &pb.PlanKey{
+			Run: r.Id, Epoch: l.Epoch, Digest: publish.Digest(agreement.Flows), BaseVersion: l.latest.Version.Number,
+			StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(),
+		}
+		r.proposal = &records.Proposal{
+			Key: key, Flows: agreement.Flows, GapBound: agreement.GapBound, Progress: proto.CloneOf(r.progress),
+			Basis: &records.Basis{
+				Scenario: r.Request.Scenario, Grid: r.grid, WarmStart: method.Backfill(agreement.WarmStart, l.inherited(r)),
+				Prices: borderPrices(r.grid, agreement.Prices, l.pastOf(r).PricesIn(r.horizon())),
+			},
+		}
+		r.prepared = map[string]bool{}
+		clear(r.orders)
+	}
+	for _, area := range r.grid.Areas {
+		if r.prepared[area] {
+			continue
+		}
+		r.progress.WaitingFor = append(r.progress.WaitingFor, area)
+		if !r.orders.awaits(area) {
+			flows := publish.FlowsOn(publish.TiesOf(area, r.grid), agreement.Flows)
+			prepare := &pb.Prepare{Key: r.proposal.Key, State: agreement.States[area], Flows: flows}
+			l.order(r, area, &pb.Order{Want: &pb.Order_Prepare{Prepare: prepare}})
+		}
+	}
+	if len(r.progress.WaitingFor) == 0 {
+		r.enter(publishing)
+	}
+}
+
+// count takes an area's vote on the proposal.
+func (r *run) count(area string, vote pb.Vote) {
+	switch vote {
+	case pb.Vote_VOTE_PREPARED:
+		r.prepared[area] = true
+		delete(r.orders, area)
+	case pb.Vote_VOTE_PLAN_LOST:
+		r.withdraw()
+		r.negotiation.Reopen()
+	case pb.Vote_VOTE_FILES_REVISED:
+		r.withdraw()
+		r.filesRevised = true
+	case pb.Vote_VOTE_PLAN_DIFFERS:
+		r.refuse(pb.Run_REFUSAL_AREA_FAILED, fmt.Sprintf("the plan that %s confirmed does not carry the agreed flows", area), area)
+	}
+}
+
+func (l *Leader) publish(r *run) {
+	record, proposal := proto.CloneOf(r.Run), r.proposal
+	warnOfDroppedScenario(record, l.latest) // Another run may have committed since this one was accepted.
+	l.decide(r, func(ctx context.Context) (*records.Run, error) {
+		return l.Ledger.Publish(ctx, record, proposal, l.Clock)
+	})
+}
+
+func (l *Leader) refuse(r *run) {
+	record, refusal := proto.CloneOf(r.Run), r.refusal
+	record.Progress = r.progress
+	now := l.Clock
+	if refusal.Kind == pb.Run_REFUSAL_DEADLINE {
+		now = notBefore(r.Deadline.AsTime(), now)
+	}
+	l.decide(r, func(ctx context.Context) (*records.Run, error) {
+		return l.Ledger.Refuse(ctx, record, refusal, now)
+	})
+}
+
+// decide tries to record an outcome. If it cannot tell whether it has, the next tick tries again,
+// and the ledger then returns whatever was recorded first.
+func (l *Leader) decide(r *run, record func(context.Context) (*records.Run, error)) {
+	r.busy = true
+	l.Host.Go(func(ctx context.Context) func() {
+		outcome, err := record(ctx)
+		return func() {
+			r.busy = false
+			switch {
+			case err == nil:
+				l.conclude(r, outcome)
+			case errors.Is(err, publish.ErrBaseMoved):
+				l.Refresh()
+			case errors.Is(err, errNotDue):
+				r.retractRefusal()
+				l.Refresh() // This corrects timeOfDay.
+			default:
+				l.warn("cannot record an outcome", err, "run", r.Id)
+			}
+		}
+	})
+}
+
+// conclude tells the areas a run's outcome, and forgets the run.
+func (l *Leader) conclude(r *run, outcome *records.Run) {
+	l.Log.Info("decided", "run", r.Id, "outcome", outcome.Run.Outcome, "latest_version", outcome.Run.LatestVersion,
+		"reason", outcome.Run.Reason)
+	for _, warning := range outcome.Run.Warnings {
+		l.Log.Warn("a run has a warning", "run", r.Id, "warning", warning)
+	}
+	if l.Decided != nil {
+		l.Decided(outcome.Run)
+	}
+	grid := r.grid
+	if p := r.proposal; outcome.Run.Version != 0 && p != nil && proto.Equal(p.Key, outcome.Key) {
+		grid = p.Basis.Grid
+		l.learn(publish.Base{Version: &pb.Version{Number: outcome.Run.Version, Key: p.Key, Flows: p.Flows}, Basis: p.Basis})
+	}
+	for _, area := range grid.GetAreas() { // A queued run has none.
+		news := publish.News(outcome, publish.TiesOf(area, grid))
+		l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Decisions{Decisions: news}})
+	}
+	l.drop(func(other *run) bool { return other == r })
+	for _, other := range l.runs {
+		if !isWhatIf(other) {
+			l.guard(other, func() { l.advance(other) })
+		}
+	}
+	l.admit()
+	l.announce()
+}

@@ -1,0 +1,120 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/publish"
+)
+
+const (
+	recallInterval = 500 * time.Millisecond
+	// longestEpochJump keeps an area that names the last epoch there is from using them all up. A
+	// true epoch that is further ahead only takes another term to reach.
+	longestEpochJump = 1 << 32
+)
+
+// Machine is what runs during a term: a Leader or a Recovery.
+type Machine interface {
+	Tick()
+	Refresh()
+	Attend(area string)
+	Receive(area string, report *pb.Report)
+}
+
+// Start returns the machine that the state of the ledger calls for.
+func Start(ctx context.Context, term Term) (Machine, error) {
+	var restored bool
+	var shape *pb.Grid
+	if err := store.Read(ctx, term.Ledger.Store, store.Has(store.RestoredKey, &restored), store.One(shapeKey, &shape)); err != nil {
+		return nil, err
+	}
+	if !restored {
+		return &Leader{Term: term, steps: machine.Semaphore[*run]{Limit: 1}}, nil
+	}
+	base, err := term.Ledger.LatestBase(ctx)
+	return &Recovery{
+		Term: term, founders: shape.GetAreas(), members: base.Areas(), latest: base.Version.GetNumber(), replies: map[string]*pb.Recollection{},
+	}, err
+}
+
+// Recovery reconciles a coordinator that was restored from a backup. It asks every area what the
+// backup lacks, takes one step with the replies, and ends the term. The next term takes the next
+// step, or finds the ledger reconciled.
+type Recovery struct {
+	Term
+	// founders and members are the areas of the backup's first run and of its latest version.
+	founders, members []string
+	latest            uint64
+	replies           map[string]*pb.Recollection
+
+	nextRecall time.Time
+	recovering machine.Periodic
+}
+
+// Tick asks the areas that have not replied yet.
+func (r *Recovery) Tick() {
+	replies := publish.Recollections{}
+	var silent []string
+	// Any area that is trusted may have joined since the backup, and alone have heard of a version.
+	areas := slices.Concat(r.founders, r.members, r.TrustedAreas())
+	for _, area := range slices.Compact(slices.Sorted(slices.Values(areas))) {
+		if reply := r.replies[area]; reply != nil {
+			replies[area] = reply
+		} else {
+			silent = append(silent, area)
+		}
+	}
+	if len(silent) == 0 {
+		r.recovering.Start(r.Host, recallInterval, func(ctx context.Context) func() { return r.step(ctx, replies) })
+	} else if now := r.Host.Now(); !now.Before(r.nextRecall) {
+		r.nextRecall = now.Add(recallInterval)
+		r.Log.Info("restored from a backup: waiting to hear from every area", "silent", silent)
+		for _, area := range silent {
+			// The sequence says which question a reply is for.
+			recall := &pb.Instruction_Recall{Recall: &pb.Recall{AfterVersion: r.latest}}
+			r.Send(area, &pb.Instruction{Epoch: r.Epoch, Sequence: r.latest, Body: recall})
+		}
+	}
+}
+
+// step is an effect. The epoch comes first: once the ledger is reconciled, nothing would raise it.
+func (r *Recovery) step(ctx context.Context, replies publish.Recollections) func() {
+	var highest uint64
+	for _, reply := range replies {
+		highest = max(highest, reply.HighestEpoch)
+	}
+	var err error
+	if highest >= r.Epoch {
+		err = r.RaiseEpoch(ctx, min(highest, r.Epoch+longestEpochJump))
+	} else if err = passSlots(ctx, r.Ledger, r.Clock); err == nil {
+		err = r.Ledger.Recover(ctx, r.latest, replies, r.founders, r.Clock)
+	}
+	if err != nil {
+		r.Log.Warn("cannot reconcile the ledger", "error", err)
+	}
+	return r.Resign
+}
+
+// Receive takes an area's recollection.
+func (r *Recovery) Receive(area string, report *pb.Report) {
+	if report.Epoch == r.Epoch && report.Sequence == r.latest && report.GetRecollection() != nil {
+		r.replies[area] = report.GetRecollection()
+	}
+}
+
+// Attend does nothing: the next recall reaches the area.
+func (r *Recovery) Attend(string) {}
+
+// Refresh does nothing: no run can be submitted yet.
+func (r *Recovery) Refresh() {}
+
+// awaitsConfirmation is why runs are refused after a group has been reconciled.
+func awaitsConfirmation(group, person string) string {
+	return group + " was restored from a backup, and publishes nothing until its files have been loaded or confirmed again: " +
+		person + " must enter any outages since the backup, and then run `tieline load` or `tieline confirm`"
+}

@@ -1,0 +1,296 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
+	"tieline/internal/method"
+	"tieline/internal/protocol/publish"
+)
+
+// How often a run that is making progress is checkpointed. Nothing waits for a checkpoint, and the
+// rounds after the last one cost no solves to repeat: the gateways remember their answers.
+const (
+	checkpointInterval       = 250 * time.Millisecond
+	whatIfCheckpointInterval = 2 * time.Second
+	// Larger checkpoints are written less often in proportion, since etcd holds its latest entries in memory.
+	usualCheckpointBytes = 256 << 10
+)
+
+// run is an undecided run in the leader's memory.
+type run struct {
+	// Run is the record as it was read. It never changes, so effects may read it.
+	*pb.Run
+	phase phase
+	// busy is set while an effect has the run: one that steps its negotiation, or records its outcome.
+	busy bool
+
+	// submittedGrid is the scenario's grid, and grid the one being negotiated: see gridAfter.
+	submittedGrid, grid *pb.Grid
+	// backTo is zero unless the run goes back to an earlier version: see pastOf.
+	backTo publish.Base
+	overtaking
+
+	negotiation Negotiation
+	// inbox has the answers for its next step, which is due at nextStep if none come.
+	inbox    []arrival
+	nextStep time.Time
+	// base is the version that the negotiation started from.
+	base uint64
+	// earlier counts the rounds and solves of negotiations that were given up. The rounds of this
+	// one are numbered from there, so that no round's name gets a second content.
+	earlier  *pb.Progress
+	progress *pb.Progress
+	// pagedLines is how much of the run's trace is known to be stored in pages.
+	pagedLines uint32
+	// nextRound is above every round that has been ordered.
+	nextRound uint32
+	orders    orders
+
+	// proposal and prepared count only while the run is preparing or publishing.
+	proposal *records.Proposal
+	prepared map[string]bool
+	// refusal and refusedIn count only while it is refusing.
+	refusal   publish.Refusal
+	refusedIn phase
+
+	// unsaved is set if the run has moved on since its checkpoint, which for a what-if was begun at saved.
+	unsaved bool
+	saved   time.Time
+	saving  machine.Periodic
+}
+
+func newRun(record *pb.Run) *run {
+	return &run{
+		Run: record, phase: queued,
+		earlier: &pb.Progress{}, progress: record.Progress, orders: orders{},
+	}
+}
+
+// guard handles an event for one run. A bug in its negotiation refuses that run and no other.
+func (l *Leader) guard(r *run, event func()) {
+	if l.panics(r, event) {
+		r.refuseForPanic()
+	}
+}
+
+func (l *Leader) panics(r *run, work func()) (panicked bool) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			l.Log.Error("a run panicked", "run", r.Id, "cause", cause, "stack", string(debug.Stack()))
+			panicked = true
+		}
+	}()
+	work()
+	return false
+}
+
+func (r *run) refuseForPanic() {
+	r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, "the coordinator met an internal error, which its log describes")
+}
+
+// left is the time that the run still has to get its proposal on disk.
+func (l *Leader) left(r *run) time.Duration {
+	return r.Deadline.AsTime().Sub(l.timeOfDay()) - publish.SkewAllowance
+}
+
+// takeUp ends a run's time in the queue.
+func (l *Leader) takeUp(r *run, work *publish.Work) {
+	r.enter(negotiating)
+	r.submittedGrid, r.grid, r.backTo = work.Grid, work.Grid, work.BackTo
+	r.gridReadAfter, r.firstBase = work.GridReadAfter, l.latest.Version.Number
+	r.pagedLines = work.Checkpoint.GetPagedLines()
+	l.Log.Info("taking up a run", "run", r.Id, "round", r.progress.GetRound())
+	l.guard(r, func() { l.resume(r, work) })
+}
+
+// resume starts a run, or continues from where an earlier leader left it.
+func (l *Leader) resume(r *run, work *publish.Work) {
+	if work.GridUnconfirmed {
+		r.refuse(pb.Run_REFUSAL_FILES_UNCONFIRMED, awaitsConfirmation("the coordinator", "a dispatcher"))
+	} else if work.Checkpoint.GetBaseVersion() < work.GridChangedAfter || !l.restore(r, work.Checkpoint) {
+		l.negotiate(r, l.inherited(r))
+	}
+	if r.proposal = work.Proposal; r.proposal != nil && r.phase == negotiating {
+		r.enter(publishing)
+	}
+	l.advance(r)
+}
+
+// restore continues from a checkpoint, if there is one that can be used.
+func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
+	if checkpoint == nil || (r.followsOn() || l.outgrown(r.submittedGrid)) && checkpoint.BaseVersion != l.latest.Version.Number {
+		return false
+	}
+	negotiation, err := l.Method.Restore(checkpoint.Negotiation)
+	if err == nil {
+		r.grid, err = gridAfter(r.submittedGrid, int(r.Request.FromPeriod), l.pastOf(r))
+	}
+	if err != nil {
+		l.Log.Warn("cannot resume from the checkpoint", "run", r.Id, "error", err)
+		return false
+	}
+	r.negotiation, r.base, r.earlier = negotiation, checkpoint.BaseVersion, checkpoint.Earlier
+	return true
+}
+
+// negotiate starts a negotiation from the latest version, in place of any earlier one.
+func (l *Leader) negotiate(r *run, warmStart []byte) {
+	from, past := int(r.Request.FromPeriod), l.pastOf(r)
+	grid, err := gridAfter(r.submittedGrid, from, past)
+	if err == nil && l.outgrown(grid) {
+		err = errJoinedMeanwhile
+	}
+	if err == nil {
+		err = checkKeepsWhatHasBegun(r, past, l.timeOfDay())
+	}
+	if errors.Is(err, errHorizonMoved) {
+		r.refuse(pb.Run_REFUSAL_HORIZON_MOVED, err.Error())
+		return
+	} else if err != nil {
+		r.refuse(pb.Run_REFUSAL_BAD_INPUT, err.Error())
+		return
+	}
+	r.earlier = &pb.Progress{Round: max(r.progress.GetRound(), r.nextRound), Solves: r.progress.GetSolves()}
+	r.grid, r.base, r.unsaved = grid, l.latest.Version.Number, true
+	clear(r.orders)
+	r.negotiation = l.Method.New(method.Problem{Grid: grid, FromPeriod: from, Base: past.FlowsIn(r.horizon()), WarmStart: warmStart})
+}
+
+func (l *Leader) tick(r *run) {
+	if r.phase != negotiating {
+		l.advance(r)
+	} else if !l.Host.Now().Before(r.nextStep) {
+		l.step(r)
+	}
+}
+
+// receive takes an area's reply to its open order.
+func (l *Leader) receive(r *run, area string, open *pb.Instruction, report *pb.Report) {
+	order := open.GetOrder()
+	r.unsaved = true
+	switch {
+	case report.GetDecline().GetCause() == pb.Decline_CAUSE_FILES_UNCONFIRMED:
+		r.refuse(pb.Run_REFUSAL_FILES_UNCONFIRMED, awaitsConfirmation(area, "its operator"), area)
+	case report.GetDecline() != nil:
+		r.refuse(pb.Run_REFUSAL_DECLINED, declineReason(area, order.Brief, report.GetDecline()), area)
+	case order.GetTask() != nil && report.GetAnswer() != nil:
+		r.orders.remove(area, open)
+		call := method.CallName{Area: area, Branch: order.Branch, Round: order.Round - r.earlier.GetRound()}
+		r.inbox = append(r.inbox, arrival{call, report.GetAnswer(), l.left(r)})
+		l.step(r)
+		return
+	case order.GetPrepare() != nil:
+		r.count(area, report.GetVote())
+	}
+	l.advance(r)
+}
+
+// advance does whatever the run's phase calls for. Each part may change the phase for the next.
+// Calling it again does no harm.
+func (l *Leader) advance(r *run) {
+	if r.phase == over || r.unsettled() {
+		return
+	}
+	if r.asksAreas() || r.phase == publishing {
+		l.followBase(r)
+	}
+	if r.asksAreas() && !l.awaitsGrid(r) {
+		l.askAreas(r)
+		l.refuseForMismatch(r)
+	}
+	if r.phase != refusing && !l.timeOfDay().Before(r.Deadline.AsTime()) {
+		r.refuse(pb.Run_REFUSAL_DEADLINE, missedDeadline(r.progress))
+	}
+	switch r.phase {
+	case refusing:
+		l.refuse(r)
+	case publishing:
+		l.publish(r)
+	case negotiating, preparing:
+		if !isWhatIf(r) && !l.awaitsGrid(r) { // See saveWhatIf.
+			l.save(r, checkpointInterval)
+		}
+	}
+}
+
+// askAreas orders what the negotiation wants or, once it has reached agreement, the plans.
+func (l *Leader) askAreas(r *run) {
+	agreement, failure := r.negotiation.Outcome()
+	progress := r.total(r.negotiation.Progress())
+	progress.History = r.progress.GetHistory()
+	for _, sample := range r.negotiation.TakeTrace() {
+		sample.Round += r.earlier.GetRound()
+		sample.ElapsedS = float32(l.timeOfDay().Sub(r.Submitted.AsTime()).Seconds())
+		progress.History = extend(progress.History, sample, r.pagedLines)
+	}
+	r.progress = progress
+	switch {
+	case failure != nil:
+		r.refuse(failure.Refusal, failure.Reason, failure.Areas...)
+	case agreement != nil && l.waitsItsTurn(r):
+		r.withdraw()
+	case agreement != nil:
+		l.propose(r, agreement)
+	default:
+		l.orderTasks(r)
+	}
+}
+
+// total adds the earlier negotiations' rounds and solves to those of this one.
+func (r *run) total(current *pb.Progress) *pb.Progress {
+	total := proto.CloneOf(current)
+	total.Round += r.earlier.GetRound()
+	total.Solves = make(map[string]uint32, len(r.grid.Areas))
+	maps.Copy(total.Solves, r.earlier.GetSolves())
+	for area, solves := range current.Solves {
+		total.Solves[area] += solves
+	}
+	return total
+}
+
+// WaitingForClause begins the end of a missed deadline's reason, which names areas. Whatever follows it is
+// cut off before an area's operator sees the reason.
+const WaitingForClause = ", waiting for "
+
+func missedDeadline(progress *pb.Progress) string {
+	if progress.GetStage() == pb.Progress_STAGE_QUEUED {
+		return "the deadline passed while the run was queued"
+	}
+	stage := strings.ToLower(strings.TrimPrefix(progress.GetStage().String(), "STAGE_"))
+	reason := fmt.Sprintf("the deadline passed in the %s stage, at round %d, with a mismatch of %.2f MW",
+		stage, progress.GetRound(), progress.GetMismatchMw())
+	if waiting := progress.GetWaitingFor(); len(waiting) > 0 {
+		reason += WaitingForClause + strings.Join(waiting, ", ")
+	}
+	return reason
+}
+
+// save checkpoints the run if it has moved on and a checkpoint is due.
+func (l *Leader) save(r *run, interval time.Duration) {
+	if !r.unsaved || !r.saving.Due(l.Host.Now()) {
+		return
+	}
+	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier}
+	interval = max(interval, interval*time.Duration(len(checkpoint.Negotiation))/usualCheckpointBytes)
+	progress, page := r.progress, nextPage(r.progress.GetHistory(), r.pagedLines)
+	checkpoint.PagedLines, r.unsaved = max(r.pagedLines, lastLine(page)), false
+	r.saving.Start(l.Host, interval, func(ctx context.Context) func() {
+		err := l.Ledger.Save(ctx, r.Id, checkpoint, progress, page)
+		if err != nil {
+			l.Log.Warn("cannot save a checkpoint", "run", r.Id, "error", err)
+			return func() { r.unsaved = true }
+		}
+		return func() { r.pagedLines = checkpoint.PagedLines }
+	})
+}

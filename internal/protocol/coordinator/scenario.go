@@ -1,0 +1,110 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/publish"
+)
+
+const (
+	// scenarioPrefix has each scenario's patch on the grid.
+	scenarioPrefix = "scenario/"
+	// copyPrefix has the whole patched grids that earlier releases stored for their scenarios. The grid
+	// may have been revised since, so the patch cannot be worked out from them, and they are never run.
+	copyPrefix = gridKey
+)
+
+// LoadScenario stores a scenario's patch, which must fit the grid in force.
+func (d Frontend) LoadScenario(ctx context.Context, name string, patch *pb.GridPatch) error {
+	if err := checkScenarioName(name); err != nil {
+		return err
+	}
+	grid, err := d.Grid(ctx)
+	if err != nil {
+		return err
+	}
+	if grid == nil {
+		return machine.InputErrorf("grid.json: must be loaded before its scenarios")
+	}
+	if _, err := patched(grid, name, patch); err != nil {
+		return err
+	}
+	_, err = d.Ledger.Store.Write(ctx, store.Change{
+		Put:    []store.Entry{store.Record(scenarioPrefix+name, patch)},
+		Delete: []store.Span{store.Key(copyPrefix + name)},
+	})
+	return err
+}
+
+// DeleteScenario makes a scenario unknown, and refuses its open runs. The areas delete their patches
+// next, so an area that such a run has yet to reach would plan without its part of the scenario.
+func (d Frontend) DeleteScenario(ctx context.Context, name string) error {
+	if err := checkScenarioName(name); err != nil {
+		return err
+	}
+	_, err := d.Ledger.Store.Write(ctx, store.Change{Delete: []store.Span{store.Key(scenarioPrefix + name), store.Key(copyPrefix + name)}})
+	if err != nil {
+		return err
+	}
+	return d.Ledger.RefuseOpenRuns(ctx, func(run *pb.Run) bool { return run.Request.Scenario == name },
+		publish.Refusal{Kind: pb.Run_REFUSAL_CANCELLED, Reason: "the run's scenario was deleted"}, d.Clock)
+}
+
+// Scenarios lists the scenarios.
+func (d Frontend) Scenarios(ctx context.Context) (*pb.ListScenariosResponse, error) {
+	var patches, copies []string
+	err := store.Read(ctx, d.Ledger.Store, store.Names(scenarioPrefix, &patches), store.Names(copyPrefix, &copies))
+	slices.Sort(patches)
+	slices.Sort(copies)
+	return &pb.ListScenariosResponse{Scenarios: patches, Outdated: without(copies, []string{""})}, err // That is grid.json.
+}
+
+func checkScenarioName(name string) error {
+	if !validName(name) {
+		return machine.InputErrorf("scenario: %q is not a usable name", name)
+	}
+	return nil
+}
+
+// scenario gathers what is stored under a scenario's name, as part of a larger read. The empty name
+// stands for no scenario.
+type scenario struct {
+	name     string
+	patch    *pb.GridPatch
+	outdated bool
+}
+
+func (s *scenario) queries() []store.Query {
+	return []store.Query{store.One(scenarioPrefix+s.name, &s.patch), store.Has(copyPrefix+s.name, &s.outdated)}
+}
+
+func (s *scenario) applyTo(grid *pb.Grid) (*pb.Grid, error) {
+	switch {
+	case s.name == "" || s.patch != nil:
+		return patched(grid, s.name, s.patch)
+	case s.outdated:
+		return nil, machine.InputErrorf("scenario: an earlier release stored %q as a copy of the grid, which may be out of date: "+
+			"load it again with `tieline load`", s.name)
+	}
+	return nil, unknownScenario(s.name)
+}
+
+func unknownScenario(name string) error {
+	return machine.InputErrorf("scenario: %q is unknown: scenarios/%[1]s has not been loaded", name)
+}
+
+// patched returns the grid as a scenario has it, or an error that names the field at fault.
+func patched(grid *pb.Grid, name string, patch *pb.GridPatch) (*pb.Grid, error) {
+	grid, err := patchGrid(grid, patch)
+	if err == nil {
+		err = checkGrid(grid)
+	}
+	if err != nil {
+		return nil, machine.InputErrorf("scenarios/%s/grid.json: does not fit the grid in force: %w", name, err)
+	}
+	return grid, nil
+}

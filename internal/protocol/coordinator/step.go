@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
+)
+
+// arrival is an answer that the negotiation has yet to see.
+type arrival struct {
+	call   method.CallName
+	answer *pb.Answer
+	left   time.Duration
+}
+
+// step gives a run's negotiation the answers that have arrived, or else the time, and then advances.
+// For a what-if that is an effect, one for all what-ifs at a time, so that no event of a publishing run
+// waits for a what-if's mathematics.
+func (l *Leader) step(r *run) {
+	if r.phase != negotiating || r.busy || isWhatIf(r) && !l.steps.Enter(r) {
+		return
+	}
+	arrivals, left := r.inbox, l.left(r)
+	r.inbox = nil
+	if !isWhatIf(r) {
+		l.feed(r, arrivals, left)
+		l.advance(r)
+		return
+	}
+	r.busy, r.nextStep = true, l.Host.Now().Add(whatIfTickInterval)
+	l.Host.Go(func(context.Context) func() {
+		failed := l.panics(r, func() { l.feed(r, arrivals, left) })
+		return func() {
+			if r.busy = false; failed {
+				r.refuseForPanic()
+			}
+			l.guard(r, func() { l.advance(r) })
+			l.steps.Leave(l.step)
+			if len(r.inbox) > 0 {
+				l.step(r)
+			}
+		}
+	})
+}
+
+// unsettled reports whether an effect has the run, or its negotiation has answers to see first.
+func (r *run) unsettled() bool { return r.busy || r.phase == negotiating && len(r.inbox) > 0 }
+
+// feed counts an answer that is rejected as a failure of the area's solver. Waiting for a better one
+// would be in vain, since a gateway answers an order only one way.
+func (l *Leader) feed(r *run, arrivals []arrival, left time.Duration) {
+	if len(arrivals) == 0 {
+		r.negotiation.Tick(left)
+	}
+	for _, a := range arrivals {
+		err := r.negotiation.Receive(a.call, a.answer, a.left)
+		// The failure is rejected too if the call has been withdrawn meanwhile, which is nobody's fault.
+		if err != nil && r.negotiation.Receive(a.call, &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}, a.left) == nil {
+			l.Log.Warn("rejected an answer", "run", r.Id, "area", a.call.Area, "branch", a.call.Branch,
+				"round", r.earlier.GetRound()+a.call.Round, "error", err)
+		}
+	}
+}

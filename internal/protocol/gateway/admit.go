@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"context"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/acceptance"
+)
+
+// admit holds the order's brief against what the operator has accepted, and declines the order if it
+// goes beyond that. Every order repeats its brief, so this is done for the first and for any that differs.
+func (l *Leader) admit(r *run, b *branch) {
+	instruction, brief, now := b.order, b.order.GetOrder().GetBrief(), l.Host.Now()
+	// A job on offer is for the earlier brief. Its answer must not be counted while the entry changes.
+	for _, other := range r.branches {
+		l.stopSolving(other)
+	}
+	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
+		entry, objection, err := acceptance.Admit(ctx, l.Area, brief, now)
+		return func() {
+			repeated := entry.Declined == r.answered.GetDeclined()
+			r.answered = entry
+			if objection == nil {
+				r.admitted = brief
+				return
+			}
+			if !repeated {
+				l.Log.Warn("declined a run", "run", entry.Run, "scenario", entry.Scenario, "what_if", entry.WhatIf, "reason", objection.Text)
+			}
+			l.respond(b, instruction, &pb.Report{Body: &pb.Report_Decline{Decline: objection.Decline}})
+		}, err
+	})
+}

@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/publish"
+)
+
+// maxFileGzipBytes leaves room in one write for a run's copy of an area's file and a patch.
+const maxFileGzipBytes = store.MaxChangeBytes / 3
+
+// LoadArea stores an area's file or a scenario's patch. What the JSON means is the workers' affair.
+func LoadArea(ctx context.Context, s store.Store, area string, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {
+	file := "areas/" + area + ".json"
+	if request.Scenario == "" {
+		compressed, err := pack(file, request.Json)
+		if err != nil {
+			return nil, err
+		}
+		revision, err := revise(ctx, s, file, compressed, request.Replaces)
+		return &pb.LoadAreaResponse{Revision: revision}, err
+	}
+	key := patchPrefix + request.Scenario
+	change := store.Change{Delete: []store.Span{store.Key(key)}}
+	if len(request.Json) > 0 {
+		compressed, err := pack("scenarios/"+request.Scenario+"/"+file, request.Json)
+		if err != nil {
+			return nil, err
+		}
+		change = store.Change{Put: []store.Entry{{Key: key, Value: compressed}}}
+	}
+	_, err := s.Write(ctx, change)
+	return &pb.LoadAreaResponse{}, err
+}
+
+func pack(file string, document []byte) ([]byte, error) {
+	if err := json.Unmarshal(document, &struct{}{}); err != nil {
+		return nil, machine.InputErrorf("%s: is not a JSON object: %w", file, err)
+	}
+	compressed := compress(document)
+	if len(compressed) > maxFileGzipBytes {
+		return nil, machine.InputErrorf("%s: takes more than %d bytes when compressed", file, maxFileGzipBytes)
+	}
+	return compressed, nil
+}
+
+// revise makes a file the area's next revision. Loading what it has already changes nothing, so a
+// call whose reply was lost can be repeated.
+func revise(ctx context.Context, s store.Store, file string, compressed []byte, replaces uint64) (uint64, error) {
+	for {
+		var revision uint64
+		var current []byte
+		err := store.Read(ctx, s, store.Count(revisionKey, &revision), store.Bytes(areaKey, &current))
+		if err != nil || bytes.Equal(current, compressed) {
+			return revision, err
+		}
+		if replaces != 0 && replaces != revision {
+			return 0, machine.InputErrorf("%s: was made from revision %d, but the area now has revision %d", file, replaces, revision)
+		}
+		revised, err := s.Write(ctx, store.Change{
+			If:  []store.Condition{store.CounterAt(revisionKey, revision)},
+			Put: []store.Entry{{Key: areaKey, Value: compressed}, store.Counter(revisionKey, revision+1)},
+		})
+		if err != nil || revised {
+			return revision + 1, err
+		}
+	}
+}
+
+// ReadArea reads the latest revision of an area's file.
+func ReadArea(ctx context.Context, s store.Store) (*pb.GetAreaResponse, error) {
+	response := &pb.GetAreaResponse{}
+	var compressed []byte
+	err := store.Read(ctx, s, store.Count(revisionKey, &response.Revision), store.Bytes(areaKey, &compressed))
+	if err == nil {
+		response.Json, err = decompress(compressed)
+	}
+	return response, err
+}
+
+// Scenarios lists those for which the area has a patch.
+func Scenarios(ctx context.Context, s store.Store) (*pb.ListScenariosResponse, error) {
+	var names []string
+	err := store.Read(ctx, s, store.Names(patchPrefix, &names))
+	slices.Sort(names)
+	return &pb.ListScenariosResponse{Scenarios: names}, err
+}
+
+// ReadPlan reads an area's plan for a version or a what-if, and if asked what it was made from.
+func ReadPlan(ctx context.Context, area publish.Area, name string, request *pb.GetPlanRequest) (*pb.GetPlanResponse, error) {
+	response := &pb.GetPlanResponse{}
+	var plan []byte
+	var err error
+	if of, ok := request.Of.(*pb.GetPlanRequest_WhatIfRun); ok {
+		plan, err = area.WhatIfPlan(ctx, of.WhatIfRun)
+	} else {
+		response.Version, plan, err = area.Plan(ctx, request.GetVersion())
+	}
+	if err == nil {
+		response.Json, err = decompress(plan)
+	}
+	if err != nil || !request.WithInputs {
+		return response, err
+	}
+	sources, err := area.Sources(ctx, response.Version, request.GetWhatIfRun())
+	if err == nil {
+		response.Inputs, err = unpack(ctx, area, name, sources.Brief, sources)
+	}
+	return response, err
+}
+
+// ReadFailure reads the text of the last error that the area met in a run.
+func ReadFailure(ctx context.Context, s store.Store, run string) (string, error) {
+	var text []byte
+	err := store.Read(ctx, s, store.Bytes(failurePrefix+run, &text))
+	if err == nil && text == nil {
+		err = fmt.Errorf("a failure in run %q: %w", run, publish.ErrNotFound)
+	}
+	return strings.ToValidUTF8(string(text), ""), err // It may have been cut short.
+}

@@ -1,0 +1,223 @@
+// Package gateway is an area's side of the service: it keeps the private data and plans, turns the
+// coordinator's orders into jobs for the area's workers, and lets only their numbers out.
+//
+// Leader is the state machine of one term of leadership. It does no I/O (see package machine), and
+// its successor needs nothing from it: the coordinator repeats its orders, and all that an answer
+// refers to is stored before the answer leaves. Package server is the shell round it.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/pool"
+	"tieline/internal/protocol/publish"
+)
+
+const (
+	// epochKey has the highest of the coordinator's epochs that the area has acted on.
+	epochKey = "coordinator-epoch"
+	// followInterval only backs up the checks made whenever the agenda changes.
+	followInterval = 2 * time.Second
+)
+
+// Term is what a Leader has to work with.
+type Term struct {
+	Name string
+	Host machine.Host
+	// Area's store must refuse everything once another replica leads the group.
+	Area publish.Area
+	// Send must not block. It may lose the report.
+	Send func(*pb.Report)
+	// Random returns 64 random bits.
+	Random func() uint64
+	Log    *slog.Logger
+}
+
+// Leader carries out the coordinator's orders. Its exported methods are its events.
+type Leader struct {
+	Term
+	// epoch is the highest that has been seen. Nothing is done for it until it has been stored.
+	epoch, storedEpoch uint64
+	agenda             *pb.Instruction
+	runs               []*run
+	pool               pool.Pool
+	// began is the time of the first Tick.
+	began time.Time
+	// firstAgendaAt is when the first agenda of the present epoch came.
+	firstAgendaAt time.Time
+
+	// See Ahead. Only lower epochs have been heard since oldEpochSince, unless it is zero.
+	lostVersion, lostEpoch error
+	oldEpochSince          time.Time
+
+	confirmation  confirmation
+	whatIfEffects machine.Semaphore[*run]
+
+	raising, following machine.Periodic
+}
+
+// NewLeader reads what a leader must know before it hears from the coordinator.
+func NewLeader(ctx context.Context, term Term) (*Leader, error) {
+	l := &Leader{Term: term, pool: pool.Pool{Now: term.Host.Now}}
+	l.whatIfEffects.Limit = mostWhatIfEffects
+	err := store.Read(ctx, l.Area.Store, store.Count(epochKey, &l.epoch))
+	l.storedEpoch = l.epoch
+	return l, err
+}
+
+// Tick says that time has passed. It is also what retries an effect that failed.
+func (l *Leader) Tick() {
+	if l.began.IsZero() {
+		l.began = l.Host.Now()
+	}
+	l.raiseEpoch()
+	l.watchConfirmation()
+	l.follow(l.agenda)
+	l.advanceAll()
+	l.pool.Dispatch()
+}
+
+// Receive takes an instruction from the coordinator.
+func (l *Leader) Receive(instruction *pb.Instruction) {
+	if instruction.GetRecall() != nil {
+		l.recall(instruction)
+		return
+	}
+	if instruction.Epoch < l.epoch {
+		l.turnDown(instruction) // From a leader that has been replaced, and may not know it yet.
+		return
+	}
+	if instruction.Epoch > l.epoch {
+		l.lostVersion = nil
+	}
+	l.oldEpochSince, l.lostEpoch = time.Time{}, nil
+	l.epoch = instruction.Epoch
+	l.raiseEpoch()
+	switch body := instruction.Body.(type) {
+	case *pb.Instruction_Agenda:
+		l.takeAgenda(instruction)
+	case *pb.Instruction_Order:
+		l.takeOrder(instruction)
+	case *pb.Instruction_Decisions:
+		l.Host.Go(func(ctx context.Context) func() {
+			_, err := l.Area.Apply(ctx, body.Decisions)
+			return func() { l.warn("cannot apply a decision", err) }
+		})
+	}
+}
+
+// before reports whether one instruction, which may be nil, was issued before another.
+func before(a, b *pb.Instruction) bool {
+	return a.GetEpoch() < b.Epoch || a.GetEpoch() == b.Epoch && a.GetSequence() < b.Sequence
+}
+
+func (l *Leader) raiseEpoch() {
+	epoch := l.epoch
+	if epoch == l.storedEpoch {
+		return
+	}
+	l.raising.Start(l.Host, 0, func(ctx context.Context) func() {
+		if err := store.Raise(ctx, l.Area.Store, epochKey, epoch); err != nil {
+			return func() { l.warn("cannot store the coordinator's epoch", err) }
+		}
+		return func() {
+			l.storedEpoch = epoch
+			l.advanceAll()
+		}
+	})
+}
+
+// takeAgenda stops work on the runs that are over and the calls that are withdrawn, and says which orders are being worked on.
+func (l *Leader) takeAgenda(instruction *pb.Instruction) {
+	if !before(l.agenda, instruction) {
+		l.doubt(instruction)
+		return
+	}
+	agenda := instruction.GetAgenda()
+	receipt := &pb.Receipt{Ahead: l.lostVersion != nil, NoWorker: l.lacksWorkers(), FilesUnconfirmed: l.confirmation.awaited}
+	if earlier := l.agenda.GetAgenda(); agenda.LatestVersion != earlier.GetLatestVersion() || !slices.Equal(agenda.OpenRuns, earlier.GetOpenRuns()) {
+		l.following.Hasten()
+	}
+	if instruction.Epoch != l.agenda.GetEpoch() {
+		l.firstAgendaAt = l.Host.Now()
+	}
+	l.agenda = instruction
+	l.runs = slices.DeleteFunc(l.runs, func(r *run) bool {
+		if r.over = before(r.latest, instruction) && !slices.Contains(agenda.OpenRuns, r.id); r.over {
+			l.pool.Close(r.pooled)
+		}
+		return r.over
+	})
+	for _, r := range l.runs {
+		l.withdrawUnlisted(r, instruction)
+		for _, b := range r.branches {
+			if b.unanswered() && b.order.Epoch == l.epoch {
+				receipt.OrdersInHand = append(receipt.OrdersInHand, b.order.Sequence)
+			}
+		}
+	}
+	l.Send(&pb.Report{Epoch: instruction.Epoch, Sequence: instruction.Sequence, Body: &pb.Report_Receipt{Receipt: receipt}})
+	l.follow(l.agenda)
+	l.pool.Rank(agenda)
+	l.pool.Dispatch()
+}
+
+// follow installs the versions and drops the runs that the agenda shows to have been decided.
+func (l *Leader) follow(instruction *pb.Instruction) {
+	agenda, epoch := instruction.GetAgenda(), instruction.GetEpoch()
+	if agenda == nil {
+		return
+	}
+	ahead := l.lostVersion != nil
+	l.following.Start(l.Host, followInterval, func(ctx context.Context) func() {
+		if ahead && l.Area.SharesHistory(ctx) {
+			return l.foundVersion
+		}
+		err := l.Area.Follow(ctx, agenda)
+		if errors.Is(err, publish.ErrAhead) {
+			return func() { l.noteLostVersion(epoch, err) }
+		}
+		return func() { l.warn("cannot catch up with the coordinator", err) }
+	})
+}
+
+func (l *Leader) find(id string) *run {
+	if i := slices.IndexFunc(l.runs, func(r *run) bool { return r.id == id }); i >= 0 {
+		return l.runs[i]
+	}
+	return nil
+}
+
+func (l *Leader) advanceAll() {
+	for _, r := range l.runs {
+		l.advance(r)
+	}
+}
+
+// recall tells a restored coordinator what this area has that the backup may lack.
+func (l *Leader) recall(instruction *pb.Instruction) {
+	epoch := l.epoch
+	l.Host.Go(func(ctx context.Context) func() {
+		recollection, err := l.Area.Recall(ctx, instruction.GetRecall().AfterVersion)
+		if err != nil {
+			return func() { l.warn("cannot recall the versions", err) }
+		}
+		recollection.HighestEpoch = epoch
+		body := &pb.Report_Recollection{Recollection: recollection}
+		return func() { l.Send(&pb.Report{Epoch: instruction.Epoch, Sequence: instruction.Sequence, Body: body}) }
+	})
+}
+
+// warn logs an error, if there is one, that a later attempt will get past.
+func (l *Leader) warn(message string, err error) {
+	if err != nil {
+		l.Log.Warn(message, "error", err)
+	}
+}

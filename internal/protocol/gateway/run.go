@@ -1,0 +1,305 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/acceptance"
+	"tieline/internal/protocol/pool"
+	"tieline/internal/protocol/publish"
+)
+
+// mostWhatIfEffects keeps what-ifs from filling the store's queue ahead of a publishing run.
+const mostWhatIfEffects = 3
+
+// run is an open run in the leader's memory.
+type run struct {
+	id string
+	// latest is the coordinator's latest order in any branch.
+	latest *pb.Instruction
+	// branches has each that has had an order, by number.
+	branches []*branch
+	// pooled is the main line's place in the pool, which stands for the run.
+	pooled *pool.Branch
+
+	// joined is set once the run's inputs are fixed and its results have been read.
+	joined bool
+	// inputsKey names the copy of the area's files that is known to be stored.
+	inputsKey string
+	// admitted is the last brief that passed the operator's acceptance, and the only one that workers
+	// are given. answered is the run's entry in the list of answered runs, as it was last stored.
+	admitted *pb.Brief
+	answered *pb.AnsweredRun
+	// results has the stored results, least recently used first.
+	results []*records.Result
+
+	// writing is set while an effect is out that changes any of those. A run has one at a time.
+	writing bool
+	over    bool
+}
+
+func (r *run) brief() *pb.Brief { return r.latest.GetOrder().GetBrief() }
+
+// advance does whatever the state of the run's branches calls for. Calling it again does no harm.
+func (l *Leader) advance(r *run) {
+	for _, b := range r.branches {
+		order := b.order.GetOrder()
+		switch {
+		case b.busy || r.over:
+		case b.finished != nil:
+			l.keep(r, b)
+		case !b.unanswered() || b.order.Epoch != l.epoch || l.epoch != l.storedEpoch:
+		case !r.joined || r.inputsKey != publish.InputsKey(order.GetBrief()):
+			l.join(r, b)
+		case !proto.Equal(order.Brief, r.admitted):
+			l.admit(r, b)
+		case b.unrecorded != nil:
+			l.recordShortages(r, b)
+		case order.GetPrepare() != nil:
+			l.prepare(r, b)
+		case order.GetTask() != nil:
+			l.solve(r, b)
+		}
+	}
+}
+
+// effect does I/O for a run, which then advances, unless another with the same flag is out. After an
+// error it waits for the next tick.
+func (l *Leader) effect(r *run, busy *bool, work func(context.Context) (then func(), err error)) {
+	whatIf := r.brief().GetWhatIf()
+	if *busy || whatIf && !l.whatIfEffects.Enter(r) {
+		return
+	}
+	*busy = true
+	l.Host.Go(func(ctx context.Context) func() {
+		then, err := work(ctx)
+		return func() {
+			*busy = false
+			switch {
+			case r.over:
+			case err == nil:
+				then()
+			case errors.Is(err, publish.ErrRunOver):
+				r.leave() // The next agenda ends it.
+			case !errors.Is(err, publish.ErrBaseMoved): // A new order follows.
+				l.Log.Warn("cannot carry out an order", "run", r.id, "error", err)
+			}
+			if whatIf {
+				l.whatIfEffects.Leave(l.advance)
+			}
+			if err == nil {
+				l.advance(r)
+			}
+		}
+	})
+}
+
+// leave forgets what was read for a run that the store no longer has.
+func (r *run) leave() {
+	r.joined, r.admitted = false, nil
+	for _, b := range r.branches {
+		b.finished = nil
+	}
+}
+
+// respond sends a reply, unless its order has been replaced or its epoch is over.
+func (l *Leader) respond(b *branch, order *pb.Instruction, reply *pb.Report) {
+	if order == b.order && order.Epoch == l.epoch {
+		reply.Epoch, reply.Sequence = order.Epoch, order.Sequence
+		b.reply = reply
+		l.Send(reply)
+	}
+}
+
+func (l *Leader) join(r *run, b *branch) {
+	instruction, brief := b.order, b.order.GetOrder().Brief
+	decline := func(cause pb.Decline_Cause) func() {
+		return func() {
+			l.respond(b, instruction, &pb.Report{Body: &pb.Report_Decline{Decline: &pb.Decline{Cause: cause}}})
+		}
+	}
+	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
+		if unconfirmed, err := l.cannotPublish(ctx, brief); err != nil || unconfirmed {
+			return decline(pb.Decline_CAUSE_FILES_UNCONFIRMED), err
+		}
+		results, err := joinRun(ctx, l.Area.Store, brief)
+		if errors.Is(err, store.ErrFull) {
+			return decline(pb.Decline_CAUSE_STORE_FULL), nil
+		}
+		return func() { r.joined, r.inputsKey, r.results = true, publish.InputsKey(brief), results }, err
+	})
+}
+
+// jobID names a job by its content, so that the name outlives a leader of either group. The time
+// allowed is left out: a new coordinator that repeats a round has less of it.
+func jobID(order *pb.Order) string {
+	task := proto.CloneOf(order.GetTask())
+	task.SearchSeconds = 0
+	sum := sha256.Sum256(store.Record("", task).Value)
+	return fmt.Sprintf("%s/%x", inputsName(order.Brief), sum[:12])
+}
+
+func inputsName(brief *pb.Brief) string { return fmt.Sprintf("%s/%d", brief.Run, brief.BaseVersion) }
+
+// jobOf names what the workers are offered. Two branches may have the same task, and each has it solved.
+func jobOf(result *records.Result) string { return fmt.Sprintf("%s/%d", result.Job, result.Branch) }
+
+// solve answers a task from the stored results, or has a worker solve it.
+func (l *Leader) solve(r *run, b *branch) {
+	instruction, order := b.order, b.order.GetOrder()
+	if b.solving != nil && b.solving.Epoch == instruction.Epoch && b.solving.Round == order.Round {
+		return
+	}
+	wanted := &records.Result{
+		Job: jobID(order), Epoch: instruction.Epoch, Branch: order.Branch, Round: order.Round, BaseVersion: order.Brief.BaseVersion,
+	}
+	if result := r.resultFor(wanted); result != nil {
+		// A job of an earlier epoch stays: a new coordinator that is repeating old rounds will soon want it.
+		if b.solving.GetEpoch() == instruction.Epoch {
+			l.stopSolving(b)
+		}
+		l.respond(b, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: result.Answer}})
+		return
+	}
+	from := order.GetTask().FromState
+	holder := slices.IndexFunc(r.branches, func(other *branch) bool { return other.lastState.id == from })
+	switch {
+	case b.solving.GetJob() == wanted.Job:
+		b.solving = wanted
+	case from == 0:
+		l.offer(r, b, wanted, nil)
+	case holder >= 0:
+		l.offer(r, b, wanted, r.branches[holder].lastState.state)
+	default:
+		l.fetchState(r, b, from)
+	}
+}
+
+// resultFor returns the result of the same round, or a solution of the same task for an earlier
+// epoch. A task that comes again in the same epoch is solved again, as its sender intends.
+func (r *run) resultFor(wanted *records.Result) *records.Result {
+	for _, result := range slices.Backward(r.results) {
+		same := result.Epoch == wanted.Epoch && result.Branch == wanted.Branch && result.Round == wanted.Round
+		reusable := result.Epoch < wanted.Epoch && result.Answer.Status == pb.Answer_STATUS_SOLVED
+		if result.Job == wanted.Job && (same || reusable) {
+			return result
+		}
+	}
+	return nil
+}
+
+func (l *Leader) offer(r *run, b *branch, wanted *records.Result, state []byte) {
+	order := b.order.GetOrder()
+	if i := r.indexOf(order.GetTask().FromState); i >= 0 {
+		used := r.results[i]
+		r.results = append(slices.Delete(r.results, i, i+1), used)
+	}
+	b.solving = wanted
+	l.pool.Offer(b.pooled, &pb.Job{Id: jobOf(wanted), Run: r.id, Inputs: inputsName(order.Brief), Task: order.GetTask(), State: state})
+	l.pool.Dispatch()
+}
+
+func (r *run) indexOf(state uint64) int {
+	return slices.IndexFunc(r.results, func(result *records.Result) bool { return result.Answer.State == state })
+}
+
+// fetchState asks the store even for a state that this leader has never heard of. Only a leader
+// that has not been replaced gets a reply, and so only such a one can call a state lost.
+func (l *Leader) fetchState(r *run, b *branch, id uint64) {
+	instruction := b.order
+	l.stopSolving(b)
+	l.effect(r, &b.busy, func(ctx context.Context) (func(), error) {
+		var state []byte
+		var found bool
+		err := store.Read(ctx, l.Area.Store, store.Has(stateKey(r.id, id), &found), store.Bytes(stateKey(r.id, id), &state))
+		if found {
+			return func() { b.lastState = namedState{id, state} }, err
+		}
+		lost := &pb.Report{Body: &pb.Report_Answer{Answer: &pb.Answer{Status: pb.Answer_STATUS_STATE_LOST}}}
+		return func() { l.respond(b, instruction, lost) }, err
+	})
+}
+
+// finish takes a worker's result for the job on offer.
+func (l *Leader) finish(r *run, b *branch, request *pb.FinishJobRequest) {
+	result := b.solving
+	result.Answer, result.HasPlan = knownFields(request.Answer), len(request.PlanJson) > 0
+	result.Answer.State = l.Random() | 1 // Never 0. A counter or a hash would say something.
+	b.finished = &outcome{result: result, state: request.State, planJSON: request.PlanJson, failure: request.Failure}
+	b.solving = nil
+	l.advance(r)
+}
+
+// knownFields copies an answer without the fields that the border's schema lacks. Protobuf would
+// otherwise carry across whatever a worker put there.
+func knownFields(answer *pb.Answer) *pb.Answer {
+	known := &pb.Answer{}
+	if answer != nil {
+		known = proto.CloneOf(answer)
+	}
+	known.ProtoReflect().SetUnknown(nil)
+	return known
+}
+
+// keep stores a result. The answer crosses afterwards, so any later leader can honour its state.
+func (l *Leader) keep(r *run, b *branch) {
+	finished, expired := b.finished, expiredResults(r.results, b.number(), r.statesInUse())
+	answered := acceptance.WithAnswer(r.answered, finished.result.Answer)
+	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
+		err := finished.save(ctx, l.Area.Store, r.id, expired, acceptance.Entry(answered))
+		return func() {
+			r.results = slices.DeleteFunc(r.results, func(result *records.Result) bool { return slices.Contains(expired, result) })
+			r.results, r.answered = append(r.results, finished.result), answered
+			b.finished, b.lastState = nil, namedState{finished.result.Answer.State, finished.state}
+		}, err
+	})
+}
+
+func (l *Leader) prepare(r *run, b *branch) {
+	instruction, recorded := b.order, Shortages{r.answered.GetShed(), r.answered.GetReserveShort()}
+	l.stopSolving(b)
+	l.effect(r, &b.busy, func(ctx context.Context) (func(), error) {
+		vote, err := l.vote(ctx, instruction.GetOrder().Brief, instruction.GetOrder().GetPrepare(), recorded)
+		if unrecorded := (unrecordedError{}); errors.As(err, &unrecorded) {
+			return func() { b.unrecorded = &unrecorded.Shortages }, nil // The vote is taken again after that.
+		}
+		return func() { l.respond(b, instruction, &pb.Report{Body: &pb.Report_Vote{Vote: vote}}) }, err
+	})
+}
+
+// vote checks the confirmed plan against the agreed flows, and prepares it. It is part of an effect.
+func (l *Leader) vote(ctx context.Context, brief *pb.Brief, order *pb.Prepare, recorded Shortages) (pb.Vote, error) {
+	var result *records.Result
+	var plan []byte
+	err := store.Read(ctx, l.Area.Store,
+		store.One(resultKey(brief.Run, order.State), &result), store.Bytes(planKey(brief.Run, order.State), &plan))
+	if err != nil || plan == nil {
+		return pb.Vote_VOTE_PLAN_LOST, err
+	}
+	planJSON, err := decompress(plan)
+	if err != nil {
+		return pb.Vote_VOTE_PLAN_LOST, err
+	}
+	samePast := brief.FromPeriod == 0 && brief.StartUnixMs == 0 || brief.WhatIf || result.BaseVersion == order.GetKey().GetBaseVersion()
+	confirmed := result.Answer.Status == pb.Answer_STATUS_SOLVED
+	if !samePast || !confirmed || !publish.Meets(l.Name, brief, result.Answer.ExportsMw, planJSON, order.Flows) {
+		return pb.Vote_VOTE_PLAN_DIFFERS, nil
+	}
+	if !brief.WhatIf && result.BaseVersion != order.Key.BaseVersion { // The version that overtook the run may have newer files.
+		if revised, err := filesRevised(ctx, l.Area.Store, brief); err != nil || revised || result.BaseVersion != brief.BaseVersion {
+			return pb.Vote_VOTE_FILES_REVISED, err
+		}
+	}
+	if shortages := shortagesOf(planJSON, brief.FromPeriod); !shortages.equal(recorded) {
+		return pb.Vote_VOTE_UNSPECIFIED, unrecordedError{shortages}
+	}
+	return pb.Vote_VOTE_PREPARED, l.Area.Prepare(ctx, brief, order, plan)
+}

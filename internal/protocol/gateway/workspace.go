@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/publish"
+)
+
+// What is kept of the errors in runs that are over.
+const (
+	failuresKept = 200
+
+	maxFailureBytes = 64 << 10
+)
+
+// The gateway's own keys. Package publish has the rest.
+const (
+	areaKey       = "area"
+	revisionKey   = "revision"
+	patchPrefix   = "patch/"
+	failurePrefix = "failure/"
+)
+
+func resultPrefix(run string) string { return publish.Scratch(run) + "result/" }
+
+func resultKey(run string, id uint64) string { return fmt.Sprintf("%s%016x", resultPrefix(run), id) }
+func stateKey(run string, id uint64) string {
+	return fmt.Sprintf("%sstate/%016x", publish.Scratch(run), id)
+}
+func planKey(run string, id uint64) string {
+	return fmt.Sprintf("%splan/%016x", publish.Scratch(run), id)
+}
+
+// filesInForce reads the area's file and its patch for a scenario, as part of a larger read.
+func filesInForce(scenario string, into *records.Inputs) []store.Query {
+	return []store.Query{store.Bytes(areaKey, &into.AreaGzip), store.Bytes(patchPrefix+scenario, &into.PatchGzip)}
+}
+
+// joinRun copies the area's files for a brief, unless an earlier leader has, and returns the run's
+// results so far. The run keeps these copies, whatever the operator loads later, until it is overtaken.
+func joinRun(ctx context.Context, s store.Store, brief *pb.Brief) ([]*records.Result, error) {
+	var inputs records.Inputs
+	var joined, copied bool
+	var results []*records.Result
+	key, member := publish.InputsKey(brief), publish.Joined(brief.Run)
+	err := store.Read(ctx, s, append(filesInForce(brief.Scenario, &inputs),
+		store.Has(member.Key, &joined), store.Has(key, &copied), store.All(store.Under(resultPrefix(brief.Run)), &results))...)
+	if err != nil || copied {
+		return results, err
+	}
+	change := publish.JoinAs(brief)
+	change.NewWork = true
+	if joined {
+		change = store.Change{If: []store.Condition{member}}
+	}
+	change.If = append(change.If, store.Absent(key))
+	change.Put = append(change.Put, store.Record(key, &inputs))
+	if copied, err = s.Write(ctx, change); err == nil && !copied {
+		err = publish.ErrRunOver // Or else an earlier attempt has landed, and the next will see that.
+	}
+	return results, err
+}
+
+// filesRevised reports whether the files in force differ from those that were copied for a brief.
+func filesRevised(ctx context.Context, s store.Store, brief *pb.Brief) (bool, error) {
+	var copied *records.Inputs
+	var inForce records.Inputs
+	err := store.Read(ctx, s, append(filesInForce(brief.Scenario, &inForce), store.One(publish.InputsKey(brief), &copied))...)
+	return !proto.Equal(copied, &inForce), err
+}
+
+// readInputs gathers what a worker builds the problem of a run from.
+func readInputs(ctx context.Context, area publish.Area, name string, brief *pb.Brief) (*pb.GetInputsResponse, error) {
+	var inputs *records.Inputs
+	if err := store.Read(ctx, area.Store, store.One(publish.InputsKey(brief), &inputs)); err != nil {
+		return nil, err
+	}
+	if inputs == nil {
+		return nil, fmt.Errorf("the inputs of run %q: %w", brief.Run, publish.ErrNotFound)
+	}
+	return unpack(ctx, area, name, brief, inputs)
+}
+
+func unpack(ctx context.Context, area publish.Area, name string, brief *pb.Brief, inputs *records.Inputs) (*pb.GetInputsResponse, error) {
+	var basePlan []byte
+	var err error
+	if brief.BaseVersion != 0 {
+		// A plan that a restore has lost is no obstacle to a day-ahead run. The worker decides.
+		if _, basePlan, err = area.Plan(ctx, publish.PastVersion(brief)); err != nil && !errors.Is(err, publish.ErrNotFound) {
+			return nil, err
+		}
+	}
+	response := &pb.GetInputsResponse{Area: name, Brief: brief}
+	var errs [3]error
+	response.AreaJson, errs[0] = decompress(inputs.AreaGzip)
+	response.PatchJson, errs[1] = decompress(inputs.PatchGzip)
+	response.BasePlanJson, errs[2] = decompress(basePlan)
+	return response, errors.Join(errs[:]...)
+}
+
+// outcome is all that a worker returned for a job.
+type outcome struct {
+	result          *records.Result
+	state, planJSON []byte
+	failure         string
+}
+
+// save stores the outcome and the run's count of answers, and deletes some older outcomes, in one write.
+func (o *outcome) save(ctx context.Context, s store.Store, run string, expired []*records.Result, answered store.Entry) error {
+	id := o.result.Answer.State
+	change := store.Change{
+		If:  []store.Condition{publish.Joined(run)},
+		Put: []store.Entry{store.Record(resultKey(run, id), o.result), {Key: stateKey(run, id), Value: o.state}, answered},
+	}
+	if o.result.HasPlan {
+		change.Put = append(change.Put, store.Entry{Key: planKey(run, id), Value: compress(o.planJSON)})
+	}
+	for _, result := range expired {
+		old := result.Answer.State
+		change.Delete = append(change.Delete, store.Key(resultKey(run, old)), store.Key(stateKey(run, old)), store.Key(planKey(run, old)))
+	}
+	if o.failure != "" {
+		var failed []string
+		if err := store.Read(ctx, s, store.Names(failurePrefix, &failed)); err != nil {
+			return err
+		}
+		change.PutRecent(failurePrefix, failed, failuresKept, run, []byte(o.failure[:min(len(o.failure), maxFailureBytes)]))
+	}
+	saved, err := s.Write(ctx, change)
+	if err == nil && !saved {
+		return publish.ErrRunOver
+	}
+	return err
+}

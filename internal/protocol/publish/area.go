@@ -1,0 +1,193 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+)
+
+// An area's keys, besides versionKey.
+const (
+	// installedKey counts the versions that the area has. It installs them in order.
+	installedKey = "installed"
+	// preparedPrefix has the undecided plans. All of them follow the installed version: Prepare
+	// checks that, and installing the next version deletes them.
+	preparedPrefix = "prepared/"
+	// memberKey exists if the area took part in the last version that it installed. Every later one
+	// then needs its plan.
+	memberKey = "member"
+	// founderKey says the same before the first version: see JoinAs. It counts only while there is
+	// no shakenKey, which says that a restore may have made the coordinator forget its first run.
+	founderKey, shakenKey = "founder", "shaken"
+	// joinedPrefix has the runs whose outcome the area has yet to hear.
+	joinedPrefix = "joined/"
+	// leftPrefix has the last runs whose outcome it has heard.
+	leftPrefix = "left/"
+	// whatIfPrefix has the plans of evaluated what-ifs.
+	whatIfPrefix = "what-if/"
+)
+
+func planKey(number uint64) string { return numbered("plan", number) }
+
+// Scratch is the prefix of the keys that an area deletes when it hears that a run is over.
+func Scratch(run string) string { return "scratch/" + run + "/" }
+
+// Join is the change with which an area starts to take part in a run. It fails if the area has
+// already left the run: an order can arrive after the outcome.
+func Join(run string) store.Change {
+	return store.Change{If: []store.Condition{store.Absent(leftPrefix + run)}, Put: []store.Entry{{Key: joinedPrefix + run}}}
+}
+
+// JoinAs is Join for an area that has been given a brief. If no version exists yet, that makes it a
+// member: until there is one, every run has the areas of the first.
+func JoinAs(brief *pb.Brief) store.Change {
+	change := Join(brief.Run)
+	if brief.BaseVersion == 0 {
+		change.Put = append(change.Put, store.Entry{Key: founderKey})
+	}
+	return change
+}
+
+// Joined must be a condition of each later write for a run, or a late one would never be deleted.
+func Joined(run string) store.Condition { return store.Exists(joinedPrefix + run) }
+
+func preparedKey(key *pb.PlanKey) string {
+	return fmt.Sprintf("%s%s/%d-%016x-%d", preparedPrefix, key.GetRun(), key.GetEpoch(), key.GetDigest(), key.GetBaseVersion())
+}
+
+// candidateKey is preparedKey for a what-if, which can leave no doubt about the latest version.
+func candidateKey(key *pb.PlanKey) string { return Scratch(key.Run) + preparedKey(key) }
+
+// Area is a participant's side: its prepared plans and its installed versions.
+type Area struct {
+	Store store.Store
+	// Inquire asks the coordinator for Ledger.Decisions.
+	Inquire func(context.Context, *pb.Inquiry) (*pb.Decisions, error)
+}
+
+// Prepare stores a plan. Once it has returned nil, only the run's outcome or a new version can
+// remove the plan. The first plan under a key stays: any other would be for the same flows.
+func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, planGzip []byte) error {
+	key, base := preparedKey(order.Key), order.Key.BaseVersion
+	conditions := []store.Condition{Joined(brief.Run)}
+	if brief.WhatIf {
+		key = candidateKey(order.Key)
+	} else {
+		if err := a.reach(ctx, base); err != nil {
+			return err
+		}
+		conditions = append(conditions, store.CounterAt(installedKey, base))
+	}
+	holding := &pb.Holding{Version: &pb.Version{Key: order.Key, Flows: order.Flows}, Ties: brief.Ties}
+	stored, err := a.Store.Write(ctx, store.Change{
+		If:  append(conditions, store.Absent(key)),
+		Put: []store.Entry{store.Record(key, &records.Prepared{Holding: holding, PlanGzip: planGzip}), store.Record(briefKey(order.Key), brief)},
+	})
+	if err != nil || stored {
+		return err
+	}
+	var joined bool
+	switch err := store.Read(ctx, a.Store, store.Has(key, &stored), store.Has(joinedPrefix+brief.Run, &joined)); {
+	case err != nil || stored:
+		return err
+	case joined:
+		return ErrBaseMoved
+	}
+	return ErrRunOver
+}
+
+// standing is a snapshot of what an area knows and does not know.
+type standing struct {
+	installed uint64
+	prepared  []string
+	joined    []string
+	restored  bool
+	member    bool
+}
+
+func (a Area) standing(ctx context.Context) (s standing, err error) {
+	var founder, shaken bool
+	err = store.Read(ctx, a.Store,
+		store.Count(installedKey, &s.installed), store.Has(store.RestoredKey, &s.restored),
+		store.Has(memberKey, &s.member), store.Has(founderKey, &founder), store.Has(shakenKey, &shaken),
+		store.Names(preparedPrefix, &s.prepared), store.Names(joinedPrefix, &s.joined))
+	s.member = s.member || s.installed == 0 && founder && !shaken
+	return s, err
+}
+
+// Latest returns the latest version's number. No version commits without a member's prepared
+// plan, so a member that holds none can answer alone. Any other area has to ask.
+func (a Area) Latest(ctx context.Context) (uint64, error) {
+	s, err := a.standing(ctx)
+	if err != nil || s.member && len(s.prepared) == 0 {
+		return s.installed, err
+	}
+	decisions, err := a.catchUp(ctx, s)
+	if err != nil {
+		return 0, fmt.Errorf("a version after %d may have been committed: %w", s.installed, err)
+	}
+	return decisions.LatestVersion, nil
+}
+
+// Schedule reads the flows on the area's own ties in a version, or for 0 in the latest.
+func (a Area) Schedule(ctx context.Context, number uint64) (*pb.Schedule, error) {
+	number, err := a.resolve(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	return readSchedule(ctx, a.Store, number)
+}
+
+// Plan reads the area's plan for a version, or for 0 the latest, and gives the version's number.
+func (a Area) Plan(ctx context.Context, number uint64) (uint64, []byte, error) {
+	number, err := a.resolve(ctx, number)
+	if err != nil {
+		return 0, nil, err
+	}
+	var plan *records.Prepared
+	if err := store.Read(ctx, a.Store, store.One(planKey(number), &plan)); err != nil {
+		return 0, nil, err
+	}
+	if plan == nil {
+		return 0, nil, fmt.Errorf("the plan for version %d: %w", number, ErrNotFound)
+	}
+	return number, plan.PlanGzip, nil
+}
+
+// resolve turns 0 into the latest version, and installs any other version if it exists.
+func (a Area) resolve(ctx context.Context, number uint64) (uint64, error) {
+	if number == 0 {
+		return a.Latest(ctx)
+	}
+	return number, a.reach(ctx, number)
+}
+
+// reach installs the versions up to a number, as far as they exist.
+func (a Area) reach(ctx context.Context, number uint64) error {
+	var installed uint64
+	if err := store.Read(ctx, a.Store, store.Count(installedKey, &installed)); err != nil || installed >= number {
+		return err
+	}
+	_, err := a.Latest(ctx)
+	return err
+}
+
+// WhatIfPlan reads the area's plan for an evaluated what-if.
+func (a Area) WhatIfPlan(ctx context.Context, run string) ([]byte, error) {
+	s, err := a.standing(ctx)
+	if err == nil && slices.Contains(s.joined, run) {
+		_, err = a.catchUp(ctx, s)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var plan []byte
+	if err = store.Read(ctx, a.Store, store.Bytes(whatIfPrefix+run, &plan)); err == nil && plan == nil {
+		return nil, fmt.Errorf("a what-if plan for run %q: %w", run, ErrNotFound)
+	}
+	return plan, err
+}

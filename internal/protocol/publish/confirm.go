@@ -1,0 +1,41 @@
+package publish
+
+import (
+	"context"
+
+	"tieline/internal/host/store"
+)
+
+// unconfirmedKey takes the place of store.RestoredKey when a group has been reconciled. The other groups
+// can give it back its versions, but not the files, outages and scenarios that were loaded after the
+// backup. So it publishes nothing until a person has said that what it holds is current.
+const unconfirmedKey = "files-unconfirmed"
+
+// reconciled is the change that ends a reconciliation. Its condition keeps a repeat that lands late
+// from undoing a confirmation.
+func reconciled() store.Change {
+	return store.Change{
+		If:     []store.Condition{store.Exists(store.RestoredKey)},
+		Put:    []store.Entry{{Key: unconfirmedKey}},
+		Delete: []store.Span{store.Key(store.RestoredKey)},
+	}
+}
+
+// FilesUnconfirmed reports whether a group awaits ConfirmFiles. Once it has said no, the answer holds
+// until the group is restored again, and any file that is read afterwards is a confirmed one.
+func FilesUnconfirmed(ctx context.Context, s store.Store) (unconfirmed bool, err error) {
+	var restored bool
+	if err = store.Read(ctx, s, store.Has(store.RestoredKey, &restored), store.Has(unconfirmedKey, &unconfirmed)); restored {
+		err = store.ErrNotReconciled
+	}
+	return unconfirmed, err
+}
+
+// ConfirmFiles lets a restored group publish again.
+func ConfirmFiles(ctx context.Context, s store.Store) error {
+	unconfirmed, err := FilesUnconfirmed(ctx, s)
+	if err == nil && unconfirmed {
+		_, err = s.Write(ctx, store.Change{Delete: []store.Span{store.Key(unconfirmedKey)}})
+	}
+	return err
+}

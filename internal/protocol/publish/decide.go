@@ -1,0 +1,139 @@
+package publish
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/clock"
+	"tieline/internal/host/store"
+)
+
+// SkewAllowance is how far apart two clocks of the coordinator's replicas may be and both count as
+// right. One majority sets a run's deadline, and another may enforce it.
+const SkewAllowance = 250 * time.Millisecond
+
+// Refusal is why a run publishes nothing.
+type Refusal struct {
+	Kind   pb.Run_Refusal
+	Reason string
+	Areas  []string
+}
+
+// Publish decides a run for which every area has prepared the proposal, and returns the outcome:
+// this call's, or that of whoever decided first.
+func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Proposal, now clock.Source) (*records.Run, error) {
+	_, err := l.Store.Write(ctx, store.Change{
+		If:  []store.Condition{store.Exists(OpenKey(run.Id))},
+		Put: []store.Entry{store.Record(proposalKey(run.Id), proposal)},
+	})
+	if err != nil {
+		return nil, err
+	}
+	run = proto.CloneOf(run)
+	run.Progress = proposal.Progress
+
+	// The clocks are read after the write has returned, so the proposal was durable by the latest
+	// reading. A pause from here on delays the decision, but cannot make a late agreement look timely.
+	read, err := now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	durable := read.Latest
+	if !durable.Add(SkewAllowance).Before(run.Deadline.AsTime()) {
+		reason := "the deadline passed before every area was known to have stored its plan"
+		return l.Refuse(ctx, run, Refusal{Kind: pb.Run_REFUSAL_DEADLINE, Reason: reason}, now)
+	}
+	run.Decided, run.Flows, run.GapBound = timestamppb.New(durable), proposal.Flows, proposal.GapBound
+	if run.Request.WhatIf {
+		run.Outcome = pb.Run_OUTCOME_EVALUATED
+		basis := &records.Basis{Grid: proposal.Basis.GetGrid(), Prices: proposal.Basis.GetPrices()}
+		return l.keepLatest(ctx, &records.Run{Run: run, Key: proposal.Key}, store.Record(evaluatedPrefix+run.Id, basis))
+	}
+	return l.commit(ctx, run, proposal)
+}
+
+func (l Ledger) commit(ctx context.Context, run *pb.Run, proposal *records.Proposal) (*records.Run, error) {
+	base := proposal.Key.BaseVersion
+	number := base + 1
+	run.Outcome, run.Version, run.LatestVersion = pb.Run_OUTCOME_COMMITTED, number, number
+	version := &pb.Version{Number: number, Key: proposal.Key, Flows: proposal.Flows}
+	return l.decide(ctx, &records.Run{Run: run, Key: proposal.Key}, base,
+		store.Record(versionKey(number), version),
+		store.Record(basisKey(number), proposal.Basis),
+		store.Counter(latestKey, number))
+}
+
+// Refuse decides against a run, and returns the outcome: this call's, or that of whoever decided
+// first.
+func (l Ledger) Refuse(ctx context.Context, run *pb.Run, refusal Refusal, now clock.Source) (*records.Run, error) {
+	read, err := now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	run = proto.CloneOf(run)
+	run.Outcome, run.Decided = pb.Run_OUTCOME_REFUSED, timestamppb.New(read.Latest)
+	run.Refusal, run.Reason, run.AreasAtFault = refusal.Kind, refusal.Reason, refusal.Areas
+	if run.Request.WhatIf {
+		return l.keepLatest(ctx, &records.Run{Run: run})
+	}
+	return l.keepLatest(ctx, &records.Run{Run: run}, store.Entry{Key: refusedPrefix + run.Id})
+}
+
+// RefuseOpenRuns decides against each undecided run that matches.
+func (l Ledger) RefuseOpenRuns(ctx context.Context, matches func(*pb.Run) bool, refusal Refusal, now clock.Source) error {
+	agenda, err := l.Agenda(ctx)
+	if err != nil {
+		return err
+	}
+	runs, err := l.Undecided(ctx, agenda.OpenRuns)
+	for _, run := range runs {
+		if err == nil && matches(run) {
+			_, err = l.Refuse(ctx, run, refusal, now)
+		}
+	}
+	return err
+}
+
+// keepLatest records an outcome that adds no version, and with it the version that was kept.
+func (l Ledger) keepLatest(ctx context.Context, record *records.Run, also ...store.Entry) (*records.Run, error) {
+	run := record.Run
+	also = append(also, store.Entry{Key: spentPrefix + run.Id, Value: []byte(run.Request.Key)})
+	for {
+		run.LatestVersion = 0
+		if err := store.Read(ctx, l.Store, store.Count(latestKey, &run.LatestVersion)); err != nil {
+			return nil, err
+		}
+		if decided, err := l.decide(ctx, record, run.LatestVersion, also...); err != ErrBaseMoved {
+			return decided, err
+		}
+	}
+}
+
+// decide is the one write that gives a run its outcome. A leader's store adds the epoch to its
+// conditions.
+func (l Ledger) decide(ctx context.Context, record *records.Run, latest uint64, also ...store.Entry) (*records.Run, error) {
+	id := record.Run.Id
+	also = append(also, slotOutcome(record.Run)...)
+	decision := store.Change{
+		If:     []store.Condition{store.Exists(OpenKey(id)), store.CounterAt(latestKey, latest)},
+		Put:    append(also, store.Record(runPrefix+id, record)),
+		Delete: closing(id),
+	}
+	decided, err := l.Store.Write(ctx, decision)
+	if err != nil {
+		return nil, err
+	}
+	if decided {
+		return record, nil
+	}
+	stored, err := l.record(ctx, id)
+	if err == nil && stored.Run.Outcome == pb.Run_OUTCOME_UNSPECIFIED {
+		return nil, ErrBaseMoved
+	}
+	return stored, err
+}

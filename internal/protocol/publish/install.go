@@ -1,0 +1,162 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+)
+
+const (
+	// RunsKept is how many finished runs an area remembers, and how many what-if plans.
+	RunsKept = 200
+	// MaxRunsPerInquiry bounds the work that one inquiry makes for the coordinator.
+	MaxRunsPerInquiry = 1000
+)
+
+// Follow catches up with the coordinator if its agenda shows a decision that the area has missed.
+// An agenda that is behind may only be old, so that too is put to the ledger.
+func (a Area) Follow(ctx context.Context, agenda *pb.Agenda) error {
+	s, err := a.standing(ctx)
+	if err == nil && s.restored {
+		return a.reconcile(ctx, s)
+	}
+	over := func(run string) bool { return !slices.Contains(agenda.OpenRuns, run) }
+	if err == nil && (s.installed != agenda.LatestVersion || slices.ContainsFunc(s.joined, over)) {
+		_, err = a.catchUp(ctx, s)
+	}
+	return err
+}
+
+// SharesHistory reports whether the coordinator can show the area's latest version. To have reached
+// the same number is not enough, since a coordinator that was founded anew counts from 1 again.
+func (a Area) SharesHistory(ctx context.Context) bool {
+	var installed uint64
+	var own *pb.Version
+	if store.Read(ctx, a.Store, store.Count(installedKey, &installed)) != nil ||
+		store.Read(ctx, a.Store, store.One(versionKey(installed), &own)) != nil || own == nil {
+		return false
+	}
+	decisions, err := a.Inquire(ctx, &pb.Inquiry{InstalledVersion: installed - 1})
+	return err == nil && len(decisions.Versions) > 0 && proto.Equal(decisions.Versions[0].Key, own.Key)
+}
+
+// catchUp installs every version committed before the call, and returns the last reply.
+func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
+	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Runs: s.joined[:min(len(s.joined), MaxRunsPerInquiry)]}
+	for {
+		decisions, err := a.Inquire(ctx, inquiry)
+		if err != nil {
+			return nil, err
+		}
+		if decisions.LatestVersion < inquiry.InstalledVersion {
+			return nil, fmt.Errorf("%w: it has version %d, and the coordinator %d", ErrAhead, inquiry.InstalledVersion, decisions.LatestVersion)
+		}
+		installed, err := a.Apply(ctx, decisions)
+		if err != nil || installed >= decisions.LatestVersion {
+			return decisions, err
+		}
+		inquiry = &pb.Inquiry{InstalledVersion: installed, Runs: inquiry.Runs}
+	}
+}
+
+// Apply acts on decisions, and returns how many versions the area then has. Decisions are facts,
+// so any replica may apply them, without an epoch, and as often as it hears them.
+func (a Area) Apply(ctx context.Context, decisions *pb.Decisions) (installed uint64, err error) {
+	for _, version := range decisions.Versions {
+		if err := a.install(ctx, version); err != nil {
+			return 0, err
+		}
+	}
+	if err := store.Read(ctx, a.Store, store.Count(installedKey, &installed)); err != nil {
+		return 0, err
+	}
+	if installed < decisions.LatestVersion {
+		// One of the runs that are over may have committed a plan that is still only prepared here.
+		return installed, nil
+	}
+	for _, ending := range decisions.Endings {
+		if err := a.leave(ctx, ending); err != nil {
+			return 0, err
+		}
+	}
+	return installed, nil
+}
+
+// install adds a version if it is the next one, and drops every prepared plan in the same write:
+// their base has moved, so none of them can commit any more.
+func (a Area) install(ctx context.Context, version *pb.Version) error {
+	source := preparedKey(version.Key)
+	if version.Repeats != 0 {
+		source = planKey(version.Repeats)
+	}
+	var installed uint64
+	var plan []byte
+	var made sources
+	err := store.Read(ctx, a.Store, made.briefOf(version.Key), store.Count(installedKey, &installed), store.Bytes(source, &plan))
+	if err != nil || installed+1 != version.Number {
+		return err
+	}
+	if err := made.readInputs(ctx, a.Store); err != nil {
+		return err
+	}
+	if plan == nil && !version.Absent && !version.Void {
+		plan = a.archivedPlan(version)
+	}
+	change := store.Change{
+		If:     []store.Condition{store.CounterAt(installedKey, installed)},
+		Put:    []store.Entry{store.Counter(installedKey, version.Number), store.Record(versionKey(version.Number), version)},
+		Delete: []store.Span{store.Under(preparedPrefix)},
+	}
+	if version.Void { // It is never the latest, so the area must not answer alone until it has the next.
+		change.Put, change.Delete = append(change.Put, blank("")), nil
+	} else if plan != nil { // Only a restore of this area can have lost it.
+		change.Put = append(change.Put, store.Entry{Key: planKey(version.Number), Value: plan})
+	}
+	if version.Absent {
+		change.Delete = append(change.Delete, store.Key(memberKey))
+	} else if !version.Void {
+		change.Put = append(change.Put, store.Entry{Key: memberKey})
+	}
+	made.keepForVersion(&change, version.Number)
+	_, err = a.Store.Write(ctx, change)
+	return err
+}
+
+// leave drops all that the area holds for a run that is over, except an evaluated what-if's plan.
+func (a Area) leave(ctx context.Context, ending *pb.Decisions_Ending) error {
+	run := ending.Run
+	var joined bool
+	var left, whatIfs, sourced []string
+	var made sources
+	var plan *records.Prepared
+	queries := []store.Query{store.Has(joinedPrefix+run, &joined), store.Names(leftPrefix, &left)}
+	if ending.Evaluated != nil {
+		queries = append(queries, store.One(candidateKey(ending.Evaluated), &plan), store.Names(whatIfPrefix, &whatIfs))
+		queries = append(queries, made.briefOf(ending.Evaluated), store.Names(whatIfSourcesPrefix, &sourced))
+	}
+	if err := store.Read(ctx, a.Store, queries...); err != nil || !joined {
+		return err
+	}
+	if err := made.readInputs(ctx, a.Store); err != nil {
+		return err
+	}
+	change := store.Change{
+		If:     []store.Condition{Joined(run)},
+		Delete: []store.Span{store.Key(joinedPrefix + run), store.Under(Scratch(run)), store.Under(preparedPrefix + run + "/")},
+	}
+	change.PutRecent(leftPrefix, left, RunsKept, run, nil)
+	if plan != nil {
+		change.PutRecent(whatIfPrefix, whatIfs, RunsKept, run, plan.PlanGzip)
+	}
+	if record := made.record(); record != nil {
+		change.PutRecent(whatIfSourcesPrefix, sourced, RunsKept, run, record)
+	}
+	_, err := a.Store.Write(ctx, change)
+	return err
+}

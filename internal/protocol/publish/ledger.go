@@ -1,0 +1,270 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+)
+
+// The ledger's keys.
+const (
+	// OpenPrefix has each undecided run's grid. A decision requires the key and deletes it, which
+	// is why a run has exactly one.
+	OpenPrefix = "open/"
+	runPrefix  = "run/"
+	// keyPrefix maps each idempotency key to its run.
+	keyPrefix = "key/"
+	// spentPrefix maps each run that ended without a version to its idempotency key.
+	spentPrefix = "spent/"
+	latestKey   = "latest"
+)
+
+// OpenKey exists for as long as a run is undecided.
+func OpenKey(run string) string { return OpenPrefix + run }
+
+func workPrefix(run string) string     { return "work/" + run + "/" }
+func checkpointKey(run string) string  { return workPrefix(run) + "checkpoint" }
+func progressKey(run string) string    { return workPrefix(run) + "progress" }
+func proposalKey(run string) string    { return workPrefix(run) + "proposal" }
+func gridReadKey(run string) string    { return workPrefix(run) + "grid-read" }
+func gridChangedKey(run string) string { return workPrefix(run) + "grid-changed" }
+func versionKey(number uint64) string  { return numbered("version", number) }
+func basisKey(number uint64) string    { return numbered("basis", number) }
+
+func backToKey(run, part string) string { return workPrefix(run) + "back-to-" + part }
+
+// numbered makes keys that sort as their numbers do.
+func numbered(kind string, number uint64) string { return fmt.Sprintf("%s/%012d", kind, number) }
+
+// Ledger is the coordinator's side: the runs and the versions.
+type Ledger struct {
+	Store store.Store
+}
+
+// Accept stores a new run and returns it, or returns the run that already has its key. If there is
+// none, and one of the further conditions does not hold, it returns ErrNotFound.
+func (l Ledger) Accept(ctx context.Context, work *Work, provided ...store.Condition) (*pb.Run, error) {
+	run := work.Run
+	change := store.Change{If: append(provided, store.Absent(runPrefix+run.Id)), Put: opening(work), NewWork: true}
+	if key := run.Request.Key; key != "" {
+		change.If = append(change.If, store.Absent(keyPrefix+key))
+		change.Put = append(change.Put, store.Entry{Key: keyPrefix + key, Value: []byte(run.Id)})
+	}
+	if accepted, err := l.Store.Write(ctx, change); err != nil || accepted {
+		return run, err
+	}
+	return l.Submitted(ctx, run.Request)
+}
+
+func opening(work *Work) []store.Entry {
+	id := work.Run.Id
+	entries := []store.Entry{store.Record(runPrefix+id, &records.Run{Run: work.Run}), store.Record(OpenKey(id), work.Grid)}
+	if work.GridReadAfter > 0 {
+		entries = append(entries, store.Counter(gridReadKey(id), work.GridReadAfter))
+	}
+	if work.BackTo.Version != nil {
+		entries = append(entries, store.Record(backToKey(id, "version"), work.BackTo.Version), store.Record(backToKey(id, "basis"), work.BackTo.Basis))
+	}
+	if work.GridUnconfirmed {
+		entries = append(entries, store.Entry{Key: workPrefix(id) + unconfirmedKey})
+	}
+	return entries
+}
+
+// closing is what a run's outcome deletes.
+func closing(run string) []store.Span {
+	return []store.Span{store.Key(OpenKey(run)), store.Under(workPrefix(run))}
+}
+
+// Submitted returns the run that the request's key started, whatever else the request says.
+func (l Ledger) Submitted(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run, error) {
+	var id []byte
+	if err := store.Read(ctx, l.Store, store.Bytes(keyPrefix+request.Key, &id)); err != nil {
+		return nil, err
+	}
+	return l.Run(ctx, string(id))
+}
+
+// Run reads a run, with its outcome or its last saved progress.
+func (l Ledger) Run(ctx context.Context, id string) (*pb.Run, error) {
+	record, err := l.record(ctx, id)
+	return record.GetRun(), err
+}
+
+func (l Ledger) record(ctx context.Context, id string) (*records.Run, error) {
+	var record *records.Run
+	var progress *pb.Progress
+	err := store.Read(ctx, l.Store, store.One(runPrefix+id, &record), store.One(progressKey(id), &progress))
+	if err != nil {
+		return nil, err
+	}
+	if record == nil {
+		return nil, fmt.Errorf("run %q: %w", id, ErrNotFound)
+	}
+	if progress != nil {
+		record.Run.Progress = progress
+	}
+	return record, nil
+}
+
+// runsByID is Run for many, in one read. One that is not found stays nil.
+func (l Ledger) runsByID(ctx context.Context, ids []string) ([]*pb.Run, error) {
+	found, progress := make([]*records.Run, len(ids)), make([]*pb.Progress, len(ids))
+	var queries []store.Query
+	for i, id := range ids {
+		queries = append(queries, store.One(runPrefix+id, &found[i]), store.One(progressKey(id), &progress[i]))
+	}
+	if err := store.Read(ctx, l.Store, queries...); err != nil {
+		return nil, err
+	}
+	runs := make([]*pb.Run, len(ids))
+	for i, record := range found {
+		if runs[i] = record.GetRun(); runs[i] != nil {
+			runs[i].Progress = cmp.Or(progress[i], runs[i].Progress)
+		}
+	}
+	return runs, nil
+}
+
+// Runs reads the newest runs, newest first and without their flows and history.
+func (l Ledger) Runs(ctx context.Context, limit int) ([]*pb.Run, error) {
+	var found []*records.Run
+	span := store.Span{Key: runPrefix, Prefix: true, Last: limit}
+	if err := store.Read(ctx, l.Store, store.All(span, &found)); err != nil {
+		return nil, err
+	}
+	runs := make([]*pb.Run, len(found))
+	var progresses []store.Query
+	for i, record := range found {
+		runs[i] = record.Run
+		if record.Run.Outcome == pb.Run_OUTCOME_UNSPECIFIED {
+			progresses = append(progresses, store.One(progressKey(record.Run.Id), &record.Run.Progress))
+		}
+	}
+	if err := store.Read(ctx, l.Store, progresses...); err != nil {
+		return nil, err
+	}
+	for _, run := range runs {
+		strip(run)
+	}
+	slices.SortFunc(runs, func(a, b *pb.Run) int { return strings.Compare(b.Id, a.Id) })
+	return runs, nil
+}
+
+// Agenda reads the latest version's number and the undecided runs, oldest first.
+func (l Ledger) Agenda(ctx context.Context) (*pb.Agenda, error) {
+	agenda := &pb.Agenda{}
+	return agenda, store.Read(ctx, l.Store,
+		store.Count(latestKey, &agenda.LatestVersion), store.Names(OpenPrefix, &agenda.OpenRuns))
+}
+
+// Work is all that is stored about an undecided run. Its last two fields may be nil.
+type Work struct {
+	Run  *pb.Run
+	Grid *pb.Grid
+	// Grid was in force at some time after version GridReadAfter had committed. It differs from the grid
+	// that the run had on any base before version GridChangedAfter. See UpdateGrid.
+	GridReadAfter, GridChangedAfter uint64
+	// GridUnconfirmed means that Grid came from a backup, and that nobody had confirmed it yet.
+	GridUnconfirmed bool
+	// BackTo is zero unless the run goes back to an earlier version. It is a copy, so that the leader
+	// never waits for the archive.
+	BackTo     Base
+	Checkpoint *records.Checkpoint
+	Proposal   *records.Proposal
+}
+
+// Resume reads those of the runs that are still undecided, in one read however many they are.
+func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, err error) {
+	found := make([]struct {
+		Work
+		record   *records.Run
+		progress *pb.Progress
+	}, len(ids))
+	var queries []store.Query
+	for i, id := range ids {
+		f := &found[i]
+		queries = append(queries,
+			store.One(runPrefix+id, &f.record), store.One(OpenKey(id), &f.Grid), store.One(progressKey(id), &f.progress),
+			store.Count(gridReadKey(id), &f.GridReadAfter), store.Count(gridChangedKey(id), &f.GridChangedAfter),
+			store.Has(workPrefix(id)+unconfirmedKey, &f.GridUnconfirmed),
+			store.One(backToKey(id, "version"), &f.BackTo.Version), store.One(backToKey(id, "basis"), &f.BackTo.Basis),
+			store.One(checkpointKey(id), &f.Checkpoint), store.One(proposalKey(id), &f.Proposal))
+	}
+	if err := store.Read(ctx, l.Store, queries...); err != nil {
+		return nil, err
+	}
+	for _, f := range found {
+		if f.Grid != nil {
+			f.Run = f.record.Run
+			f.Run.Progress = cmp.Or(f.progress, f.Run.Progress)
+			undecided = append(undecided, &f.Work)
+		}
+	}
+	return undecided, nil
+}
+
+// UpdateGrid gives a run the grid that was read after a later version had committed. It reports false
+// if the run has been decided or updated since `work` was read. So a run has one grid for each base,
+// whichever leader negotiates on it.
+func (l Ledger) UpdateGrid(ctx context.Context, work *Work, grid *pb.Grid, readAfter uint64) (bool, error) {
+	id := work.Run.Id
+	change := store.Change{
+		If:  []store.Condition{store.Exists(OpenKey(id)), store.CounterAt(gridReadKey(id), work.GridReadAfter)},
+		Put: []store.Entry{store.Counter(gridReadKey(id), readAfter)},
+	}
+	if !proto.Equal(grid, work.Grid) {
+		change.Put = append(change.Put, store.Record(OpenKey(id), grid), store.Counter(gridChangedKey(id), readAfter))
+	}
+	return l.Store.Write(ctx, change)
+}
+
+// Save stores where a run stands, with the next page of its trace if one is due, unless it has been decided.
+func (l Ledger) Save(ctx context.Context, id string, checkpoint *records.Checkpoint, progress *pb.Progress, page []*pb.Progress_Sample) error {
+	change := store.Change{
+		If:  []store.Condition{store.Exists(OpenKey(id))},
+		Put: []store.Entry{store.Record(checkpointKey(id), checkpoint), store.Record(progressKey(id), progress)},
+	}
+	if len(page) > 0 {
+		change.Put = append(change.Put, pageEntry(id, page))
+	}
+	_, err := l.Store.Write(ctx, change)
+	return err
+}
+
+// Prune forgets all but the last `keep` of the runs that ended without a version. A run that
+// committed is kept with its version, key and all, so no key can ever publish twice.
+func (l Ledger) Prune(ctx context.Context, keep int) error {
+	var spent []string
+	if err := store.Read(ctx, l.Store, store.Names(spentPrefix, &spent)); err != nil {
+		return err
+	}
+	for _, id := range spent[:max(0, len(spent)-keep)] {
+		var key []byte
+		if err := store.Read(ctx, l.Store, store.Bytes(spentPrefix+id, &key)); err != nil {
+			return err
+		}
+		// The condition stops a repeat that lands late from deleting the key of a newer run.
+		_, err := l.Store.Write(ctx, store.Change{
+			If: []store.Condition{store.Exists(spentPrefix + id)},
+			Delete: []store.Span{
+				store.Key(spentPrefix + id), store.Key(refusedPrefix + id), store.Key(runPrefix + id), store.Key(keyPrefix + string(key)),
+			},
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if err := l.prunePages(ctx, min(keep, longTracesKept)); err != nil {
+		return err
+	}
+	return l.pruneDetails(ctx)
+}

@@ -1,0 +1,195 @@
+package publish
+
+import (
+	"context"
+	"math"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/clock"
+	"tieline/internal/host/store"
+)
+
+// reconcile brings an area that was restored from a backup up to date. The versions since the
+// backup get their flows back, but their plans are lost unless the archive has them.
+//
+// The area may also have forgotten a plan that it prepared for a run that is still open. A blank
+// one takes its place, so that the area does not answer alone until that run is decided.
+func (a Area) reconcile(ctx context.Context, s standing) error {
+	decisions, err := a.catchUp(ctx, s)
+	if err != nil {
+		return err
+	}
+	for _, run := range decisions.OpenRuns {
+		change := Join(run)
+		change.Put = append(change.Put, blank(run))
+		if _, err := a.Store.Write(ctx, change); err != nil {
+			return err
+		}
+	}
+	change := reconciled()
+	change.If = append(change.If, store.CounterAt(installedKey, decisions.LatestVersion))
+	change.Put = append(change.Put, store.Entry{Key: shakenKey})
+	_, err = a.Store.Write(ctx, change)
+	return err
+}
+
+// blank is a prepared plan with no content. It stops the area from answering alone.
+func blank(run string) store.Entry { return store.Entry{Key: preparedKey(&pb.PlanKey{Run: run})} }
+
+// Recall returns the public side of what the area holds after a version.
+func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error) {
+	recollection := &pb.Recollection{}
+	var prepared []*records.Prepared
+	err := store.Read(ctx, a.Store, store.Count(installedKey, &recollection.InstalledVersion),
+		store.Has(store.RestoredKey, &recollection.Restored), store.All(store.Under(preparedPrefix), &prepared))
+	if err == nil && recollection.InstalledVersion == 0 {
+		_, err = a.Store.Write(ctx, store.Change{Put: []store.Entry{{Key: shakenKey}}})
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, plan := range prepared {
+		recollection.Prepared = append(recollection.Prepared, &pb.Holding{Version: plan.Holding.GetVersion(), Ties: plan.Holding.GetTies()})
+	}
+	plans := make([]*records.Prepared, nextVersions(after, recollection.InstalledVersion))
+	var queries []store.Query
+	for i := range plans {
+		number, holding := after+uint64(i)+1, &pb.Holding{}
+		recollection.Installed = append(recollection.Installed, holding)
+		queries = append(queries, store.One(versionKey(number), &holding.Version), store.One(planKey(number), &plans[i]))
+	}
+	if err := store.Read(ctx, a.Store, queries...); err != nil {
+		return nil, err
+	}
+	for i, plan := range plans {
+		recollection.Installed[i].Ties = plan.GetHolding().GetTies()
+	}
+	return recollection, nil
+}
+
+// Recover rebuilds the versions after `latest` in a ledger that was restored from a backup, from
+// its archive and every area's reply to a Recall. It removes the RestoredKey, unless the areas have more to tell.
+// The founders are the areas of the first run, if the backup knows them.
+func (l Ledger) Recover(ctx context.Context, latest uint64, areas Recollections, founders []string, now clock.Source) error {
+	newest, err := areas.newest(latest)
+	if err != nil {
+		return err
+	}
+	for next := latest + 1; ; next++ {
+		if next > latest+versionsPerMessage {
+			return nil
+		}
+		archived, err := l.recoverArchived(ctx, next, areas)
+		if err == nil && !archived {
+			if next > newest {
+				break
+			}
+			err = l.recoverVersion(ctx, next, areas, founders, now)
+		}
+		if err != nil {
+			return err
+		}
+		newest = max(newest, next) // The archive can know more than areas that were restored too.
+	}
+	if err := l.passDoubt(ctx, newest, areas, founders); err != nil {
+		return err
+	}
+	// Any run that the backup has open may have been refused since.
+	refusal := Refusal{Kind: pb.Run_REFUSAL_COORDINATOR_FAILED, Reason: "the coordinator was restored from a backup"}
+	if err := l.RefuseOpenRuns(ctx, func(*pb.Run) bool { return true }, refusal, now); err != nil {
+		return err
+	}
+	_, err = l.Store.Write(ctx, reconciled())
+	return err
+}
+
+// recoverVersion appends a version, and gives its run the outcome if the backup has it open.
+func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recollections, founders []string, now clock.Source) error {
+	known, err := l.lastKnown(ctx, number-1)
+	if err != nil {
+		return err
+	}
+	base, err := areas.version(number, known, membersAfter(known, founders))
+	if err != nil {
+		return err
+	}
+	version := base.Version
+	open, err := l.Resume(ctx, version.Key.GetRun())
+	if err != nil {
+		return err
+	}
+	if len(open) == 0 {
+		return l.append(ctx, appending(base))
+	}
+	run := open[0].Run
+	read, err := now(ctx)
+	if err != nil {
+		return err
+	}
+	run.Decided, run.Flows, run.GapBound = timestamppb.New(read.Latest), version.Flows, math.Inf(1) // The bound is lost.
+	_, err = l.commit(ctx, run, &records.Proposal{Key: version.Key, Flows: version.Flows, Basis: base.Basis})
+	return err
+}
+
+// appending is the change that adds consecutive versions.
+func appending(bases ...Base) store.Change {
+	change := store.Change{
+		If:  []store.Condition{store.CounterAt(latestKey, bases[0].Version.Number-1)},
+		Put: []store.Entry{store.Counter(latestKey, bases[len(bases)-1].Version.Number)},
+	}
+	for _, base := range bases {
+		number := base.Version.Number
+		change.Put = append(change.Put, store.Record(versionKey(number), base.Version), store.Record(basisKey(number), base.Basis))
+	}
+	return change
+}
+
+// append makes such a change.
+func (l Ledger) append(ctx context.Context, change store.Change) error {
+	appended, err := l.Store.Write(ctx, change)
+	if err == nil && !appended {
+		return ErrBaseMoved
+	}
+	return err
+}
+
+// passDoubt moves the latest version past a number that a reader may have seen, but whose content
+// is unknown. The prepared plans cannot fill it, because their run may have been refused. So that
+// number is void, and the next repeats the last version that is known.
+func (l Ledger) passDoubt(ctx context.Context, latest uint64, areas Recollections, founders []string) error {
+	known, err := l.lastKnown(ctx, latest)
+	if err != nil || !areas.inDoubt(latest, membersAfter(known, founders)) && known.Version.Number == latest {
+		return err
+	}
+	return l.append(ctx, appending(void(latest+1), repeat(known, latest+2)))
+}
+
+// membersAfter returns the areas without which no version could follow one. It is empty if the backup
+// is too old to say.
+func membersAfter(known Base, founders []string) []string {
+	if areas := known.Areas(); len(areas) > 0 {
+		return areas
+	}
+	return founders
+}
+
+func repeat(known Base, number uint64) Base {
+	old := known.Version
+	return Base{Version: &pb.Version{Number: number, Key: old.Key, Flows: old.Flows, Repeats: old.Number}, Basis: known.Basis}
+}
+
+func void(number uint64) Base {
+	return Base{Version: &pb.Version{Number: number, Void: true}, Basis: &records.Basis{}}
+}
+
+// lastKnown reads the last version, up to a number, that is not void.
+func (l Ledger) lastKnown(ctx context.Context, number uint64) (Base, error) {
+	for ; ; number-- {
+		if base, err := l.Base(ctx, number); err != nil || !base.Version.Void {
+			return base, err
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+)
+
+// These keys only serve people who look back. No decision reads them.
+const (
+	// refusedPrefix marks each run that was meant to publish and did not, so that no number of
+	// what-ifs can hide it.
+	refusedPrefix = "refused/"
+	// evaluatedPrefix has the grid and prices of the last whatIfsDetailed what-ifs.
+	evaluatedPrefix = "evaluated/"
+	whatIfsDetailed = 200
+
+	refusalsShown, whatIfsShown = 10, 20
+)
+
+// Overview reads the open runs, and the last few that ended without a version.
+func (l Ledger) Overview(ctx context.Context) (*pb.GetOverviewResponse, error) {
+	overview := &pb.GetOverviewResponse{}
+	var open, refused, spent []string
+	err := store.Read(ctx, l.Store,
+		store.Count(latestKey, &overview.LatestVersion), store.Names(OpenPrefix, &open), store.Has(unconfirmedKey, &overview.FilesUnconfirmed),
+		store.LastNames(refusedPrefix, refusalsShown, &refused), store.LastNames(spentPrefix, whatIfsShown, &spent))
+	if err != nil {
+		return nil, err
+	}
+	runs, err := l.summaries(ctx, slices.Compact(slices.Sorted(slices.Values(slices.Concat(open, refused, spent)))))
+	for _, run := range runs {
+		switch {
+		case run == nil: // It has just been pruned.
+		case run.Outcome == pb.Run_OUTCOME_UNSPECIFIED:
+			overview.OpenRuns = append(overview.OpenRuns, run)
+		case run.Request.WhatIf:
+			overview.WhatIfs = slices.Insert(overview.WhatIfs, 0, run)
+		case run.Outcome == pb.Run_OUTCOME_REFUSED:
+			overview.Refusals = slices.Insert(overview.Refusals, 0, run)
+		}
+		overview.LatestVersion = max(overview.LatestVersion, run.GetLatestVersion())
+	}
+	return overview, err
+}
+
+// summaries reads runs without their flows. Only one that may yet publish keeps its history. One
+// that is not found stays nil.
+func (l Ledger) summaries(ctx context.Context, ids []string) ([]*pb.Run, error) {
+	runs, err := l.runsByID(ctx, ids)
+	for _, run := range runs {
+		if run != nil && (run.Outcome != pb.Run_OUTCOME_UNSPECIFIED || run.Request.WhatIf) {
+			strip(run)
+		}
+	}
+	return runs, err
+}
+
+// strip takes the bulk out of a run.
+func strip(run *pb.Run) {
+	run.Flows = nil
+	if run.Progress != nil {
+		run.Progress.History = nil
+	}
+}
+
+// Committed reads the runs that made the last versions below a number, newest first. 0 is above all.
+func (l Ledger) Committed(ctx context.Context, before uint64, limit int) ([]*pb.Run, error) {
+	newest, err := l.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if before > 0 {
+		newest = min(newest, before-1)
+	}
+	versions := make([]*pb.Version, min(newest, uint64(limit)))
+	queries := make([]store.Query, len(versions))
+	for i := range versions {
+		queries[i] = store.One(versionKey(newest-uint64(i)), &versions[i])
+	}
+	if err := store.Read(ctx, l.Store, queries...); err != nil {
+		return nil, err
+	}
+	versions = slices.DeleteFunc(versions, func(version *pb.Version) bool { return version == nil || version.Void })
+	ids := make([]string, len(versions))
+	for i, version := range versions {
+		ids[i] = version.Key.GetRun()
+	}
+	runs, err := l.summaries(ctx, ids)
+	for i, run := range runs {
+		runs[i] = maker(versions[i], run)
+	}
+	return runs, err
+}
+
+// maker returns the run that committed a version, or a stand-in if a restore made the version.
+func maker(version *pb.Version, run *pb.Run) *pb.Run {
+	if run.GetVersion() != version.Number {
+		return &pb.Run{Version: version.Number}
+	}
+	return run
+}
+
+// VersionDetail reads all that is public about a version.
+func (l Ledger) VersionDetail(ctx context.Context, number uint64) (*pb.GetDetailResponse, error) {
+	base, err := l.Base(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	if base.Version.Number == 0 || base.Version.Void {
+		return nil, fmt.Errorf("version %d: %w", number, ErrNotFound)
+	}
+	var record *records.Run
+	if err := store.Read(ctx, l.Store, store.One(runPrefix+base.Version.Key.GetRun(), &record)); err != nil {
+		return nil, err
+	}
+	return detail(maker(base.Version, record.GetRun()), base.Version.Flows, base.Basis), nil
+}
+
+// RunDetail reads all that is public about a run.
+func (l Ledger) RunDetail(ctx context.Context, id string) (*pb.GetDetailResponse, error) {
+	run, err := l.Run(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	key := evaluatedPrefix + id
+	if run.Version != 0 {
+		key = basisKey(run.Version)
+	}
+	var basis *records.Basis
+	if err := store.Read(ctx, l.Store, store.One(key, &basis)); err != nil {
+		return nil, err
+	}
+	return detail(run, run.Flows, basis), nil
+}
+
+func detail(run *pb.Run, flows []*pb.Flow, basis *records.Basis) *pb.GetDetailResponse {
+	run.Flows = nil
+	return &pb.GetDetailResponse{Run: run, Grid: basis.GetGrid(), Flows: flows, Prices: basis.GetPrices()}
+}
+
+// pruneDetails forgets the grids and prices of old what-ifs.
+func (l Ledger) pruneDetails(ctx context.Context) error {
+	var ids []string
+	if err := store.Read(ctx, l.Store, store.Names(evaluatedPrefix, &ids)); err != nil {
+		return err
+	}
+	for old := range slices.Chunk(ids[:max(0, len(ids)-whatIfsDetailed)], runsPerRead) {
+		var change store.Change
+		for _, id := range old {
+			change.Delete = append(change.Delete, store.Key(evaluatedPrefix+id))
+		}
+		if _, err := l.Store.Write(ctx, change); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+)
+
+// A plan's sources are the files and the brief that it was made from. An area keeps those of its
+// last RunsKept versions and what-ifs, so that it can price a plan after newer forecasts are in.
+
+const whatIfSourcesPrefix = "what-if-sources/"
+
+func sourcesKey(number uint64) string { return numbered("sources", number) }
+
+// InputsKey has an open run's own copy of the area's files. A publishing run has one for each version
+// that it negotiates on, made after that version committed, so it is never older than that version's.
+// A what-if follows no version, and keeps its first.
+func InputsKey(brief *pb.Brief) string {
+	base := brief.GetBaseVersion()
+	if brief.GetWhatIf() {
+		base = 0
+	}
+	return Scratch(brief.GetRun()) + numbered("inputs", base)
+}
+
+// briefKey has the brief of a plan that an open run has prepared.
+func briefKey(key *pb.PlanKey) string { return Scratch(key.GetRun()) + "brief/" + preparedKey(key) }
+
+// sources are those of a prepared plan.
+type sources struct {
+	inputs *records.Inputs
+	brief  *pb.Brief
+}
+
+// briefOf is the first half of reading them, and part of a larger read.
+func (s *sources) briefOf(key *pb.PlanKey) store.Query { return store.One(briefKey(key), &s.brief) }
+
+// readInputs is the second half.
+func (s *sources) readInputs(ctx context.Context, from store.Store) error {
+	if s.brief == nil {
+		return nil
+	}
+	return store.Read(ctx, from, store.One(InputsKey(s.brief), &s.inputs))
+}
+
+// mostSourcesBytes leaves room for the plan in the one write that installs both, which must not fail.
+const mostSourcesBytes = store.MaxChangeBytes * 3 / 8
+
+// record returns nil if the area has lost them in a restore, had no part in the run, or cannot keep so much.
+func (s *sources) record() []byte {
+	if s.inputs == nil || s.brief == nil || len(s.inputs.AreaGzip)+len(s.inputs.PatchGzip) > mostSourcesBytes {
+		return nil
+	}
+	s.inputs.Brief = s.brief
+	return store.Record("", s.inputs).Value
+}
+
+func (s *sources) keepForVersion(change *store.Change, number uint64) {
+	if record := s.record(); record != nil {
+		change.Put = append(change.Put, store.Entry{Key: sourcesKey(number), Value: record})
+	}
+	if number > RunsKept {
+		change.Delete = append(change.Delete, store.Key(sourcesKey(number-RunsKept)))
+	}
+}
+
+// Sources reads those of an installed version, or if a run is named, of that evaluated what-if.
+func (a Area) Sources(ctx context.Context, number uint64, whatIfRun string) (inputs *records.Inputs, err error) {
+	key := sourcesKey(number)
+	if whatIfRun != "" {
+		key = whatIfSourcesPrefix + whatIfRun
+	}
+	if err = store.Read(ctx, a.Store, store.One(key, &inputs)); err == nil && inputs == nil {
+		err = fmt.Errorf("the files behind this plan (those of the last %d are kept, unless they are very large): %w", RunsKept, ErrNotFound)
+	}
+	return inputs, err
+}

@@ -1,0 +1,143 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+)
+
+const (
+	// versionsPerMessage keeps a message small when one side is far behind the other.
+	versionsPerMessage = 32
+	// runsPerRead saves round trips, and bounds the memory that an inquiry can take.
+	runsPerRead = 64
+)
+
+// nextVersions counts the versions after one and up to another that go in one message.
+func nextVersions(after, latest uint64) uint64 {
+	return min(max(latest, after)-after, versionsPerMessage)
+}
+
+// Base is a version as a later run builds on it. Version 0 has neither flows nor a basis.
+type Base struct {
+	Version *pb.Version
+	Basis   *records.Basis
+}
+
+// Areas returns those that took part in the version.
+func (b Base) Areas() []string { return b.Basis.GetGrid().GetAreas() }
+
+// LatestBase reads the latest version.
+func (l Ledger) LatestBase(ctx context.Context) (Base, error) {
+	number, err := l.Latest(ctx)
+	if err != nil {
+		return Base{}, err
+	}
+	return l.Base(ctx, number)
+}
+
+// Latest reads the latest version's number.
+func (l Ledger) Latest(ctx context.Context) (number uint64, err error) {
+	err = store.Read(ctx, l.Store, store.Count(latestKey, &number))
+	return number, err
+}
+
+// Base reads a version that is known to exist.
+func (l Ledger) Base(ctx context.Context, number uint64) (Base, error) {
+	base := Base{Version: &pb.Version{}}
+	err := store.Read(ctx, l.Store, store.One(versionKey(number), &base.Version), store.One(basisKey(number), &base.Basis))
+	return base, err
+}
+
+// Schedule reads a version, or for 0 the latest.
+func (l Ledger) Schedule(ctx context.Context, number uint64) (*pb.Schedule, error) {
+	if number == 0 {
+		var err error
+		if number, err = l.Latest(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return readSchedule(ctx, l.Store, number)
+}
+
+// readSchedule reads a version at the coordinator or in an area. A version is one record that
+// never changes, so no reader can see a mix of two.
+func readSchedule(ctx context.Context, s store.Store, number uint64) (*pb.Schedule, error) {
+	if number == 0 {
+		return &pb.Schedule{}, nil
+	}
+	var version *pb.Version
+	switch err := store.Read(ctx, s, store.One(versionKey(number), &version)); {
+	case err != nil:
+		return nil, err
+	case version == nil:
+		return nil, fmt.Errorf("version %d: %w", number, ErrNotFound)
+	case version.Void:
+		return nil, fmt.Errorf("version %d: %w: its number was given up when the coordinator was restored", number, ErrNotFound)
+	}
+	return &pb.Schedule{Version: number, Flows: version.Flows, Start: StartOf(version.Key), PeriodMinutes: periodMinutes(version.Key), Absent: version.Absent}, nil
+}
+
+// Decisions answers an area's inquiry.
+func (l Ledger) Decisions(ctx context.Context, area string, inquiry *pb.Inquiry) (*pb.Decisions, error) {
+	// One snapshot says both which runs are over and how many versions they can have made.
+	agenda, err := l.Agenda(ctx)
+	if err != nil {
+		return nil, err
+	}
+	bases := make([]Base, nextVersions(inquiry.InstalledVersion, agenda.LatestVersion))
+	var queries []store.Query
+	for i := range bases {
+		number := inquiry.InstalledVersion + uint64(i) + 1
+		queries = append(queries, store.One(versionKey(number), &bases[i].Version), store.One(basisKey(number), &bases[i].Basis))
+	}
+	if err := store.Read(ctx, l.Store, queries...); err != nil {
+		return nil, err
+	}
+	decisions := &pb.Decisions{LatestVersion: agenda.LatestVersion, OpenRuns: agenda.OpenRuns}
+	for _, base := range bases {
+		base.Version.Flows = FlowsOn(TiesOf(area, base.Basis.GetGrid()), base.Version.Flows)
+		base.Version.Absent = !base.Version.Void && !slices.Contains(base.Areas(), area)
+		decisions.Versions = append(decisions.Versions, base.Version)
+	}
+	isOpen := func(id string) bool { return slices.Contains(agenda.OpenRuns, id) }
+	decisions.Endings, err = l.endings(ctx, slices.DeleteFunc(slices.Clone(inquiry.Runs), isOpen))
+	return decisions, err
+}
+
+func (l Ledger) endings(ctx context.Context, over []string) (endings []*pb.Decisions_Ending, err error) {
+	for ids := range slices.Chunk(over, runsPerRead) {
+		outcomes, queries := make([]*records.Run, len(ids)), make([]store.Query, len(ids))
+		for i, id := range ids {
+			queries[i] = store.One(runPrefix+id, &outcomes[i]) // It stays nil for a run that has been pruned.
+		}
+		if err := store.Read(ctx, l.Store, queries...); err != nil {
+			return nil, err
+		}
+		for i, id := range ids {
+			endings = append(endings, ending(id, outcomes[i]))
+		}
+	}
+	return endings, nil
+}
+
+// News tells an area, which has the given ties, the outcome of one run.
+func News(record *records.Run, ties []*pb.Tie) *pb.Decisions {
+	run := record.Run
+	news := &pb.Decisions{LatestVersion: run.LatestVersion, Endings: []*pb.Decisions_Ending{ending(run.Id, record)}}
+	if run.Outcome == pb.Run_OUTCOME_COMMITTED {
+		news.Versions = []*pb.Version{{Number: run.Version, Key: record.Key, Flows: FlowsOn(ties, run.Flows)}}
+	}
+	return news
+}
+
+func ending(id string, record *records.Run) *pb.Decisions_Ending {
+	if record.GetRun().GetOutcome() == pb.Run_OUTCOME_EVALUATED {
+		return &pb.Decisions_Ending{Run: id, Evaluated: record.Key}
+	}
+	return &pb.Decisions_Ending{Run: id}
+}

@@ -1,0 +1,138 @@
+// Package timetable says when runs start by themselves, and which periods each of them plans. It is
+// arithmetic on times: the coordinator's Frontend starts the runs, and its ledger records the slots.
+//
+// All runs extend one chain of versions, whose horizon begins at midnight and spans two days. The
+// day-ahead run rolls it on, from yesterday and today to today and tomorrow. Every run keeps the
+// periods that have begun by its deadline, and plans the rest.
+//
+//	         yesterday     today          tomorrow
+//	11:30    |-------------|-------=======|                  intraday
+//	11:45                  |-------=======|==============|   day-ahead
+//	12:00                  |--------======|==============|   intraday
+package timetable
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/publish"
+)
+
+const (
+	// shortestSlot leaves a run some time, after the allowance for skew.
+	shortestSlot = time.Second
+	// While the horizon is behind, because a day-ahead run failed, one intraday slot in this many
+	// tries again to roll it. The others keep today's schedule current, whatever tomorrow lacks.
+	retryEvery = 4
+)
+
+// Timetable is a pb.Timetable in Go's own units. A zero length means no slots of that kind.
+type Timetable struct {
+	day, dayAheadCloses, dayAheadTakes, intradayEvery time.Duration
+}
+
+// From reads a timetable, which must pass Check before any other use.
+func From(message *pb.Timetable) Timetable {
+	t := Timetable{
+		day: 24 * time.Hour, dayAheadCloses: message.DayAheadCloses.AsDuration(),
+		dayAheadTakes: message.DayAheadTakes.AsDuration(), intradayEvery: message.IntradayEvery.AsDuration(),
+	}
+	if message.Day != nil {
+		t.day = message.Day.AsDuration()
+	}
+	return t
+}
+
+// Check returns an error that names the first field at fault.
+func (t Timetable) Check(h publish.Horizon) error {
+	days := 1
+	if t.dayAheadTakes != 0 {
+		days = 2
+	}
+	switch {
+	case t.day < shortestSlot || t.day > 24*time.Hour || h.Period <= 0 || t.day%h.Period != 0:
+		return fmt.Errorf("day: must be at most 24h and a whole number of periods of %v, not %v", h.Period, t.day)
+	case h.Periods < days*int(t.day/h.Period):
+		return fmt.Errorf("grid.json: periods: must span %v for this timetable", time.Duration(days)*t.day)
+	case t.dayAheadTakes == 0 && t.intradayEvery == 0:
+		return errors.New("day_ahead_takes, intraday_every: one of them is needed")
+	case t.dayAheadTakes != 0 && (t.dayAheadTakes < shortestSlot || t.dayAheadTakes > t.day/2):
+		return fmt.Errorf("day_ahead_takes: must be from %v to %v, not %v", shortestSlot, t.day/2, t.dayAheadTakes)
+	case t.dayAheadCloses < 0 || t.dayAheadCloses >= t.day:
+		return fmt.Errorf("day_ahead_closes: must be a time of day, not %v", t.dayAheadCloses)
+	case t.intradayEvery != 0 && (t.intradayEvery < shortestSlot || t.day%t.intradayEvery != 0):
+		return fmt.Errorf("intraday_every: must be at least %v and divide the day, not %v", shortestSlot, t.intradayEvery)
+	}
+	return nil
+}
+
+// Next returns the first slot that opens after a time. Slots never overlap: the day-ahead run plans
+// the rest of today too, so it takes the place of the intraday runs that would have raced it.
+func (t Timetable) Next(after time.Time) *pb.Slot {
+	if t.dayAheadTakes == 0 {
+		return t.intraday(floor(after, t.intradayEvery).Add(t.intradayEvery))
+	}
+	closed := t.lastDayAheadCloses(after)
+	closes := closed.Add(t.day)
+	dayAhead := slot(pb.Slot_KIND_DAY_AHEAD, closes.Add(-t.dayAheadTakes), closes)
+	if t.intradayEvery == 0 {
+		return dayAhead
+	}
+	opens := floor(after, t.intradayEvery).Add(t.intradayEvery)
+	for opens.Before(closed) {
+		opens = opens.Add(t.intradayEvery)
+	}
+	if opens.Add(t.intradayEvery).After(dayAhead.Opens.AsTime()) {
+		return dayAhead
+	}
+	return t.intraday(opens)
+}
+
+// lastDayAheadCloses returns when the last day-ahead slot to have opened by a time closes.
+func (t Timetable) lastDayAheadCloses(by time.Time) time.Time {
+	return floor(by.Add(t.dayAheadTakes-t.dayAheadCloses), t.day).Add(t.dayAheadCloses)
+}
+
+func (t Timetable) intraday(opens time.Time) *pb.Slot {
+	return slot(pb.Slot_KIND_INTRADAY, opens, opens.Add(t.intradayEvery))
+}
+
+func slot(kind pb.Slot_Kind, opens, closes time.Time) *pb.Slot {
+	return &pb.Slot{Kind: kind, Opens: timestamppb.New(opens), Closes: timestamppb.New(closes)}
+}
+
+// Plan returns the start of a slot's horizon and the first period that its run may change, given the
+// horizon of the latest version.
+func (t Timetable) Plan(s *pb.Slot, latest publish.Horizon) (start time.Time, fromPeriod int) {
+	first := floor(s.Closes.AsTime().Add(latest.Period-1), latest.Period) // The first period that is still ahead.
+	end := latest.Start.Add(time.Duration(latest.Periods) * latest.Period)
+	start = floor(first, t.day)
+	if rolled := floor(t.lastDayAheadCloses(s.Opens.AsTime()), t.day); t.dayAheadTakes != 0 && !end.Before(rolled) &&
+		first.Before(rolled.Add(2*t.day)) {
+		start = rolled
+	}
+	if !latest.Timed() || end.Before(start) {
+		return start, 0 // There is no past to keep.
+	}
+	if start.Before(latest.Start) || first.Before(end) && !t.rolls(s) {
+		start = latest.Start
+	}
+	if end.Before(first) {
+		first = end // Nothing was planned for the periods in between.
+	}
+	return start, max(0, int(first.Sub(start)/latest.Period))
+}
+
+// rolls reports whether a slot moves the horizon on even if the present one has periods left.
+func (t Timetable) rolls(s *pb.Slot) bool {
+	return s.Kind == pb.Slot_KIND_DAY_AHEAD || s.Opens.AsTime().UnixNano()/int64(t.intradayEvery)%retryEvery == retryEvery-1
+}
+
+// floor rounds down to a multiple of a length, counted from a midnight.
+func floor(t time.Time, length time.Duration) time.Time {
+	return t.Add(-time.Duration(t.UnixNano() % int64(length)))
+}

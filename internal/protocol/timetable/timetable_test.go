@@ -1,0 +1,90 @@
+package timetable
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/publish"
+)
+
+var (
+	monday = time.Date(2030, 1, 7, 0, 0, 0, 0, time.UTC)
+	usual  = Timetable{day: 24 * time.Hour, dayAheadCloses: 12 * time.Hour, dayAheadTakes: 15 * time.Minute, intradayEvery: 15 * time.Minute}
+)
+
+// at reads a time such as "Tue 11:45".
+func at(text string) time.Time {
+	clock, _ := time.Parse("15:04", text[4:])
+	days := slices.Index([]string{"Sun", "Mon", "Tue", "Wed", "Thu"}, text[:3]) - 1
+	return monday.AddDate(0, 0, days).Add(time.Duration(clock.Hour())*time.Hour + time.Duration(clock.Minute())*time.Minute)
+}
+
+func TestADayHasOneDayAheadSlotAndNoTwoOverlap(t *testing.T) {
+	for _, c := range []struct {
+		closes, takes time.Duration
+		slots         int
+	}{{12 * time.Hour, 15 * time.Minute, 96}, {12 * time.Hour, time.Hour, 93}, {5 * time.Minute, 10 * time.Minute, 95}, {0, 20 * time.Minute, 95}} {
+		table := usual
+		table.dayAheadCloses, table.dayAheadTakes = c.closes, c.takes
+		var slots, dayAheads int
+		var closed time.Time
+		for s := table.Next(monday); !s.Opens.AsTime().After(monday.Add(table.day)); s = table.Next(s.Opens.AsTime()) {
+			if slots++; s.Kind == pb.Slot_KIND_DAY_AHEAD {
+				dayAheads++
+			}
+			if s.Opens.AsTime().Before(closed) {
+				t.Errorf("%v: %v opens before %v", c, s, closed)
+			}
+			closed = s.Closes.AsTime()
+		}
+		if slots != c.slots || dayAheads != 1 {
+			t.Errorf("%v: %d slots, %d of them day-ahead", c, slots, dayAheads)
+		}
+	}
+}
+
+func TestWhatEachSlotPlans(t *testing.T) {
+	for _, c := range []struct{ why, opens, latest, want string }{
+		{"the first run", "Mon 09:00", "", "Mon 0"},
+		{"the morning has the rest of today", "Mon 09:00", "Sun", "Sun 34"},
+		{"a period that begins at the deadline is still open", "Mon 09:45", "Sun", "Sun 34"},
+		{"the day-ahead run brings in tomorrow", "Mon 11:45", "Sun", "Mon 12"},
+		{"the afternoon has both days", "Mon 12:00", "Mon", "Mon 13"},
+		{"midnight changes nothing", "Mon 23:45", "Mon", "Mon 24"},
+		{"today goes on after a failed day-ahead run", "Mon 12:00", "Sun", "Sun 37"},
+		{"and the roll is tried again each hour", "Mon 12:45", "Sun", "Mon 13"},
+		{"and always once today is over", "Mon 23:00", "Sun", "Mon 24"},
+		{"hours that were never planned are not kept", "Tue 03:00", "Sun", "Mon 24"},
+		{"a long outage leaves nothing to continue", "Thu 09:00", "Sun", "Thu 0"},
+		{"a dispatcher has rolled ahead", "Mon 09:00", "Tue", "Tue 0"},
+	} {
+		latest := publish.Horizon{Period: time.Hour, Periods: 48}
+		if c.latest != "" {
+			latest.Start = at(c.latest + " 00:00")
+		}
+		start, from := usual.Plan(usual.Next(at(c.opens).Add(-time.Second)), latest)
+		if got := fmt.Sprint(start.Format("Mon "), from); got != c.want || start.Hour() != 0 {
+			t.Errorf("%s: want %s, got %v from period %d", c.why, c.want, start, from)
+		}
+	}
+}
+
+func TestAnErrorNamesItsField(t *testing.T) {
+	for field, change := range map[string]func(*Timetable, *publish.Horizon){
+		"day:":              func(_ *Timetable, h *publish.Horizon) { h.Period = 7 * time.Hour },
+		"periods:":          func(_ *Timetable, h *publish.Horizon) { h.Periods = 47 },
+		"day_ahead_takes:":  func(t *Timetable, _ *publish.Horizon) { t.dayAheadTakes = -time.Hour },
+		"day_ahead_closes:": func(t *Timetable, _ *publish.Horizon) { t.dayAheadCloses = t.day },
+		"intraday_every:":   func(t *Timetable, _ *publish.Horizon) { t.intradayEvery = 7 * time.Minute },
+	} {
+		table, horizon := usual, publish.Horizon{Period: time.Hour, Periods: 48}
+		change(&table, &horizon)
+		if err := table.Check(horizon); err == nil || !strings.Contains(err.Error(), field) {
+			t.Errorf("want an error about %s, got %v", field, err)
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package controlroom
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/platform/identity"
+	"tieline/internal/serve/presence"
+)
+
+// peerPatience is how long another replica may take before it counts as unreachable.
+const peerPatience = time.Second
+
+// GetHealth asks every replica for its own view, and takes the areas from the leader's. It reads
+// nothing from the store, so it still answers when the group has lost its majority.
+func (s *Service) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.GetHealthResponse, error) {
+	own := s.ownView()
+	if identity.FromContext(ctx).Is(identity.Coordinator) {
+		return own, nil
+	}
+	health := &pb.GetHealthResponse{Node: s.Node.Name, Areas: own.Areas}
+	members := s.Node.Group()
+	views := s.views(ctx, members, own)
+	for _, view := range views {
+		if view.GetEpoch() > health.Epoch {
+			health.Epoch, health.Areas = view.Epoch, view.Areas
+		}
+	}
+	asker := identity.FromContext(ctx).Area
+	for _, area := range health.Areas {
+		gatherWarnings(area, views)
+		if area.Name == asker {
+			hearGateways(area, views)
+		} else {
+			area.Gateways = nil
+		}
+	}
+	for i, member := range members {
+		replica := &pb.GetHealthResponse_Replica{Name: member.Name, State: pb.GetHealthResponse_Replica_STATE_UNREACHABLE}
+		if view := views[i]; len(view.GetReplicas()) == 1 {
+			replica = view.Replicas[0]
+			if 0 < view.Epoch && view.Epoch < health.Epoch { // It has been replaced, and does not know it yet.
+				replica.State = pb.GetHealthResponse_Replica_STATE_FOLLOWING
+			}
+		}
+		health.Replicas = append(health.Replicas, replica)
+	}
+	return health, nil
+}
+
+// hearGateways lists the replicas of an area that any replica of the coordinator knows of. One counts
+// as heard if any hears it.
+func hearGateways(area *pb.GetHealthResponse_Area, views []*pb.GetHealthResponse) {
+	heard, size := map[string]bool{}, 0
+	for _, view := range views {
+		for _, seen := range view.GetAreas() {
+			if seen.Name != area.Name {
+				continue
+			}
+			size = max(size, len(seen.Gateways))
+			for _, gateway := range seen.Gateways {
+				heard[gateway.Name] = heard[gateway.Name] || gateway.Heard
+			}
+		}
+	}
+	delete(heard, "")
+	area.Gateways = nil
+	for _, name := range append(slices.Sorted(maps.Keys(heard)), make([]string, max(0, size-len(heard)))...) {
+		area.Gateways = append(area.Gateways, &pb.GetHealthResponse_Area_Gateway{Name: name, Heard: heard[name]})
+	}
+}
+
+// gatherWarnings sets those that the area has given to any replica of the coordinator.
+func gatherWarnings(area *pb.GetHealthResponse_Area, views []*pb.GetHealthResponse) {
+	for _, view := range views {
+		for _, seen := range view.GetAreas() {
+			if seen.Name == area.Name {
+				area.CertificateExpiring = area.CertificateExpiring || seen.CertificateExpiring
+				area.StoreFilling, area.StoreFull = area.StoreFilling || seen.StoreFilling, area.StoreFull || seen.StoreFull
+			}
+		}
+	}
+}
+
+// pages lists where the replicas that answer serve the page, this one first.
+func (s *Service) pages(ctx context.Context) (urls []string) {
+	own := s.ownView()
+	for _, view := range append([]*pb.GetHealthResponse{own}, s.views(ctx, s.Node.Group(), own)...) {
+		for _, replica := range view.GetReplicas() {
+			if replica.PageUrl != "" && !slices.Contains(urls, replica.PageUrl) {
+				urls = append(urls, replica.PageUrl)
+			}
+		}
+	}
+	return urls
+}
+
+// views has each member's view of itself, or nil if it gives none in time.
+func (s *Service) views(ctx context.Context, members []identity.Member, own *pb.GetHealthResponse) []*pb.GetHealthResponse {
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	views := make([]*pb.GetHealthResponse, len(members))
+	var asking sync.WaitGroup
+	for i, member := range members {
+		if peer := s.peers[member.Name]; peer != nil {
+			asking.Go(func() { views[i], _ = peer.GetHealth(ctx, &pb.GetHealthRequest{}) })
+		} else {
+			views[i] = own
+		}
+	}
+	asking.Wait()
+	return views
+}
+
+func (s *Service) ownView() *pb.GetHealthResponse {
+	epoch, areas := s.Attendance()
+	self := &pb.GetHealthResponse_Replica{Name: s.Node.Name, State: pb.GetHealthResponse_Replica_STATE_FOLLOWING}
+	self.Expiry, self.Store = presence.Expiries(s.Node.Credentials)[0], s.StoreHealth()
+	if s.Node.Page != nil {
+		self.PageUrl = s.Node.Page.URL
+	}
+	if epoch > 0 {
+		self.State = pb.GetHealthResponse_Replica_STATE_LEADING
+	} else if s.Ready() != nil {
+		self.State = pb.GetHealthResponse_Replica_STATE_JOINING
+	}
+	if err := s.Clock.Disputed(); err != nil {
+		self.State, self.Trouble = pb.GetHealthResponse_Replica_STATE_CLOCK_DISPUTED, err.Error()
+	}
+	return &pb.GetHealthResponse{Node: s.Node.Name, Epoch: epoch, Replicas: []*pb.GetHealthResponse_Replica{self}, Areas: areas}
+}

@@ -1,0 +1,111 @@
+package controlroom
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
+	"tieline/internal/host/store"
+	"tieline/internal/platform/connlimit"
+	"tieline/internal/platform/identity"
+	"tieline/internal/serve/rpc"
+)
+
+const (
+	usualLifetime   = 12 * time.Hour // a shift
+	longestLifetime = 7 * 24 * time.Hour
+	// loginsKept bounds what one organisation can store. Another login ends its oldest.
+	loginsKept = 100
+	// loginWork is the cost of a write that every replica must sync, in records read. It allows an area five a second.
+	loginWork = 380
+)
+
+// logins issues and checks logins. They are in the store, so every replica knows them. A login is
+// "<organisation's tag>.<secret>", and only a hash of the secret is kept.
+type logins struct {
+	store  store.Store
+	verify func([]*x509.Certificate) (identity.Identity, error)
+	now    func() time.Time
+	// freshNow asks the other replicas first, in case the clock has only just jumped.
+	freshNow func(context.Context) time.Time
+	guesses  *connlimit.Pace
+
+	mu    sync.Mutex
+	known map[string]session // by key
+}
+
+func newLogins(s store.Store, verify func([]*x509.Certificate) (identity.Identity, error), now func() time.Time) *logins {
+	return &logins{
+		store: s, verify: verify, now: now, freshNow: func(context.Context) time.Time { return now() },
+		guesses: connlimit.NewPace(guessesPerSecond), known: map[string]session{},
+	}
+}
+
+func (s *Service) CreateLogin(ctx context.Context, request *pb.CreateLoginRequest) (*pb.CreateLoginResponse, error) {
+	lifetime := cmp.Or(request.Lifetime.AsDuration(), usualLifetime)
+	if lifetime < 0 || lifetime > longestLifetime {
+		return nil, machine.InputErrorf("lifetime: must be positive and at most %v, not %v", longestLifetime, lifetime)
+	}
+	if err := rpc.Charge(ctx, loginWork); err != nil {
+		return nil, err
+	}
+	pages := s.pages(ctx)
+	if len(pages) == 0 {
+		return nil, machine.InputErrorf("no replica of the coordinator that answers serves the page: see `page` in its node.json")
+	}
+	login, expires, err := s.logins.create(ctx, identity.FromContext(ctx), identity.ChainFromContext(ctx), lifetime)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.CreateLoginResponse{Expires: timestamppb.New(expires)}
+	for _, page := range pages {
+		// A browser sends a fragment to no server, so it reaches no log.
+		response.Links = append(response.Links, page+"/#login="+login)
+	}
+	return response, nil
+}
+
+func (l *logins) create(
+	ctx context.Context, holder identity.Identity, chain []*x509.Certificate, lifetime time.Duration,
+) (login string, expires time.Time, err error) {
+	expires = slices.MinFunc([]time.Time{l.freshNow(ctx).Add(lifetime), chain[0].NotAfter}, time.Time.Compare)
+	record := &records.Login{Expires: timestamppb.New(expires)}
+	for _, certificate := range chain {
+		record.CertificatesDer = append(record.CertificatesDer, certificate.Raw)
+	}
+	login = digest(holder.Area)[:8] + "." + rand.Text()
+	prefix, name := locate(login)
+	var names []string
+	if err := store.Read(ctx, l.store, store.Names(prefix, &names)); err != nil {
+		return "", time.Time{}, err
+	}
+	var change store.Change
+	change.PutRecent(prefix, names, loginsKept, name, store.Record(name, record).Value)
+	_, err = l.store.Write(ctx, change)
+	return login, expires, err
+}
+
+// locate gives the two parts of a login's key.
+func locate(login string) (prefix, name string) {
+	tag, _, _ := strings.Cut(login, ".")
+	return "login/" + digest(tag)[:16] + "/", digest(login)
+}
+
+func keyOf(login string) string {
+	prefix, name := locate(login)
+	return prefix + name
+}
+
+func digest(text string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(text))) }

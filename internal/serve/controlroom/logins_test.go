@@ -1,0 +1,196 @@
+package controlroom
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tieline/internal/host/store"
+	"tieline/internal/host/store/storetest"
+	"tieline/internal/platform/identity"
+	"tieline/internal/platform/identity/identitytest"
+)
+
+// flaky is a store that counts its reads, and fails them while it is down.
+type flaky struct {
+	storetest.Memory
+	down  bool
+	reads int
+}
+
+func (f *flaky) Read(ctx context.Context, spans []store.Span) ([][]store.Entry, error) {
+	if f.reads++; f.down {
+		return nil, store.ErrUnavailable
+	}
+	return f.Memory.Read(ctx, spans)
+}
+
+// group is two replicas' logins, on one store and one clock.
+type group struct {
+	*testing.T
+	flaky
+	now         time.Time
+	revoked     bool
+	authorities *identitytest.Authorities
+	one, other  *logins
+}
+
+var (
+	north      = identity.Identity{Area: "north", Role: identity.Operator, Name: "n"}
+	dispatcher = identity.Identity{Role: identity.Dispatcher, Name: "d"}
+)
+
+func newGroup(t *testing.T) *group {
+	g := &group{T: t, flaky: flaky{Memory: storetest.Memory{}}, now: time.Now(), authorities: identitytest.New(t, "north")}
+	coordinator := g.authorities.Credentials(identity.Identity{Role: identity.Coordinator, Name: "c"})
+	verify := func(chain []*x509.Certificate) (identity.Identity, error) {
+		if g.revoked {
+			return identity.Identity{}, errors.New("revoked")
+		}
+		return coordinator.Verify(chain)
+	}
+	now := func() time.Time { return g.now }
+	g.one, g.other = newLogins(&g.flaky, verify, now), newLogins(&g.flaky, verify, now)
+	return g
+}
+
+func (g *group) chain(holder identity.Identity) []*x509.Certificate {
+	leaf, err := x509.ParseCertificate(g.authorities.Issue(holder.Area, holder).Certificate[0])
+	if err != nil {
+		g.Fatal(err)
+	}
+	return []*x509.Certificate{leaf}
+}
+
+func (g *group) logIn(holder identity.Identity, lifetime time.Duration) string {
+	login, _, err := g.one.create(g.Context(), holder, g.chain(holder), lifetime)
+	if err != nil {
+		g.Fatal(err)
+	}
+	return login
+}
+
+// expect checks a login at the replica that did not make it, some time later.
+func (g *group) expect(login string, after time.Duration, want error) {
+	g.Helper()
+	g.now = g.now.Add(after)
+	if _, err := g.other.check(g.Context(), "honest", login); !errors.Is(err, want) {
+		g.Fatalf("got %v, want %v", err, want)
+	}
+}
+
+func TestALoginHoldsAtEveryReplicaUntilItExpires(t *testing.T) {
+	g := newGroup(t)
+	login := g.logIn(north, time.Minute)
+	if s, err := g.other.check(t.Context(), "honest", login); err != nil || s.holder != north {
+		t.Fatalf("the holder is %v: %v", s.holder, err)
+	}
+	g.expect(login+"x", 0, errNoLogin)
+	g.expect(login, time.Minute-time.Millisecond, nil)
+	g.expect(login, time.Millisecond, errNoLogin)
+}
+
+func TestAClockThatHasJustJumpedNeitherEndsNorLengthensALogin(t *testing.T) {
+	for _, jump := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		g := newGroup(t)
+		for _, replica := range []*logins{g.one, g.other} {
+			replica.freshNow = func(context.Context) time.Time { return g.now }
+		}
+		g.one.now = func() time.Time { return g.now.Add(jump) }
+		login := g.logIn(north, time.Minute)
+		if _, err := g.one.check(t.Context(), "honest", login); err != nil {
+			t.Errorf("with a clock that is %v ahead: %v", jump, err)
+		}
+		g.expect(login, 0, nil)
+		g.expect(login, time.Minute, errNoLogin)
+	}
+}
+
+func TestALoginEndsWithItsCertificate(t *testing.T) {
+	g := newGroup(t)
+	chain := g.chain(north)
+	if _, expires, _ := g.one.create(t.Context(), north, chain, 1<<62); !expires.Equal(chain[0].NotAfter) {
+		t.Errorf("it lasts until %v, and its certificate until %v", expires, chain[0].NotAfter)
+	}
+	login := g.logIn(north, time.Hour)
+	g.expect(login, 0, nil)
+	g.revoked, g.down = true, true
+	g.expect(login, recheckInterval, errNoLogin)
+}
+
+func TestALogoutReachesTheOtherReplicas(t *testing.T) {
+	g := newGroup(t)
+	login := g.logIn(north, time.Hour)
+	g.expect(login, 0, nil)
+	if err := g.one.end(t.Context(), login); err != nil {
+		t.Fatal(err)
+	}
+	g.expect(login, recheckInterval, errNoLogin)
+}
+
+func TestWithoutAMajorityOnlyKnownLoginsHoldAndNoneIsSaidToHaveEnded(t *testing.T) {
+	g := newGroup(t)
+	known, unknown := g.logIn(north, time.Hour), g.logIn(north, time.Hour)
+	g.expect(known, 0, nil)
+	g.down = true
+	g.expect(known, time.Minute, nil)
+	g.expect(unknown, 0, store.ErrUnavailable)
+}
+
+func TestAnOrganisationPushesOutOnlyItsOwnLogins(t *testing.T) {
+	g := newGroup(t)
+	theirs, oldest, second := g.logIn(dispatcher, time.Hour), g.logIn(north, time.Hour), g.logIn(north, time.Hour)
+	for range loginsKept - 1 {
+		g.logIn(north, time.Hour)
+	}
+	g.expect(oldest, 0, errNoLogin)
+	g.expect(second, 0, nil)
+	g.expect(theirs, 0, nil)
+}
+
+func TestTheStoreHoldsNoSecret(t *testing.T) {
+	g := newGroup(t)
+	_, secret, _ := strings.Cut(g.logIn(north, time.Hour), ".")
+	if len(g.Memory) == 0 {
+		t.Fatal("nothing was stored")
+	}
+	for key, entry := range g.Memory {
+		if strings.Contains(key+string(entry.Value), secret) {
+			t.Errorf("%s gives the login away", key)
+		}
+	}
+}
+
+func TestGuessesAreRationedAndLockNobodyOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, began := newGroup(t), time.Now()
+		known, fresh := g.logIn(north, time.Hour), g.logIn(north, time.Hour)
+		g.expect(known, 0, nil)
+		g.reads = 0
+		for range 10 * guessesPerSecond {
+			go g.other.check(t.Context(), "stranger", "guess")
+			synctest.Wait()
+		}
+		if g.reads > guessesPerSecond {
+			t.Errorf("guesses caused %d reads at one instant", g.reads)
+		}
+		if g.expect(known, recheckInterval, nil); time.Since(began) > 0 {
+			t.Error("a known login waited")
+		}
+		if g.expect(fresh, 0, nil); time.Since(began) > 3*time.Second/guessesPerSecond {
+			t.Errorf("a new login from another address waited for %v", time.Since(began))
+		}
+	})
+}
+
+func TestALoginThatIsNoLongerUsedIsForgotten(t *testing.T) {
+	g := newGroup(t)
+	g.expect(g.logIn(north, time.Hour), 0, nil)
+	if g.expect(g.logIn(north, time.Hour), 2*sessionMemory, nil); len(g.other.known) != 1 {
+		t.Errorf("%d logins are in memory", len(g.other.known))
+	}
+}

@@ -1,0 +1,111 @@
+package controlroom
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/platform/identity"
+	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/publish"
+)
+
+// Redacted takes out of every response what the caller's area may not know. The coordinator holds
+// nothing private to an area, but it has been told more than the area's neighbours have. Dispatchers
+// and readers belong to no area, and see it all.
+//
+// It changes the response in place, so a handler must not return a message that it shares.
+func Redacted() connect.HandlerOption {
+	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			response, err := next(ctx, request)
+			if area := identity.FromContext(ctx).Area; err == nil && area != "" {
+				redact(area, response.Any().(proto.Message))
+			}
+			return response, err
+		}
+	}))
+}
+
+// redact has one rule for each type of message, which holds wherever in a response the message is.
+// A new message that says something of single areas needs a rule here, and nothing else.
+func redact(area string, response proto.Message) {
+	isOther := func(name string) bool { return name != area }
+	walk(response.ProtoReflect(), func(message proto.Message) {
+		switch m := message.(type) {
+		case *pb.Progress:
+			// The area that answers first and least, or last, is the one with no schedule or a hard one.
+			m.WaitingFor = slices.DeleteFunc(m.WaitingFor, isOther)
+			maps.DeleteFunc(m.Solves, func(name string, _ uint32) bool { return isOther(name) })
+		case *pb.Progress_Sample:
+			if isOther(m.WaitedFor) {
+				m.WaitedFor = ""
+			}
+			// These are sums or medians over the areas. An operator that took out its own area's share would
+			// have the others' optimality residuals and prices: with two areas, exactly its neighbour's.
+			m.PrimalResidual, m.DualResidual, m.GapBound, m.NetWeight, m.TieWeight = 0, 0, nil, 0, 0
+		case *pb.GetTraceResponse:
+			m.Redacted = true
+		case *pb.Run:
+			redactReason(area, m)
+		case *pb.Slot:
+			if m.State == pb.Slot_STATE_REFUSED {
+				m.Reason = "" // Its run has what the area may know.
+			}
+		case *pb.GetDetailResponse:
+			own := publish.TiesOf(area, m.Grid)
+			m.Prices = slices.DeleteFunc(m.Prices, func(price *pb.Price) bool {
+				return !slices.ContainsFunc(own, func(tie *pb.Tie) bool { return tie.Name == price.Tie })
+			})
+		case *pb.GetHealthResponse_Area:
+			m.CertificateExpiring = m.CertificateExpiring && !isOther(m.Name)
+			m.StoreFilling = m.StoreFilling && !isOther(m.Name)
+			// That an area is down is public. While it is up, this would show when it answers.
+			if isOther(m.Name) && m.State == pb.GetHealthResponse_Area_STATE_ATTENDING {
+				m.LastHeard = nil
+			}
+		}
+	})
+}
+
+// redactReason keeps the refusals that say an area is out of order, which is public. It takes out who
+// was short, and who was still solving.
+func redactReason(area string, run *pb.Run) {
+	switch run.Refusal {
+	case pb.Run_REFUSAL_NO_AGREEMENT:
+		run.Reason = "the areas found no flows that all of them can meet"
+		run.AreasAtFault = slices.DeleteFunc(run.AreasAtFault, func(name string) bool { return name != area })
+	case pb.Run_REFUSAL_DEADLINE:
+		var waited bool
+		run.Reason, _, waited = strings.Cut(run.Reason, coordinator.WaitingForClause)
+		if waited && slices.Contains(run.Progress.GetWaitingFor(), area) {
+			run.Reason += coordinator.WaitingForClause + area + " and perhaps others"
+		}
+	}
+}
+
+// walk visits a message, and then every message within it.
+func walk(message protoreflect.Message, visit func(proto.Message)) {
+	visit(message.Interface())
+	for field, value := range message.Range {
+		switch {
+		case field.IsMap() && field.MapValue().Message() != nil:
+			for _, element := range value.Map().Range {
+				walk(element.Message(), visit)
+			}
+		case field.IsMap() || field.Message() == nil:
+		case field.IsList():
+			for i := range value.List().Len() {
+				walk(value.List().Get(i).Message(), visit)
+			}
+		default:
+			walk(value.Message(), visit)
+		}
+	}
+}

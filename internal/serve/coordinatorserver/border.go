@@ -1,0 +1,216 @@
+package coordinatorserver
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
+	"tieline/internal/platform/archive"
+	"tieline/internal/platform/config"
+	"tieline/internal/platform/identity"
+	"tieline/internal/platform/replica"
+	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/publish"
+	"tieline/internal/serve/presence"
+	"tieline/internal/serve/rpc"
+)
+
+var errTermOver = connect.NewError(connect.CodeUnavailable, errors.New("this replica no longer leads"))
+
+// border serves the gateways, and connects their streams to the machine of each term.
+type border struct {
+	node       *config.Node
+	replica    *replica.Replica
+	ledger     publish.Ledger
+	method     coordinator.Method
+	limits     coordinator.Limits
+	log        *slog.Logger
+	mismatches rpc.Mismatches
+	// peers has a client for each replica of the group, in the order of its members.
+	peers           []*http.Client
+	gatewayReplicas gatewayReplicas
+
+	mu      sync.Mutex
+	current *session
+	// began is closed, and replaced, when a term begins.
+	began chan struct{}
+}
+
+// session is one term. The loop guards the machine, the streams and the contacts.
+type session struct {
+	ctx        context.Context
+	loop       *machine.Loop
+	machine    coordinator.Machine
+	streams    map[string][]*stream
+	epoch      uint64
+	contacts   map[string]contact
+	turnedAway *rpc.Mismatches
+}
+
+type stream struct {
+	outbox rpc.Outbox[pb.Instruction]
+	// relay is the follower that it comes through, if any.
+	relay string
+}
+
+// lead serves one term.
+func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
+	ctx, resign := context.WithCancel(ctx)
+	defer resign()
+	s := &session{
+		ctx: ctx, loop: machine.NewLoop(ctx), epoch: term.Epoch,
+		streams: map[string][]*stream{}, contacts: map[string]contact{}, turnedAway: &b.mismatches,
+	}
+	s.machine, err = coordinator.Start(ctx, coordinator.Term{
+		Epoch: term.Epoch, Host: s.loop, Clock: b.replica.Clocks().Now, Ledger: publish.Ledger{Store: archive.Behind(term, b.node)},
+		Method: b.method, Limits: b.limits, Send: s.send, Random: rand.Uint64,
+		Log: b.log.With("epoch", term.Epoch), Decided: observe, Missed: missedSlots.Inc, Mismatch: s.mismatch,
+		TrustedAreas: b.node.Credentials.Areas, RaiseEpoch: term.RaiseEpoch, Resign: resign,
+	})
+	if err != nil {
+		return err
+	}
+	b.mu.Lock()
+	close(b.began)
+	b.current, b.began = s, make(chan struct{})
+	b.mu.Unlock()
+
+	go archive.Keep(ctx, term, b.node, b.log)
+	go s.watch(b.replica.Watch(ctx, publish.OpenPrefix))
+	present := presence.Register{Host: s.loop, Store: term, Epoch: term.Epoch}
+	s.loop.Run(func() {
+		s.machine.Tick()
+		present.Update(s.attendingAreas())
+	})
+	return nil
+}
+
+func (s *session) watch(changed <-chan struct{}) {
+	for {
+		select {
+		case <-changed:
+			s.loop.Do(s.machine.Refresh)
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *session) send(area string, instruction *pb.Instruction) {
+	// The agenda stays behind the what-ifs' orders, or the receipt for it would have them sent again.
+	yields := instruction.GetOrder().GetBrief().GetWhatIf() || instruction.GetAgenda() != nil
+	for _, stream := range s.streams[area] {
+		if yields {
+			stream.outbox.PostBehind(instruction)
+		} else {
+			stream.outbox.Post(instruction)
+		}
+	}
+}
+
+func (s *session) add(area string, added *stream) {
+	s.streams[area] = append(s.streams[area], added)
+	s.machine.Attend(area)
+}
+
+func (s *session) remove(area string, removed *stream) {
+	s.streams[area] = slices.DeleteFunc(s.streams[area], func(other *stream) bool { return other == removed })
+	if len(s.streams[area]) == 0 {
+		delete(s.streams, area)
+	}
+}
+
+// ifLeading looks at the session as one of its events, unless this replica has none or its term is over.
+func (b *border) ifLeading(look func(*session)) {
+	b.mu.Lock()
+	s := b.current
+	b.mu.Unlock()
+	if s != nil {
+		s.loop.Do(func() { look(s) })
+	}
+}
+
+// await returns the session once this replica leads, or nil if the context ends first.
+func (b *border) await(ctx context.Context) *session {
+	for {
+		b.mu.Lock()
+		s, began := b.current, b.began
+		b.mu.Unlock()
+		if s != nil && s.ctx.Err() == nil {
+			return s
+		}
+		select {
+		case <-began:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// Attend holds a gateway's stream open until this replica leads, so that a failover costs no time
+// for dialling, and then serves it for that term.
+func (b *border) Attend(ctx context.Context, wire *connect.BidiStream[pb.Report, pb.Instruction]) error {
+	if err := requireBinary(wire); err != nil {
+		return err
+	}
+	return b.serve(ctx, identity.FromContext(ctx), "", wire)
+}
+
+func requireBinary(wire *connect.BidiStream[pb.Report, pb.Instruction]) error {
+	if strings.Contains(wire.RequestHeader().Get("Content-Type"), "json") { // which would bypass frugalCodec
+		return connect.NewError(connect.CodeUnimplemented, errors.New("reports must be in binary"))
+	}
+	return nil
+}
+
+// serve connects a gateway's stream, which may come through a relay, to the machine of one term.
+func (b *border) serve(ctx context.Context, caller identity.Identity, relay string, wire *connect.BidiStream[pb.Report, pb.Instruction]) error {
+	area := caller.Area
+	s := b.await(ctx)
+	if s == nil {
+		return errTermOver
+	}
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	defer context.AfterFunc(s.ctx, end)()
+	attending := &stream{outbox: rpc.NewOutbox[pb.Instruction](), relay: relay}
+	s.loop.Do(func() { s.add(area, attending) })
+	defer s.loop.Do(func() { s.remove(area, attending) })
+	go func() {
+		defer end()
+		for ctx.Err() == nil {
+			report, err := wire.Receive()
+			if err != nil {
+				return
+			}
+			s.loop.Do(func() {
+				s.hear(caller, report)
+				s.machine.Receive(area, report)
+			})
+		}
+	}()
+	_ = attending.outbox.Drain(ctx, wire.Send) // Whatever the cause, the gateway dials again.
+	return errTermOver
+}
+
+func (b *border) Inquire(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
+	if len(inquiry.Runs) > publish.MaxRunsPerInquiry {
+		return nil, machine.InputErrorf("runs: at most %d", publish.MaxRunsPerInquiry)
+	}
+	if err := rpc.Charge(ctx, len(inquiry.Runs)); err != nil {
+		return nil, err
+	}
+	decisions, err := b.ledger.Decisions(ctx, identity.FromContext(ctx).Area, inquiry)
+	// These have been read already, so the caller must not escape the charge by hanging up.
+	_ = rpc.Charge(context.WithoutCancel(ctx), len(decisions.GetVersions()))
+	return decisions, err
+}

@@ -1,0 +1,30 @@
+package coordinatorserver
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+func TestAReportThatWouldSwellInMemoryIsNotDecoded(t *testing.T) {
+	recollection := func(holdings, ties int, tie *pb.Tie) *pb.Report {
+		installed := slices.Repeat([]*pb.Holding{{Ties: slices.Repeat([]*pb.Tie{tie}, ties)}}, holdings)
+		return &pb.Report{Body: &pb.Report_Recollection{Recollection: &pb.Recollection{Installed: installed}}}
+	}
+	receipt := &pb.Report{Body: &pb.Report_Receipt{Receipt: &pb.Receipt{OrdersInHand: make([]uint64, mostValues)}}}
+	for report, want := range map[*pb.Report]error{
+		recollection(32, 50, &pb.Tie{Name: "honest", LimitMw: make([]float64, 192)}): nil,
+		recollection(1, mostValues, &pb.Tie{}):                                       errTooManyValues,
+		receipt:                                                                      errTooManyValues,
+	} {
+		wire, _ := frugalCodec{}.Marshal(report)
+		decoded := &pb.Report{}
+		if err := (frugalCodec{}).Unmarshal(wire, decoded); !errors.Is(err, want) || err == nil && !proto.Equal(decoded, report) {
+			t.Errorf("a report of %d bytes: got %v, want %v", len(wire), err, want)
+		}
+	}
+}

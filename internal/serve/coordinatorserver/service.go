@@ -1,0 +1,246 @@
+// Package coordinatorserver is the shell round the coordinator: its APIs for clients and for gateways.
+package coordinatorserver
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	pb "tieline/internal/gen/tieline/v1"
+	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/host/clock"
+	"tieline/internal/host/machine"
+	"tieline/internal/host/store"
+	"tieline/internal/platform/archive"
+	"tieline/internal/platform/config"
+	"tieline/internal/platform/identity"
+	"tieline/internal/platform/replica"
+	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/publish"
+	"tieline/internal/serve/controlroom"
+	"tieline/internal/serve/presence"
+	"tieline/internal/serve/rpc"
+)
+
+const (
+	maxRequestBytes = 16 << 20
+	// maxInquiryBytes is far lower because an area may have many inquiries under way.
+	maxInquiryBytes = 64 << 10
+	runsListed      = 100
+	maxRunsListed   = 1000
+
+	submissionsPerSecond = 100
+	submissionsWaiting   = 256
+)
+
+var (
+	dispatchers = []identity.Role{identity.Dispatcher}
+	readers     = []identity.Role{identity.Dispatcher, identity.Reader}
+	viewers     = []identity.Role{identity.Dispatcher, identity.Reader, identity.Operator}
+	gateways    = []identity.Role{identity.Gateway}
+
+	policy = rpc.Policy{
+		api.CoordinatorServiceLoadGridProcedure:         dispatchers,
+		api.CoordinatorServiceLoadScenarioProcedure:     dispatchers,
+		api.CoordinatorServiceDeleteScenarioProcedure:   dispatchers,
+		api.CoordinatorServiceListScenariosProcedure:    viewers,
+		api.CoordinatorServiceChangeTieOutagesProcedure: dispatchers,
+		api.CoordinatorServiceListTieOutagesProcedure:   viewers,
+		api.CoordinatorServiceConfirmFilesProcedure:     dispatchers,
+		api.CoordinatorServiceSubmitRunProcedure:        dispatchers,
+		api.CoordinatorServiceCancelRunProcedure:        dispatchers,
+		api.CoordinatorServiceSetTimetableProcedure:     dispatchers,
+		api.CoordinatorServiceGetTimetableProcedure:     viewers,
+		api.CoordinatorServiceGetRunProcedure:           viewers,
+		api.CoordinatorServiceGetTraceProcedure:         viewers,
+		api.CoordinatorServiceListRunsProcedure:         viewers,
+		api.CoordinatorServiceGetScheduleProcedure:      readers,
+		api.CoordinatorServiceGetStatusProcedure:        readers,
+		api.ControlRoomServiceGetOverviewProcedure:      viewers,
+		api.ControlRoomServiceListVersionsProcedure:     viewers,
+		api.ControlRoomServiceGetDetailProcedure:        viewers,
+		api.ControlRoomServiceCreateLoginProcedure:      viewers,
+		api.ControlRoomServiceGetHealthProcedure:        append(viewers, identity.Coordinator),
+		api.BorderServiceAttendProcedure:                gateways,
+		api.BorderServiceRelayProcedure:                 append(gateways, identity.Coordinator),
+		api.BorderServiceLocateProcedure:                gateways,
+		api.BorderServiceInquireProcedure:               gateways,
+	}
+)
+
+// Service is one replica of the coordinator. Its methods serve the clients' API, all from the
+// store, so that it does not matter which replica leads.
+type Service struct {
+	node     *config.Node
+	replica  *replica.Replica
+	frontend coordinator.Frontend
+	clock    *clock.Watch
+	border   *border
+	room     *controlroom.Service
+	// Submissions of either kind have their own lane, so that neither waits for the other.
+	publishingLane, whatIfLane *rpc.Lane
+}
+
+// NewService returns a service that does nothing until its Handler is served and it is Run.
+func NewService(node *config.Node, r *replica.Replica, method coordinator.Method, log *slog.Logger) *Service {
+	startCounting()
+	ledger, limits := publish.Ledger{Store: archive.Behind(store.Reconciled(r), node)}, coordinator.Limits(node.Limits)
+	s := &Service{
+		node: node, replica: r, clock: clock.NewWatch(r.Clocks(), log),
+		frontend:       coordinator.Frontend{Ledger: ledger, Limits: limits, Clock: r.Clocks().Now, Random: rand.Uint64},
+		publishingLane: newSubmissionLane(), whatIfLane: newSubmissionLane(),
+		border: &border{
+			node: node, replica: r, ledger: ledger, method: method, limits: limits, log: log,
+			peers: rpc.CoordinatorClients(node),
+			began: make(chan struct{}),
+		},
+	}
+	r.RequireToLead(s.clock.Unconfirmed)
+	s.room = controlroom.NewService(controlroom.Replica{
+		Node: node, Ledger: ledger, Frontend: s.frontend, Ready: r.Ready, Clock: s.clock, Attendance: s.border.attendance,
+		StoreHealth: func() *pb.StoreHealth { return presence.StoreHealth(r) },
+	})
+	return s
+}
+
+// newSubmissionLane serves one at a time, so that each sees the last when it looks for room.
+func newSubmissionLane() *rpc.Lane { return rpc.NewLane(1, submissionsPerSecond, submissionsWaiting) }
+
+// Handler serves the clients and the gateways, over gRPC and plain JSON.
+func (s *Service) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(api.NewCoordinatorServiceHandler(s, rpc.Options(maxRequestBytes), controlroom.Redacted()))
+	// Most of an order repeats itself. On a lossy line TCP's window shrinks to a few packets, and an
+	// order that overflows it costs another round trip: see journal/many-machines.md.
+	mux.Handle(api.NewBorderServiceHandler(s.border, rpc.Options(maxRequestBytes),
+		connect.WithCodec(frugalCodec{}), connect.WithCompressMinBytes(1<<10)))
+	_, inquiries := api.NewBorderServiceHandler(s.border, rpc.Options(maxInquiryBytes))
+	mux.Handle(api.BorderServiceInquireProcedure, inquiries)
+	mux.Handle(api.BorderServiceLocateProcedure, inquiries)
+	mux.Handle(s.room.API())
+	return policy.Guard("", &s.border.mismatches, mux)
+}
+
+// Page serves browsers.
+func (s *Service) Page() http.Handler { return s.room.Page() }
+
+// Run leads whenever this replica is elected, until the context ends.
+func (s *Service) Run(ctx context.Context) {
+	go s.clock.Run(ctx)
+	s.replica.Lead(ctx, s.border.lead)
+}
+
+func (s *Service) LoadGrid(ctx context.Context, request *pb.LoadGridRequest) (*pb.LoadGridResponse, error) {
+	if request.Scenario != "" {
+		return nil, machine.InputErrorf("scenario: is loaded as a patch, with LoadScenario")
+	}
+	return &pb.LoadGridResponse{}, s.frontend.LoadGrid(ctx, request.Grid)
+}
+
+func (s *Service) LoadScenario(ctx context.Context, request *pb.LoadScenarioRequest) (*pb.LoadScenarioResponse, error) {
+	return &pb.LoadScenarioResponse{}, s.frontend.LoadScenario(ctx, request.Scenario, request.Patch)
+}
+
+func (s *Service) DeleteScenario(ctx context.Context, request *pb.DeleteScenarioRequest) (*pb.DeleteScenarioResponse, error) {
+	return &pb.DeleteScenarioResponse{}, s.frontend.DeleteScenario(ctx, request.Scenario)
+}
+
+func (s *Service) ConfirmFiles(ctx context.Context, _ *pb.ConfirmFilesRequest) (*pb.ConfirmFilesResponse, error) {
+	return &pb.ConfirmFilesResponse{}, publish.ConfirmFiles(ctx, s.frontend.Ledger.Store)
+}
+
+func (s *Service) ListScenarios(ctx context.Context, _ *pb.ListScenariosRequest) (*pb.ListScenariosResponse, error) {
+	return s.frontend.Scenarios(ctx)
+}
+
+func (s *Service) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOutagesRequest) (*pb.ChangeTieOutagesResponse, error) {
+	return &pb.ChangeTieOutagesResponse{}, s.frontend.ChangeTieOutages(ctx, request)
+}
+
+func (s *Service) ListTieOutages(ctx context.Context, _ *pb.ListTieOutagesRequest) (*pb.ListTieOutagesResponse, error) {
+	return s.frontend.TieOutages(ctx)
+}
+
+func (s *Service) SubmitRun(ctx context.Context, request *pb.SubmitRunRequest) (*pb.SubmitRunResponse, error) {
+	lane := s.publishingLane
+	if request.WhatIf {
+		lane = s.whatIfLane
+	}
+	var run *pb.Run
+	var err error
+	busy := lane.Serve(ctx, func(func()) { run, err = s.frontend.Submit(ctx, request) })
+	return &pb.SubmitRunResponse{Run: run}, cmp.Or(busy, err)
+}
+
+func (s *Service) GetRun(ctx context.Context, request *pb.GetRunRequest) (*pb.GetRunResponse, error) {
+	waiting, cancel := context.WithTimeout(ctx, rpc.Wait(request))
+	defer cancel()
+	changed := s.replica.Watch(waiting, publish.OpenKey(request.Run))
+	for {
+		last := waiting.Err() != nil
+		run, err := s.frontend.Ledger.Run(ctx, request.Run)
+		if err != nil || last || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED {
+			return &pb.GetRunResponse{Run: run}, err
+		}
+		select {
+		case <-changed:
+		case <-waiting.Done():
+		}
+	}
+}
+
+func (s *Service) GetTrace(ctx context.Context, request *pb.GetTraceRequest) (*pb.GetTraceResponse, error) {
+	const linesPerRecord = 100
+	trace, err := s.frontend.Ledger.Trace(ctx, request.Run)
+	// These have been read already, so the caller must not escape the charge by hanging up.
+	_ = rpc.Charge(context.WithoutCancel(ctx), len(trace.GetSamples())/linesPerRecord)
+	return trace, err
+}
+
+func (s *Service) ListRuns(ctx context.Context, request *pb.ListRunsRequest) (*pb.ListRunsResponse, error) {
+	limit := int(min(cmp.Or(request.Limit, runsListed), maxRunsListed))
+	if err := rpc.Charge(ctx, limit); err != nil {
+		return nil, err
+	}
+	runs, err := s.frontend.Ledger.Runs(ctx, limit)
+	return &pb.ListRunsResponse{Runs: runs}, err
+}
+
+func (s *Service) CancelRun(ctx context.Context, request *pb.CancelRunRequest) (*pb.CancelRunResponse, error) {
+	run, err := s.frontend.Cancel(ctx, request.Run)
+	return &pb.CancelRunResponse{Run: run}, err
+}
+
+func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {
+	schedule, err := s.frontend.Ledger.Schedule(ctx, request.Version)
+	return &pb.GetScheduleResponse{Schedule: schedule}, err
+}
+
+func (s *Service) SetTimetable(ctx context.Context, request *pb.SetTimetableRequest) (*pb.SetTimetableResponse, error) {
+	return &pb.SetTimetableResponse{}, s.frontend.SetTimetable(ctx, request.Timetable)
+}
+
+func (s *Service) GetTimetable(ctx context.Context, request *pb.GetTimetableRequest) (*pb.GetTimetableResponse, error) {
+	return s.frontend.Timetable(ctx, request)
+}
+
+func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	if err := s.clock.Disputed(); err != nil {
+		return nil, err
+	}
+	claim, names, err := presence.Status(ctx, s.replica, s.frontend.Ledger.Store)
+	var unconfirmed bool
+	if err == nil {
+		unconfirmed, err = publish.FilesUnconfirmed(ctx, s.frontend.Ledger.Store)
+	}
+	return &pb.GetStatusResponse{
+		Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, AttendingAreas: names,
+		Links: presence.Links(s.replica), FilesUnconfirmed: unconfirmed, Expiries: presence.Expiries(s.node.Credentials),
+		Mismatches: s.border.gatewayMismatches(),
+		Store:      presence.StoreHealth(s.replica),
+	}, err
+}

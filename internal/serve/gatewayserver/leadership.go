@@ -1,0 +1,147 @@
+package gatewayserver
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
+	"tieline/internal/platform/archive"
+	"tieline/internal/platform/config"
+	"tieline/internal/platform/identity"
+	"tieline/internal/platform/probe"
+	"tieline/internal/platform/replica"
+	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/pool"
+	"tieline/internal/protocol/publish"
+	"tieline/internal/serve/presence"
+	"tieline/internal/serve/rpc"
+)
+
+// longestHold is how long a worker's call waits for news. At a paused leader it is idle that long.
+const longestHold = time.Second
+
+var (
+	errNotLeader = errors.New("this replica does not lead its group")
+	errOvertaken = errors.New("a later call of the same worker has taken this one's place")
+)
+
+// leadership runs a Leader during each of this replica's terms, and serves the workers from it.
+type leadership struct {
+	node        *config.Node
+	coordinator *coordinatorGroup
+	workerLinks *probe.Links[struct{}]
+	log         *slog.Logger
+	mismatches  rpc.Mismatches
+	current     atomic.Pointer[session]
+}
+
+// session is one term. The loop guards the leader.
+type session struct {
+	loop   *machine.Loop
+	leader *gateway.Leader
+	uplink *uplink
+}
+
+// lead serves one term.
+func (o *leadership) lead(ctx context.Context, term *replica.Term) error {
+	loop, uplink := machine.NewLoop(ctx), o.coordinator.newUplink()
+	leader, err := gateway.NewLeader(ctx, gateway.Term{
+		Name: o.node.Area, Host: loop, Area: publish.Area{Store: archive.Behind(term, o.node), Inquire: o.coordinator.inquire},
+		Send: func(report *pb.Report) { uplink.send(o.explained(report)) }, Random: rand.Uint64, Log: o.log,
+	})
+	if err != nil {
+		return err
+	}
+	o.current.Store(&session{loop, leader, uplink})
+	defer o.current.Store(nil)
+	go archive.Keep(ctx, term, o.node, o.log)
+	wait := uplink.attend(ctx, func(instruction *pb.Instruction) { loop.Do(func() { leader.Receive(instruction) }) })
+	defer wait()
+	present := presence.Register{Host: loop, Store: term, Epoch: term.Epoch}
+	loop.Run(func() {
+		leader.Tick()
+		present.Update(leader.Workers())
+	})
+	return nil
+}
+
+// do gives the leader an event, if this replica has one.
+func (s *session) do(event func(*gateway.Leader) error) error {
+	err := errNotLeader
+	if s != nil {
+		s.loop.Do(func() { err = event(s.leader) })
+	}
+	return err
+}
+
+// hold keeps a worker's call open until `open` has put a reply in the channel, or for so long.
+// The reply is nil if there is none by then.
+func hold[Reply any](ctx context.Context, s *session, wait time.Duration, open func(*gateway.Leader, chan<- *Reply) pool.Call) (*Reply, error) {
+	var call pool.Call
+	replies := make(chan *Reply, 1)
+	err := s.do(func(l *gateway.Leader) error {
+		call = open(l, replies)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case reply := <-replies:
+		return reply, nil
+	case <-s.loop.Done():
+		return nil, errNotLeader
+	case <-ctx.Done():
+		s.loop.Do(call.Break)
+		return nil, ctx.Err()
+	case <-time.After(wait):
+	}
+	s.loop.Do(call.Expire)
+	select {
+	case reply := <-replies:
+		return reply, nil
+	default:
+		return nil, nil
+	}
+}
+
+func (o *leadership) TakeJob(ctx context.Context, request *pb.TakeJobRequest) (*pb.TakeJobResponse, error) {
+	reply, err := hold(ctx, o.current.Load(), longestHold, func(l *gateway.Leader, replies chan<- *pb.TakeJobResponse) pool.Call {
+		return l.Await(identity.FromContext(ctx).Name, request, func(reply *pb.TakeJobResponse) { replies <- reply })
+	})
+	if reply == nil && err == nil {
+		err = errOvertaken
+	}
+	return reply, err
+}
+
+func (o *leadership) GetInputs(ctx context.Context, request *pb.GetInputsRequest) (*pb.GetInputsResponse, error) {
+	var inputs func(context.Context) (*pb.GetInputsResponse, error)
+	err := o.current.Load().do(func(l *gateway.Leader) (err error) {
+		inputs, err = l.Inputs(request)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return inputs(ctx)
+}
+
+func (o *leadership) KeepJob(ctx context.Context, request *pb.KeepJobRequest) (*pb.KeepJobResponse, error) {
+	wait := min(rpc.Wait(request), longestHold)
+	recalled, err := hold(ctx, o.current.Load(), wait, func(l *gateway.Leader, recalls chan<- *struct{}) pool.Call {
+		return l.Renew(identity.FromContext(ctx).Name, request.Job, func() { recalls <- &struct{}{} })
+	})
+	return &pb.KeepJobResponse{Wanted: recalled == nil}, err
+}
+
+func (o *leadership) FinishJob(ctx context.Context, request *pb.FinishJobRequest) (*pb.FinishJobResponse, error) {
+	return &pb.FinishJobResponse{}, o.current.Load().do(func(l *gateway.Leader) error {
+		return l.Finish(identity.FromContext(ctx).Name, request)
+	})
+}

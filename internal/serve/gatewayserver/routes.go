@@ -1,0 +1,52 @@
+package gatewayserver
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/platform/identity"
+	"tieline/internal/platform/replica"
+	"tieline/internal/protocol/placement"
+)
+
+// probe measures the routes to the coordinator's leader until the context ends. A follower does so
+// too, or nobody would know whether it is better placed than its leader.
+func (g *coordinatorGroup) probe(ctx context.Context, own *replica.Replica) {
+	var probing sync.WaitGroup
+	for i, coordinator := range g.replicas {
+		probing.Go(func() {
+			g.links.Keep(ctx, strconv.Itoa(i), func(ctx context.Context) (*pb.LeaderDistance, error) {
+				if err := own.Ready(); err != nil {
+					return nil, err // The coordinator must not take it for a working replica.
+				}
+				expiring := slices.ContainsFunc(g.credentials.Expiries(), identity.Expiry.IsNear)
+				usage := own.Usage()
+				distance, err := coordinator.Locate(ctx, &pb.LocateRequest{
+					CertificateExpiring: expiring, StoreFilling: usage.Filling(), StoreFull: usage.Full(),
+					Replicas: uint32(1 + len(own.Others())),
+				})
+				g.noteMismatch(i, err)
+				return distance, err
+			})
+		})
+	}
+	probing.Wait()
+}
+
+// routes has one for each replica of the coordinator, in their order.
+func (g *coordinatorGroup) routes() []placement.Route {
+	routes := make([]placement.Route, len(g.replicas))
+	for i := range routes {
+		link := g.links.Result(strconv.Itoa(i))
+		onward := placement.Distance{
+			Usual: time.Duration(link.Answer.GetUsualMs()) * time.Millisecond,
+			Worst: time.Duration(link.Answer.GetWorstMs()) * time.Millisecond,
+		}
+		routes[i] = placement.Route{Direct: link.Answer.GetLeads(), Distance: link.Distance.Plus(onward)}
+	}
+	return routes
+}

@@ -1,0 +1,142 @@
+// Package gatewayserver is the shell round a gateway: its APIs, and its link to the coordinator.
+package gatewayserver
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	pb "tieline/internal/gen/tieline/v1"
+	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/host/store"
+	"tieline/internal/platform/archive"
+	"tieline/internal/platform/config"
+	"tieline/internal/platform/identity"
+	"tieline/internal/platform/probe"
+	"tieline/internal/platform/replica"
+	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/placement"
+	"tieline/internal/protocol/publish"
+	"tieline/internal/serve/presence"
+	"tieline/internal/serve/rpc"
+)
+
+const maxRequestBytes = 64 << 20
+
+var (
+	operators = []identity.Role{identity.Operator}
+	workers   = []identity.Role{identity.Worker}
+
+	policy = rpc.Policy{
+		api.GatewayServiceLoadAreaProcedure:      operators,
+		api.GatewayServiceGetAreaProcedure:       operators,
+		api.GatewayServiceConfirmFilesProcedure:  operators,
+		api.GatewayServiceListScenariosProcedure: operators,
+		api.GatewayServiceGetScheduleProcedure:   operators,
+		api.GatewayServiceGetPlanProcedure:       operators,
+		api.GatewayServiceGetFailureProcedure:    operators,
+		api.GatewayServiceAcceptTiesProcedure:    operators,
+		api.GatewayServiceCapWhatIfsProcedure:    operators,
+		api.GatewayServiceGetAcceptanceProcedure: operators,
+		api.GatewayServiceListAnsweredProcedure:  operators,
+		api.GatewayServiceGetStatusProcedure:     operators,
+		api.WorkerServiceTakeJobProcedure:        workers,
+		api.WorkerServiceGetInputsProcedure:      workers,
+		api.WorkerServiceKeepJobProcedure:        workers,
+		api.WorkerServiceProbeProcedure:          workers,
+		api.WorkerServiceFinishJobProcedure:      workers,
+	}
+)
+
+// Service is one replica of an area's gateway. Its methods serve the operator's API, all from the
+// store, so that it does not matter which replica leads.
+type Service struct {
+	node       *config.Node
+	replica    *replica.Replica
+	area       publish.Area
+	leadership *leadership
+	// inForce spares the store a read of the plan whenever metrics are collected.
+	inForce atomic.Pointer[versionShortages]
+}
+
+// NewService returns a service that does nothing until its Handler is served and it is Run.
+func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Service {
+	coordinator := dialCoordinator(node, r.Pace(func(p placement.Position) placement.Distance { return p.Coordinator }), log)
+	workerLinks := probe.NewLinks[struct{}](r.Pace(func(p placement.Position) placement.Distance { return p.Workers }))
+	s := &Service{
+		node: node, replica: r,
+		area:       publish.Area{Store: archive.Behind(store.Reconciled(r), node), Inquire: coordinator.inquire},
+		leadership: &leadership{node: node, coordinator: coordinator, workerLinks: workerLinks, log: log},
+	}
+	r.LocateBy(func(own *placement.Position) {
+		own.Coordinator = placement.ToCoordinator(coordinator.routes())
+		own.Workers = placement.ToWorkers(workerLinks.Distances())
+	})
+	return s
+}
+
+// Handler serves the area's operator and workers, over gRPC and plain JSON.
+func (s *Service) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(api.NewGatewayServiceHandler(s, rpc.Options(maxRequestBytes)))
+	mux.Handle(api.NewWorkerServiceHandler(s.leadership, rpc.Options(maxRequestBytes)))
+	return policy.Guard(s.node.Area, &s.leadership.mismatches, mux)
+}
+
+// Run leads whenever this replica is elected, until the context ends.
+func (s *Service) Run(ctx context.Context) {
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	probing.Go(func() { s.leadership.coordinator.probe(ctx, s.replica) })
+	s.replica.Lead(ctx, s.leadership.lead)
+}
+
+func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {
+	return gateway.LoadArea(ctx, s.area.Store, s.node.Area, request)
+}
+
+func (s *Service) GetArea(ctx context.Context, _ *pb.GetAreaRequest) (*pb.GetAreaResponse, error) {
+	return gateway.ReadArea(ctx, s.area.Store)
+}
+
+func (s *Service) ConfirmFiles(ctx context.Context, _ *pb.ConfirmFilesRequest) (*pb.ConfirmFilesResponse, error) {
+	return &pb.ConfirmFilesResponse{}, publish.ConfirmFiles(ctx, s.area.Store)
+}
+
+func (s *Service) ListScenarios(ctx context.Context, _ *pb.ListScenariosRequest) (*pb.ListScenariosResponse, error) {
+	return gateway.Scenarios(ctx, s.area.Store)
+}
+
+func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {
+	schedule, err := s.area.Schedule(ctx, request.Version)
+	return &pb.GetScheduleResponse{Schedule: schedule}, err
+}
+
+func (s *Service) GetPlan(ctx context.Context, request *pb.GetPlanRequest) (*pb.GetPlanResponse, error) {
+	return gateway.ReadPlan(ctx, s.area, s.node.Area, request)
+}
+
+func (s *Service) GetFailure(ctx context.Context, request *pb.GetFailureRequest) (*pb.GetFailureResponse, error) {
+	text, err := gateway.ReadFailure(ctx, s.area.Store, request.Run)
+	return &pb.GetFailureResponse{Text: text}, err
+}
+
+func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	if err := s.leadership.current.Load().do((*gateway.Leader).Ahead); errors.Is(err, publish.ErrAhead) {
+		return nil, err
+	}
+	claim, names, err := presence.Status(ctx, s.replica, s.area.Store)
+	var unconfirmed bool
+	if err == nil {
+		unconfirmed, err = publish.FilesUnconfirmed(ctx, s.area.Store)
+	}
+	return &pb.GetStatusResponse{
+		Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, Workers: names,
+		Links: presence.Links(s.replica), FilesUnconfirmed: unconfirmed, Expiries: presence.Expiries(s.node.Credentials),
+		Mismatches: s.leadership.mismatchTexts(),
+		Store:      presence.StoreHealth(s.replica),
+	}, err
+}

@@ -1,0 +1,177 @@
+package gatewayserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "tieline/internal/gen/tieline/v1"
+	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/host/machine"
+	"tieline/internal/platform/config"
+	"tieline/internal/platform/identity"
+	"tieline/internal/platform/probe"
+	"tieline/internal/protocol/placement"
+	"tieline/internal/serve/rpc"
+)
+
+const (
+	redialPause         = 100 * time.Millisecond
+	maxInstructionBytes = 64 << 20
+	// longestSilence is eight missed agendas.
+	longestSilence = 2 * time.Second
+)
+
+// coordinatorGroup is the coordinator's replicas as a gateway sees them. Its methods make the only
+// calls that leave the area, and the gateway is their client: no error of its own can cross.
+type coordinatorGroup struct {
+	replicas    []api.BorderServiceClient
+	credentials *identity.Credentials
+	links       *probe.Links[*pb.LeaderDistance]
+	log         *slog.Logger
+	// mismatches has an error for each replica that turns this gateway away for its protocol.
+	mismatches sync.Map
+}
+
+func dialCoordinator(node *config.Node, pace func() time.Duration, log *slog.Logger) *coordinatorGroup {
+	group := &coordinatorGroup{credentials: node.Credentials, links: probe.NewLinks[*pb.LeaderDistance](pace), log: log}
+	for _, client := range rpc.CoordinatorClients(node) {
+		group.replicas = append(group.replicas,
+			api.NewBorderServiceClient(client, rpc.CoordinatorURL, connect.WithReadMaxBytes(maxInstructionBytes)))
+	}
+	return group
+}
+
+// inquire asks every replica at once. Each gives a linearizable answer or none, so the first will
+// do, and a paused replica costs no time.
+func (g *coordinatorGroup) inquire(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, failures := make(chan *pb.Decisions, len(g.replicas)), make(chan error, len(g.replicas))
+	for _, replica := range g.replicas {
+		go func() {
+			if decisions, err := replica.Inquire(ctx, inquiry); err != nil {
+				failures <- err
+			} else {
+				answers <- decisions
+			}
+		}()
+	}
+	var errs []error
+	for range g.replicas {
+		select {
+		case decisions := <-answers:
+			return decisions, nil
+		case err := <-failures:
+			errs = append(errs, err)
+		}
+	}
+	return nil, fmt.Errorf("no replica of the coordinator answers: %v", errors.Join(errs...))
+}
+
+// uplink is one leader's streams, one to each replica of the coordinator, and at times a last one that
+// is relayed.
+type uplink struct {
+	*coordinatorGroup
+	// outboxes has one for each stream on which an instruction has come, which only a leader's do.
+	outboxes  []atomic.Pointer[rpc.Outbox[pb.Report]]
+	lastHeard atomic.Pointer[time.Time]
+}
+
+func (g *coordinatorGroup) newUplink() *uplink {
+	return &uplink{coordinatorGroup: g, outboxes: make([]atomic.Pointer[rpc.Outbox[pb.Report]], len(g.replicas)+1)}
+}
+
+// send reaches every replica that believes it leads. Each ignores the reports for other epochs.
+func (u *uplink) send(report *pb.Report) {
+	for i := range u.outboxes {
+		if outbox := u.outboxes[i].Load(); outbox != nil {
+			outbox.Post(report)
+		}
+	}
+}
+
+// heard reports whether a replica that believes it leads has spoken lately. A stream stays open for
+// many seconds after its link has been cut.
+func (u *uplink) heard() bool {
+	last := u.lastHeard.Load()
+	return last != nil && time.Since(*last) < longestSilence
+}
+
+// opener begins a stream: it is a client's Attend or Relay.
+type opener func(context.Context) (*connect.BidiStreamForClientSimple[pb.Report, pb.Instruction], error)
+
+// attend keeps the streams open until the context ends. It returns a function that waits for that.
+func (u *uplink) attend(ctx context.Context, receive func(*pb.Instruction)) (wait func()) {
+	var streams sync.WaitGroup
+	for i, replica := range u.replicas {
+		streams.Go(func() { u.keepOpen(ctx, i, replica.Attend, receive) })
+	}
+	streams.Go(func() { u.keepRouted(ctx, receive) })
+	return streams.Wait
+}
+
+// keepRouted keeps a relayed stream open whenever package placement calls for one.
+func (u *uplink) keepRouted(ctx context.Context, receive func(*pb.Instruction)) {
+	var routing placement.Routing
+	for ; ctx.Err() == nil; time.Sleep(machine.TickInterval) {
+		relay, wanted := routing.Relay(time.Now(), u.routes())
+		if !wanted {
+			continue
+		}
+		u.log.Warn("the coordinator's leader is cut off or slow, so a follower relays", "replica", relay)
+		relaying, stop := context.WithCancel(ctx)
+		var stream sync.WaitGroup
+		stream.Go(func() { u.keepOpen(relaying, len(u.replicas), u.replicas[relay].Relay, receive) })
+		for next := relay; wanted && next == relay && ctx.Err() == nil; next, wanted = routing.Relay(time.Now(), u.routes()) {
+			time.Sleep(machine.TickInterval)
+		}
+		stop()
+		stream.Wait()
+	}
+}
+
+// keepOpen dials the stream of one outbox again whenever it ends.
+func (u *uplink) keepOpen(ctx context.Context, i int, open opener, receive func(*pb.Instruction)) {
+	for lastCode := connect.Code(0); ctx.Err() == nil; time.Sleep(redialPause) {
+		err := u.stream(ctx, i, open, receive)
+		if i < len(u.replicas) {
+			u.noteMismatch(i, err) // A coordinator of protocol 1 has no probe to turn away.
+		}
+		if heard := u.outboxes[i].Swap(nil) != nil; heard || connect.CodeOf(err) != lastCode {
+			u.log.Info("no stream to a replica of the coordinator", "replica", i, "error", err)
+		}
+		lastCode = connect.CodeOf(err)
+	}
+}
+
+func (u *uplink) stream(ctx context.Context, i int, open opener, receive func(*pb.Instruction)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	wire, err := open(ctx)
+	if err != nil {
+		return err
+	}
+	outbox := rpc.NewOutbox[pb.Report]()
+	go func() {
+		_ = outbox.Drain(ctx, wire.Send) // Receive gets the cause.
+		_ = wire.CloseRequest()
+	}()
+	defer wire.CloseResponse()
+	defer cancel() // Or CloseResponse would wait for the end of the stream.
+	for {
+		instruction, err := wire.Receive()
+		if err != nil {
+			return err
+		}
+		u.outboxes[i].Store(&outbox)
+		u.lastHeard.Store(new(time.Now()))
+		receive(instruction)
+	}
+}

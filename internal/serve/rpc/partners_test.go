@@ -1,0 +1,130 @@
+package rpc
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/platform/identity"
+)
+
+const attend, inquire = api.BorderServiceAttendProcedure, api.BorderServiceInquireProcedure
+
+var northGateway = identity.Identity{Area: "north", Role: identity.Gateway}
+
+func (b *budget) connect(t *testing.T) context.Context {
+	return context.WithValue(t.Context(), partnerKey{}, b.newConnection())
+}
+
+func post(ctx context.Context, path, body string, serve http.HandlerFunc, header ...string) int {
+	request, response := httptest.NewRequestWithContext(ctx, "POST", path, strings.NewReader(body)), httptest.NewRecorder()
+	if len(header) > 0 {
+		request.Header.Set(header[0], header[1])
+	}
+	limitPartners(serve).ServeHTTP(response, request)
+	return response.Code
+}
+
+func nothing(http.ResponseWriter, *http.Request) {}
+
+func TestOneConnectionHasAFewCallsServedAndLeavesRoomForTheNext(t *testing.T) {
+	for path, want := range map[string]int{inquire: connectionCallsAtOnce, attend: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			north, begun, release := newBudget(northGateway), make(chan bool, 1000), make(chan bool)
+			greedy := north.connect(t)
+			for range 250 {
+				go post(greedy, path, "", func(http.ResponseWriter, *http.Request) { begun <- true; <-release })
+			}
+			synctest.Wait()
+			if len(begun) != want || post(north.connect(t), path, "", nothing) != http.StatusOK {
+				t.Errorf("%s: %d calls began, or the other connection was refused", path, len(begun))
+			}
+			time.Sleep(patience + 2*refusalDelay)
+			if close(release); north.open.Load() != int64(want) {
+				t.Errorf("%s: %d calls were still held", path, north.open.Load())
+			}
+		})
+	}
+}
+
+func TestAPartnersConnectionsShareOneBudget(t *testing.T) {
+	for _, c := range []struct {
+		role               identity.Role
+		records, perSecond int
+	}{{identity.Gateway, 0, 500}, {identity.Gateway, 996, 2}, {identity.Operator, 0, 100}} {
+		synctest.Test(t, func(t *testing.T) {
+			north, began := newBudget(identity.Identity{Area: "north", Role: c.role}), time.Now()
+			for range 4 * c.perSecond {
+				post(north.connect(t), inquire, "", func(_ http.ResponseWriter, r *http.Request) { _ = Charge(r.Context(), c.records) })
+			}
+			if took := time.Since(began).Round(100 * time.Millisecond); took != 3*time.Second { // The first second's are a burst.
+				t.Errorf("%+v: four seconds' calls took %v", c, took)
+			}
+		})
+	}
+}
+
+func TestACostlyCallDoesNotHoldUpACheapOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		north := newBudget(northGateway)
+		go Charge(north.connect(t), 100*workPerSecond)
+		synctest.Wait()
+		began := time.Now()
+		if post(north.connect(t), inquire, "", nothing); time.Since(began) > 10*time.Millisecond {
+			t.Errorf("it waited for %v", time.Since(began))
+		}
+	})
+}
+
+func TestMessagesOnAStreamArePaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		post(newBudget(northGateway).connect(t), attend, strings.Repeat("x", 3*readsPerSecond), func(_ http.ResponseWriter, r *http.Request) {
+			for err := error(nil); err == nil; {
+				_, err = r.Body.Read([]byte{0})
+			}
+		})
+		if took := time.Since(began).Round(100 * time.Millisecond); took != 2*time.Second {
+			t.Errorf("three seconds' reads took %v", took)
+		}
+	})
+}
+
+func TestLargeAndCompressedRequestsAreRefusedAndRefusalsSlowDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, began := newBudget(northGateway).connect(t), time.Now()
+		post(ctx, inquire, strings.Repeat("x", mostCallBytes+1), func(_ http.ResponseWriter, r *http.Request) {
+			if _, err := io.ReadAll(r.Body); err == nil {
+				t.Error("a large request was read")
+			}
+		})
+		for range refusalsPerSecond + 1 {
+			if code := post(ctx, attend, "", nothing, "Grpc-Encoding", "gzip"); code != http.StatusBadRequest {
+				t.Fatalf("a compressed request got status %d", code)
+			}
+		}
+		if time.Since(began) != refusalDelay {
+			t.Errorf("the refusals took %v", time.Since(began))
+		}
+	})
+}
+
+func TestAWorkersOpenCallsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, ended, release := identity.NewContext(t.Context(), identity.Identity{Role: identity.Worker}), make(chan int, 100), make(chan bool)
+		held := throttle(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-release }))
+		for range 100 {
+			go func() { ended <- post(ctx, api.WorkerServiceTakeJobProcedure, "", held.ServeHTTP) }()
+		}
+		if synctest.Wait(); len(ended) != 100-workerCallsOpen {
+			t.Errorf("%d calls were refused", len(ended))
+		}
+		close(release)
+	})
+}

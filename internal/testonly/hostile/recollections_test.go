@@ -1,0 +1,140 @@
+package hostile
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/host/store/storetest"
+	"tieline/internal/protocol/publish"
+	"tieline/internal/testonly/toy"
+)
+
+// history is a coordinator that has committed three versions, and was backed up after the first.
+type history struct {
+	*bench
+	backup   storetest.Memory
+	versions []publish.Base
+}
+
+func newHistory(t testing.TB) *history {
+	h := &history{bench: newBench(t)}
+	must(t, h.LoadGrid(t.Context(), toy.Grid("rogue", "south", "west")))
+	h.lead()
+	for number := uint64(1); number <= 3; number++ {
+		h.submit()
+		h.serve(h.obey)
+		if h.versions = append(h.versions, h.version(number)); number == 1 {
+			h.backup = maps.Clone(h.store)
+		}
+	}
+	return h
+}
+
+func (h *history) version(number uint64) publish.Base {
+	base, err := h.Ledger.Base(h.t.Context(), number)
+	must(h.t, err)
+	return base
+}
+
+// memoryOf is an honest area's reply to a Recall. The west has yet to hear of the last decision.
+func (h *history) memoryOf(area string, after uint64) *pb.Recollection {
+	memory := &pb.Recollection{HighestEpoch: 1}
+	for _, base := range h.versions {
+		ties, version := publish.TiesOf(area, base.Basis.Grid), proto.CloneOf(base.Version)
+		version.Flows = publish.FlowsOn(ties, version.Flows)
+		holding := &pb.Holding{Version: version, Ties: ties}
+		if area == "west" && version.Number == 3 {
+			version.Number, memory.Prepared = 0, []*pb.Holding{holding}
+		} else if memory.InstalledVersion = version.Number; version.Number > after {
+			memory.Installed = append(memory.Installed, holding)
+		}
+	}
+	return memory
+}
+
+// recover gives a restored coordinator a few terms. The rogue is honest if there is no lie.
+func (h *history) recover(lie *pb.Recollection) {
+	for range 3 {
+		before := h.epoch
+		if h.lead(); h.epoch <= before {
+			h.t.Fatalf("epoch %d follows %d", h.epoch, before)
+		}
+		answer := func(l letter) {
+			memory := h.memoryOf(l.area, l.GetRecall().GetAfterVersion())
+			if l.area == "rogue" && lie != nil {
+				memory = lie
+			}
+			h.reply(l, &pb.Report{Body: &pb.Report_Recollection{Recollection: memory}})
+		}
+		h.serve(answer) // The recalls.
+		h.serve(answer) // The step that it takes with the replies.
+	}
+}
+
+// FuzzRecollections has one area tell a restored coordinator anything at all, and later the truth.
+// The coordinator may wait meanwhile, but must end with the true history.
+func FuzzRecollections(f *testing.F) {
+	truth := newHistory(f).memoryOf("rogue", 1)
+	f.Add(encode(f, truth))
+	for _, name := range slices.Sorted(maps.Keys(lies)) {
+		f.Add(encode(f, altered(truth, lies[name])))
+	}
+	f.Fuzz(func(t *testing.T, wire []byte) {
+		lie, h := decode(t, wire, &pb.Recollection{}), newHistory(t)
+		clear(h.store)
+		maps.Copy(h.store, h.backup)
+		h.store[store.RestoredKey] = store.Entry{Key: store.RestoredKey}
+		h.recover(lie)
+		h.recover(nil)
+
+		latest, err := publish.Ledger{Store: store.Reconciled(h.store)}.Latest(t.Context())
+		if err != nil || latest != 3 {
+			t.Fatalf("the latest version is %d: %v", latest, err)
+		}
+		for _, want := range h.versions {
+			got := h.version(want.Version.Number)
+			sameTies := slices.EqualFunc(got.Basis.GetGrid().GetTies(), want.Basis.Grid.Ties, func(a, b *pb.Tie) bool {
+				return a.Name == b.Name && a.FromArea == b.FromArea && a.ToArea == b.ToArea
+			})
+			if !proto.Equal(got.Version, want.Version) || !sameTies {
+				t.Errorf("recovered %v instead of %v", got, want)
+			}
+		}
+	})
+}
+
+var lies = map[string]func(*pb.Recollection){
+	"it remembers nothing":        func(r *pb.Recollection) { r.Reset() },
+	"the last epoch there is":     func(r *pb.Recollection) { r.HighestEpoch = math.MaxUint64 },
+	"the last version there is":   func(r *pb.Recollection) { r.InstalledVersion = math.MaxUint64 },
+	"a version is void":           func(r *pb.Recollection) { r.Installed[0].Version.Void = true },
+	"a version has no key":        func(r *pb.Recollection) { r.Installed[0].Version.Key = nil },
+	"a version repeats the first": func(r *pb.Recollection) { r.Installed[1].Version.Repeats = 1 },
+	"a holding is empty":          func(r *pb.Recollection) { r.Installed[0].Reset() },
+	"another flow":                func(r *pb.Recollection) { r.Installed[0].Version.Flows[0].Mw[0]++ },
+	"a tie ends elsewhere":        func(r *pb.Recollection) { r.Installed[0].Ties[0].ToArea = "west" },
+	"a tie more":                  func(r *pb.Recollection) { r.Installed[0].Ties = append(r.Installed[0].Ties, &pb.Tie{}) },
+	"a flow more": func(r *pb.Recollection) {
+		r.Installed[0].Version.Flows = append(r.Installed[0].Version.Flows, &pb.Flow{})
+	},
+	"other flows, with their digest": func(r *pb.Recollection) { forge(r.Installed[0].Version) },
+	"a version more, with its digest": func(r *pb.Recollection) {
+		r.InstalledVersion++
+		r.Installed = append(r.Installed, altered(r.Installed[1], func(h *pb.Holding) { h.Version.Number++; forge(h.Version) }))
+	},
+	"a void version more": func(r *pb.Recollection) {
+		r.InstalledVersion++
+		r.Installed = append(r.Installed, &pb.Holding{Version: &pb.Version{Number: r.InstalledVersion, Void: true}})
+	},
+}
+
+func forge(version *pb.Version) {
+	version.Flows[0].Mw[0]++
+	version.Key.Digest = publish.Digest(version.Flows)
+}

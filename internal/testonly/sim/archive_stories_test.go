@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/publish"
+)
+
+// archivedSinceBackup commits 40 versions after a backup of some groups, and archives all but the last.
+func archivedSinceBackup(s *story, lost ...*group) (restore func()) {
+	var restores []func()
+	for _, g := range lost {
+		g.shelf = shelf{}
+		s.elect(g, 0)
+		restores = append(restores, s.backUp(g))
+	}
+	for version := uint64(1); version <= 40; version++ { // More than one step of a recovery.
+		s.wantCommitted(s.submit(dayAhead(time.Minute)), version)
+	}
+	s.wantLatest(40, s.groups()...)
+	for _, g := range lost {
+		for moved := true; moved; {
+			s.do(func() { moved, _ = s.anyReplica(g).(publish.Archive).MoveOne(ctx, 1) })
+		}
+	}
+	return func() {
+		for _, restore := range restores {
+			restore()
+		}
+		s.runFor(restoreTakes + 10*time.Second)
+	}
+}
+
+func TestARestoredCoordinatorTakesWhatItCanFromItsArchive(t *testing.T) {
+	s := newStory(t, 1)
+	restore := archivedSinceBackup(s, s.coordinator)
+	detail := func(version uint64) (detail *pb.GetDetailResponse) {
+		s.must(func() (err error) { detail, err = s.ledger().VersionDetail(ctx, version); return err })
+		return detail
+	}
+	archived, unarchived := detail(39), detail(40)
+	restore()
+
+	if got := detail(39); !proto.Equal(got, archived) {
+		t.Errorf("version 39 was %v, and is now %v", archived, got)
+	}
+	if got := detail(40); !proto.Equal(got.Grid, unarchived.Grid) {
+		t.Errorf("version 40 had %v, and was rebuilt with %v", unarchived.Grid, got.Grid)
+	}
+	s.must(func() error {
+		run, err := s.frontend(&process{}).Submit(ctx, archived.Run.Request)
+		if run.GetVersion() != 39 {
+			t.Errorf("the key of version 39 has started %v", run)
+		}
+		return err
+	})
+}
+
+func TestARestoredGatewayTakesItsPlansFromItsArchive(t *testing.T) {
+	s := newStory(t, 1)
+	archivedSinceBackup(s, s.south)()
+	s.must(func() error {
+		_, _, err := s.gateway(s.south).Plan(ctx, 39)
+		return err
+	})
+}
+
+func TestAnArchiveThatTheAreasContradictIsNotBelieved(t *testing.T) {
+	other := newStory(t, 2)
+	archivedSinceBackup(other, other.coordinator)
+
+	s := newStory(t, 1)
+	restore := s.backUp(s.coordinator)
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+	s.coordinator.shelf = other.coordinator.shelf
+	restore()
+	s.runFor(restoreTakes + 3*time.Second)
+	s.wantLatest(1, s.groups()...)
+}

@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// plain says nothing of the past. Its horizon of three hours began so many hours before dawn.
+func plain(deadline time.Duration, hoursAgo time.Duration) *pb.SubmitRunRequest {
+	return &pb.SubmitRunRequest{Deadline: durationpb.New(deadline), Start: timestamppb.New(dawn.Add(-hoursAgo * time.Hour))}
+}
+
+// slowDown makes solves outlast the network's delays, so that the run which starts first ends first.
+func (s *story) slowDown() {
+	for _, worker := range s.workers {
+		worker.solveTime = 200 * ms
+	}
+}
+
+func (s *story) wantWarning(run *pb.Run, words string) {
+	s.t.Helper()
+	if got := strings.Join(run.Warnings, "; "); !strings.Contains(got, words) || words == "" && got != "" {
+		s.t.Errorf("want the warning %q, got %q", words, got)
+	}
+}
+
+func TestARunKeepsTheHoursThatHaveBegunUnlessItIsToldOtherwise(t *testing.T) {
+	s := newStory(t, 2)
+	s.runFor(time.Second)
+	first := s.wantCommitted(s.submit(plain(time.Minute, 1)), 1)
+	second := s.wantCommitted(s.submit(plain(3*time.Hour, 1)), 2)
+	if first.Request.FromPeriod != 0 || second.Request.FromPeriod != 2 || !slices.Equal(first.Flows[0].Mw[:2], second.Flows[0].Mw[:2]) {
+		t.Errorf("%v does not keep two hours of %v", second, first)
+	}
+	if !second.Deadline.AsTime().Equal(dawn.Add(2 * time.Hour)) {
+		t.Errorf("the run could have outlasted the hour that it plans: %v", second)
+	}
+
+	told := plain(time.Minute, 1)
+	told.RewritePast = true
+	third := s.wantCommitted(s.submit(told), 3)
+	s.wantWarning(third, "periods 0 to 0 anew")
+	if third.Request.FromPeriod != 0 {
+		t.Errorf("the run was told to plan every hour: %v", third)
+	}
+}
+
+func TestARunIsTurnedAwayWhenEveryHourHasBegun(t *testing.T) {
+	s := newStory(t, 1)
+	s.wantCommitted(s.submit(plain(time.Minute, 5)), 1)
+	late := s.submit(plain(time.Minute, 5))
+	if s.await(late); late.err == nil || !strings.Contains(late.err.Error(), "every period of version 1 has begun") {
+		t.Errorf("got %v, %v", late.run, late.err)
+	}
+}
+
+func TestARunWithNoPastIsRefusedWhenAnotherGivesItOne(t *testing.T) {
+	s := newStory(t, 3)
+	s.slowDown()
+	quick := s.submit(plain(time.Minute, 1))
+	s.until(ordersRound(2), carryOn)
+	overtaken := s.submit(plain(time.Minute, 1))
+	s.wantCommitted(quick, 1)
+	s.wantRefused(overtaken, pb.Run_REFUSAL_HORIZON_MOVED, 1)
+}
+
+func TestARunThatDropsAScenarioSaysSo(t *testing.T) {
+	s := newStory(t, 3)
+	s.slowDown()
+	s.do(func() { _ = s.frontend(&process{}).LoadScenario(ctx, "storm", &pb.GridPatch{}) })
+	storm := func() *submission {
+		request := dayAhead(time.Minute)
+		request.Scenario = "storm"
+		return s.submit(request)
+	}
+	first := storm()
+	s.until(ordersRound(2), carryOn)
+	overtaken := s.submit(dayAhead(time.Minute))
+	s.wantWarning(s.wantCommitted(first, 1), "")
+	s.wantWarning(s.wantCommitted(overtaken, 2), `drops scenario "storm"`)
+
+	s.wantCommitted(storm(), 3)
+	s.wantWarning(s.wantCommitted(storm(), 4), "")
+	s.wantWarning(s.await(s.submit(whatIf(time.Minute))), "")
+	s.wantWarning(s.wantCommitted(s.submit(intraday(time.Minute)), 5), `drops scenario "storm"`)
+	s.wantWarning(s.wantCommitted(s.submit(intraday(time.Minute)), 6), "")
+}
+
+func TestAnOvertakenRunDoesNotPutATrippedTieBackInService(t *testing.T) {
+	s := newStory(t, 3)
+	s.do(func() { _ = s.frontend(&process{}).LoadScenario(ctx, "slow", &pb.GridPatch{}) })
+	s.hire(s.north, 10*ms)
+	for _, worker := range s.workers {
+		worker.scenarioTimes = map[string]time.Duration{"slow": 2 * time.Second}
+	}
+	request := dayAhead(time.Minute)
+	request.Scenario = "slow"
+	slow := s.submit(request)
+	s.until(ordersRound(1), carryOn)
+	s.do(func() {
+		trip := &pb.ChangeTieOutagesRequest{Add: []*pb.TieOutage{{Tie: "north-south", FromPeriod: 1}}}
+		if err := s.frontend(&process{}).ChangeTieOutages(ctx, trip); err != nil {
+			t.Error(err)
+		}
+	})
+	s.wantCommitted(s.submit(dayAhead(30*time.Second)), 1)
+	s.wantCommitted(slow, 2)
+	s.do(func() {
+		if latest, err := s.ledger().LatestBase(ctx); err != nil || !slices.Equal(latest.Basis.Grid.Ties[0].LimitMw, []float64{2000, 0, 0}) {
+			t.Errorf("version 2 rests on %v, %v", latest.Basis, err)
+		}
+	})
+}

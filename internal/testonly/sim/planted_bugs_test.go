@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// plantedBugs are edits to the production source, each of which the random schedules must catch.
+// They are compiled in through an overlay, so the production code has no switch for them.
+var plantedBugs = []struct {
+	name, file, sound, buggy, breaks string
+}{
+	{
+		"a gateway does not check the epoch", "protocol/gateway/leader.go",
+		"if instruction.Epoch < l.epoch {", "if false {", oneRound,
+	},
+	{
+		"a decision is acknowledged before it is durable", "protocol/publish/decide.go",
+		"decided, err := l.Store.Write(ctx, decision)", "_, _ = l.Store.Write(ctx, decision); decided, err := true, error(nil)", "BROKEN",
+	},
+	{
+		"an area in doubt gives a stale read", "protocol/publish/area.go",
+		"s.member && len(s.prepared) == 0 {", "s.member && len(s.prepared) >= 0 {", wholeVersions,
+	},
+	{
+		"an area votes before its plan is durable", "protocol/publish/area.go",
+		"if err != nil || stored {\n\t\treturn err", "if err != nil || stored {\n\t\treturn nil", "BROKEN",
+	},
+	{
+		"the deadline has no allowance for skew", "protocol/publish/decide.go",
+		"durable.Add(SkewAllowance).Before", "durable.Before", inTime,
+	},
+	{
+		"a decision trusts the earliest reading of the clocks", "protocol/publish/decide.go",
+		"durable := read.Latest", "durable := read.Earliest", "BROKEN",
+	},
+	{
+		"a replica trusts its own clock", "host/clock/clock.go",
+		"if g.Size == 1 {", "if g.Size >= 1 {", trueTimes,
+	},
+	{
+		"a decision does not compare the base version", "protocol/publish/decide.go",
+		", store.CounterAt(latestKey, latest)}", "}", "BROKEN",
+	},
+	{
+		"an area prepares an overtaken run's plan from older files", "protocol/gateway/workspace.go",
+		"return !proto.Equal(copied, &inForce), err", "return !proto.Equal(copied, copied), err", noOlderFiles,
+	},
+	{
+		"a gateway names a result by its round without its branch", "protocol/gateway/run.go",
+		"if result.Job == wanted.Job && (same || reusable) {",
+		"if result.Job == wanted.Job && (same || reusable) || result.Epoch == wanted.Epoch && result.Round == wanted.Round {", ownAnswer,
+	},
+	{
+		"a slot is started without comparing the timetable", "protocol/publish/slots.go",
+		"If: []store.Condition{unchanged}", "If: []store.Condition{unchanged}[:0]", onceASlot,
+	},
+}
+
+func TestTheSchedulesCatchPlantedBugs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each bug needs a build")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			overlay := plant(t, filepath.Join("..", "..", bug.file), bug.sound, bug.buggy)
+			test := "^TestSchedules$"
+			if bug.breaks == onceASlot {
+				test = "^TestSchedulesWithATimetable$"
+			} else if bug.breaks == ownAnswer {
+				test = "^TestSchedulesWithSideBranches$"
+			} else if strings.Contains(bug.name, "clock") {
+				test = "^TestSchedulesWithAWrongClock$"
+			}
+			output, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", test, ".").CombinedOutput()
+			for line := range strings.Lines(string(output)) {
+				if strings.Contains(line, "BROKEN") && strings.Contains(line, bug.breaks) {
+					t.Log(strings.TrimSpace(line))
+					return
+				}
+			}
+			t.Errorf("no schedule showed %q:\n%s", bug.breaks, output)
+		})
+	}
+}
+
+// plant returns an overlay in which a file has one edit.
+func plant(t *testing.T, file, sound, buggy string) string {
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	source, err := os.ReadFile(file)
+	check(err)
+	if n := strings.Count(string(source), sound); n != 1 {
+		t.Fatalf("%s has %q %d times, so the bug must be planted anew", file, sound, n)
+	}
+	folder := t.TempDir()
+	edited, overlay := filepath.Join(folder, "edited.go"), filepath.Join(folder, "overlay.json")
+	check(os.WriteFile(edited, []byte(strings.Replace(string(source), sound, buggy, 1)), 0o600))
+	replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{file: edited}})
+	check(err)
+	check(os.WriteFile(overlay, replacements, 0o600))
+	return overlay
+}

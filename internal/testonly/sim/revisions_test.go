@@ -1,0 +1,225 @@
+package sim
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/publish"
+	"tieline/internal/testonly/toy"
+)
+
+const noOlderFiles = "no version rests on older files than the version before it"
+
+// gale is a scenario that every area has a patch for, once that has been revised.
+const gale = "gale"
+
+// disk is the order in which revisions reached one group's disk. A load that timed out can land after
+// a later one, so the order in which they were sent says nothing.
+type disk struct {
+	writes int
+	// since and until give, for each content of a file, the writes that brought and replaced it. The
+	// contents are named by their file's key and themselves. inForce has each key's latest.
+	since, until map[string]int
+	inForce      map[string]string
+	// loaded has the latest of each file, as its operator keeps it.
+	loaded map[string]store.Entry
+}
+
+func (d *disk) revise(key, content string) {
+	name := key + content
+	if d.inForce == nil {
+		d.since, d.until, d.inForce = map[string]int{}, map[string]int{}, map[string]string{}
+		d.loaded = map[string]store.Entry{}
+	}
+	if d.inForce[key] == name {
+		return
+	}
+	d.writes++
+	d.until[d.inForce[key]], d.inForce[key] = d.writes, name
+	if delete(d.until, name); d.since[name] == 0 {
+		d.since[name] = d.writes
+	}
+}
+
+// older reports whether one of some files was replaced before the last of some others was loaded.
+func (d *disk) older(files, than []string) bool {
+	for _, name := range files {
+		for _, other := range than {
+			if until, replaced := d.until[name]; replaced && until <= d.since[other] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// revised notes each file that reaches a disk.
+func (p *promises) revised(g *group, entry store.Entry) {
+	if content, isFile := contentOf(entry); isFile {
+		g.files.revise(entry.Key, content)
+		g.files.loaded[entry.Key] = entry
+	}
+}
+
+func contentOf(entry store.Entry) (content string, isFile bool) {
+	var grid pb.Grid
+	switch {
+	case entry.Key == "grid/" && proto.Unmarshal(entry.Value, &grid) == nil:
+		return gridContent(&grid), true
+	case entry.Key == "area", entry.Key == "patch/"+gale:
+		return gunzip(entry.Value), true
+	}
+	return "", false
+}
+
+// callOperator has the operator of a restored group load the files that it lacks, and confirm them.
+func (w *world) callOperator(g *group) {
+	life := g.life
+	w.spawn(&process{}, func() {
+		for g.life == life && g.has(store.RestoredKey) {
+			w.sleep(pollEvery)
+		}
+		w.sleep(w.upTo(w.operatorsTake))
+		for g.life == life && w.reloadAndConfirm(g) != nil {
+			w.sleep(pollEvery)
+		}
+	})
+}
+
+func (w *world) reloadAndConfirm(g *group) error {
+	var lacking store.Change
+	for _, key := range slices.Sorted(maps.Keys(g.files.loaded)) {
+		loaded, _ := contentOf(g.files.loaded[key])
+		var held string
+		for _, entry := range g.read(store.Key(key)) {
+			held, _ = contentOf(entry)
+		}
+		if held != loaded {
+			lacking.Put = append(lacking.Put, g.files.loaded[key])
+		}
+	}
+	s := w.anyReplica(g)
+	if _, err := s.Write(ctx, lacking); err != nil {
+		return err
+	}
+	return publish.ConfirmFiles(ctx, s)
+}
+
+func (g *group) has(key string) bool { return len(g.read(store.Key(key))) > 0 }
+
+// awaitOperators runs the world until no restored group waits for its files.
+func (w *world) awaitOperators() {
+	waits := func(g *group) bool { return g.has(store.RestoredKey) || g.has("files-unconfirmed") }
+	if !w.runUntil(time.Minute+w.operatorsTake, func() bool { return !slices.ContainsFunc(w.groups(), waits) }) {
+		w.promises.broken("liveness", "a restored group has not been reconciled and confirmed")
+	}
+}
+
+// gridContent is the mark that reviseGrid leaves on the first tie.
+func gridContent(grid *pb.Grid) string {
+	for _, tie := range grid.GetTies() {
+		if tie.Name == "north-south" {
+			return fmt.Sprint(tie.GetFlowT0Mw())
+		}
+	}
+	return ""
+}
+
+// auditFiles checks that each version's files are no older than those of the one before.
+func (p *promises) auditFiles() {
+	for _, g := range p.world.groups() {
+		var before []string
+		for version := uint64(1); version <= p.newestSeen; version++ {
+			files := p.filesBehind(g, version)
+			if g.files.older(files, before) {
+				p.broken(noOlderFiles, "version %d rests on %q in %q, after %q", version, files, g.area, before)
+			}
+			if files != nil {
+				before = files
+			}
+		}
+	}
+}
+
+// filesBehind returns nil if a restore has lost them, or the area had yet to join.
+func (p *promises) filesBehind(g *group, version uint64) []string {
+	w := p.world
+	if g == w.coordinator {
+		var basis *records.Basis
+		_ = store.Read(ctx, w.anyReplica(g), store.One(fmt.Sprintf("basis/%012d", version), &basis))
+		if len(basis.GetGrid().GetTies()) == 0 {
+			return nil
+		}
+		return []string{"grid/" + gridContent(basis.Grid)}
+	}
+	var plan toy.Plan
+	request := &pb.GetPlanRequest{Of: &pb.GetPlanRequest_Version{Version: version}}
+	response, err := gateway.ReadPlan(ctx, w.gateway(g), g.area, request)
+	if err != nil || json.Unmarshal(response.Json, &plan) != nil {
+		return nil
+	}
+	file, patch, _ := strings.Cut(plan.Data, "}")
+	if patch == "" {
+		return []string{"area" + file + "}"}
+	}
+	return []string{"area" + file + "}", "patch/" + gale + patch}
+}
+
+// reviseGrid loads a revision of the grid that differs from every other, and in nothing that matters.
+func (w *world) reviseGrid() error {
+	frontend := w.frontend(&process{})
+	grid, err := frontend.Grid(ctx)
+	if err != nil {
+		return err
+	}
+	grid.Ties[0].FlowT0Mw = proto.Float64(w.now.Seconds())
+	return frontend.LoadGrid(ctx, grid)
+}
+
+// revisePatch loads a new revision of an area's part of the gale.
+func (w *world) revisePatch(g *group) error {
+	patch := fmt.Appendf(nil, `{"%s": %d}`, gale, w.now)
+	_, err := gateway.LoadArea(ctx, w.anyReplica(g), g.area, &pb.LoadAreaRequest{Scenario: gale, Json: patch})
+	return err
+}
+
+// steadyRevisions has files of every kind revised under runs that overtake one another.
+func steadyRevisions(s *schedule) {
+	for range 1 + s.IntN(12) {
+		s.sometime(storm, func() {
+			g := pick(&s.scheduler, s.areas...)
+			_ = pick(&s.scheduler, s.reviseGrid, func() error { return s.loadArea(g) }, func() error { return s.revisePatch(g) })()
+		})
+	}
+	for range 3 {
+		s.sometime(storm/2, func() {
+			request := pick(&s.scheduler, dayAhead, dayAhead, intraday)(time.Minute)
+			request.Scenario = pick(&s.scheduler, "", gale)
+			s.submissions = append(s.submissions, s.submit(request))
+		})
+	}
+	s.spawn(&process{}, func() { _ = s.frontend(&process{}).LoadScenario(ctx, gale, nil) })
+	seldomRestore(s)
+}
+
+func gunzip(packed []byte) string {
+	reader, err := gzip.NewReader(bytes.NewReader(packed))
+	if err != nil {
+		return string(packed)
+	}
+	content, _ := io.ReadAll(reader)
+	return string(content)
+}

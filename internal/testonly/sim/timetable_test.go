@@ -1,0 +1,342 @@
+package sim
+
+import (
+	"io/fs"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/method"
+	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/publish"
+	"tieline/internal/testonly/toy"
+)
+
+const (
+	onceASlot = "each slot is started or recorded as missed, exactly once"
+	// A day has three periods, and the horizon two days. A slot opens as each period begins.
+	period = 2 * storm
+	day    = 3 * period
+)
+
+var everyPeriod = &pb.Timetable{
+	Day: durationpb.New(day), IntradayEvery: durationpb.New(period),
+	DayAheadCloses: durationpb.New(2 * period), DayAheadTakes: durationpb.New(period),
+}
+
+// shelf is an archive, which outlives its group.
+type shelf map[string][]byte
+
+func (s shelf) Put(key string, value []byte) error {
+	if _, found := s[key]; found {
+		return fs.ErrExist
+	}
+	s[key] = value
+	return nil
+}
+
+func (s shelf) Get(key string) ([]byte, error) {
+	if value, found := s[key]; found {
+		return value, nil
+	}
+	return nil, fs.ErrNotExist
+}
+
+// archived puts the group's shelf behind its store, if it has one.
+func (g *group) archived(s store.Store) store.Store {
+	if g.shelf == nil {
+		return s
+	}
+	return publish.Archive{Store: s, Shelf: g.shelf}
+}
+
+// setTimetable calls any replica until one has answered.
+func (w *world) setTimetable(timetable *pb.Timetable) {
+	for replica := w.newProcess("client"); w.frontend(&replica).SetTimetable(ctx, timetable) != nil; {
+		w.tryNextReplica(&replica)
+	}
+}
+
+// startTimetable shortens the periods of a world that has had no run yet, and sets the timetable.
+func (w *world) startTimetable() {
+	grid := toy.Grid(w.areaNames()...)
+	grid.Periods, grid.PeriodMinutes = uint32(2*day/period), period.Minutes()
+	for _, tie := range grid.Ties {
+		tie.LimitMw = slices.Repeat(tie.LimitMw[:1], int(grid.Periods))
+		tie.ReverseLimitMw = tie.LimitMw
+	}
+	w.acceptTies("", grid)
+	w.runFor(period/4 - w.now) // By every clock, the first slot is then that of period 1.
+	w.do(func() {
+		if err := w.frontend(&process{}).LoadGrid(ctx, grid); err != nil {
+			panic(err)
+		}
+		w.setTimetable(everyPeriod)
+	})
+}
+
+// opened notes each run that reaches the coordinator's disk for a slot.
+func (p *promises) opened(entry store.Entry) {
+	var record records.Run
+	if !strings.HasPrefix(entry.Key, "run/") || proto.Unmarshal(entry.Value, &record) != nil || record.Run.GetSlot() == nil {
+		return
+	}
+	opens, now := record.Run.Slot.Opens.AsTime(), dawn.Add(p.world.now)
+	if earlier := p.runOfSlot[opens]; earlier != "" && earlier != record.Run.Id {
+		p.broken(onceASlot, "the slot at %v started both %s and %s", opens, earlier, record.Run.Id)
+	}
+	if now.Add(publish.SkewAllowance).Before(opens) {
+		p.broken(onceASlot, "the slot at %v was started at %v", opens, now)
+	}
+	p.runOfSlot[opens], p.deadlines[record.Run.Id] = record.Run.Id, record.Run.Slot.Closes.AsTime()
+	if record.Run.Outcome != pb.Run_OUTCOME_UNSPECIFIED {
+		p.slotRuns = append(p.slotRuns, record.Run)
+	}
+}
+
+// auditSlots stops the timetable, checks its record against the runs, and returns it oldest first.
+func (w *world) auditSlots() (slots []*pb.Slot) {
+	p, stopped := &w.promises, dawn.Add(w.now)
+	w.do(func() { w.setTimetable(nil) })
+	w.runFor(2 * period)
+	w.do(func() { slots, _ = w.ledger().Slots(ctx, "", 0) })
+	slices.Reverse(slots)
+	if len(slots) == 0 || slots[len(slots)-1].Closes.AsTime().Add(publish.SkewAllowance).Before(stopped) {
+		p.broken(onceASlot, "by %v the record has only %v", stopped, slots)
+	}
+	outcomes := map[string]*pb.Run{}
+	for _, run := range p.slotRuns {
+		outcomes[run.Id] = run
+	}
+	for i, slot := range slots {
+		opens := slot.Opens.AsTime()
+		run, forgotten := outcomes[slot.Run], slot.State == pb.Slot_STATE_MISSED && strings.Contains(slot.Reason, "backup")
+		switch {
+		case !opens.Equal(dawn.Add(time.Duration(i+1) * period)), (slot.Kind == pb.Slot_KIND_DAY_AHEAD) != (i%3 == 0):
+			p.broken(onceASlot, "slot %d is %v", i, slot)
+		case slot.Run != p.runOfSlot[opens] && !forgotten:
+			p.broken(onceASlot, "%v started run %q", slot, p.runOfSlot[opens])
+		case slot.State == pb.Slot_STATE_MISSED:
+		case run == nil || slot.Version != run.LatestVersion || (slot.State == pb.Slot_STATE_COMMITTED) != (run.Version != 0):
+			p.broken(onceASlot, "%v has %v", slot, run)
+		}
+	}
+	for _, run := range p.slotRuns {
+		if outcomes[run.Id] == run {
+			p.decided(run)
+		}
+	}
+	return slots
+}
+
+// auditRolls checks that each slot's version continues the one before, wherever that began.
+func (w *world) auditRolls() {
+	for _, run := range w.promises.slotRuns {
+		if run.Version == 0 || run.Request.FromPeriod == 0 || amnesia(w.coordinator) {
+			continue
+		}
+		var before *pb.Schedule
+		w.do(func() { before, _ = w.ledger().Schedule(ctx, run.Version-1) })
+		shift, from := run.Start.AsTime().Sub(before.GetStart().AsTime())/period, run.Request.FromPeriod
+		for k, flow := range run.Flows {
+			if shift < 0 || !slices.Equal(before.Flows[k].Mw[shift:][:from], flow.Mw[:from]) {
+				w.promises.broken(consistent, "%v does not continue %v", run, before)
+			}
+		}
+	}
+}
+
+// simulateDays is simulate with a timetable and archives, through a storm as each of seven slots opens.
+func simulateDays(seed uint64, twist func(*schedule), trace func(string, ...any)) *schedule {
+	s := newSchedule(seed, trace)
+	defer s.close()
+	for _, g := range s.groups() {
+		g.shelf = shelf{}
+		s.elect(g, 0)
+	}
+	s.startTimetable()
+	for n := range 7 {
+		s.runFor(time.Duration(n+1)*period - s.upTo(storm/4) - s.now)
+		s.planClients()
+		if n == 4 {
+			s.planFaults(twist)
+		} else {
+			s.planFaults(func(*schedule) {})
+		}
+		s.weather.solverErrors = 0
+		for _, g := range s.groups() {
+			s.sometime(storm, func() {
+				_, _ = publish.Archive{Store: replica{s.world, g, g.life, nil}, Shelf: g.shelf}.MoveOne(ctx, 1)
+			})
+		}
+		s.runFor(storm)
+		s.weather, s.onStep, s.restore = weather{}, nil, func() {}
+	}
+	s.runFor(max(s.coordinator.downUntil-s.now, 0) + day)
+	for _, submitted := range s.submissions {
+		s.await(submitted)
+	}
+	s.auditSlots()
+	s.auditRolls()
+	s.finish()
+	return s
+}
+
+func TestSchedulesWithATimetable(t *testing.T) {
+	simulateAll(t, *schedules/25, simulateDays, seldomRestore)
+}
+
+func states(slots []*pb.Slot) string {
+	var letters []byte
+	for _, slot := range slots {
+		letters = append(letters, slot.State.String()[len("STATE_")])
+	}
+	return string(letters)
+}
+
+func (s *story) wantSlots(want string) []*pb.Slot {
+	s.t.Helper()
+	slots := s.auditSlots()
+	if s.auditRolls(); states(slots) != want {
+		s.t.Errorf("want slots committed, refused and missed as %s, got %s: %v", want, states(slots), slots)
+	}
+	return slots
+}
+
+func (s *story) runTo(now time.Duration) { s.runFor(now - s.now) }
+
+func TestALeaderIsReplacedAsItStartsASlot(t *testing.T) {
+	for name, at := range map[string]func(step) bool{"before": writes(startWrite, "slot/"), "after": writes(endWrite, "slot/")} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, 1)
+			s.startTimetable()
+			s.until(at, s.usurpFor(200*ms))
+			s.runTo(3*period + storm)
+			s.wantSlots("CCC")
+		})
+	}
+}
+
+func TestSlotsAreMissedWithoutAMajorityAndRefusedWithoutAnArea(t *testing.T) {
+	s := newStory(t, 1)
+	s.startTimetable()
+	s.runTo(period + storm)
+	s.loseMajority(s.coordinator, 2*period+storm+500*ms)
+	s.runTo(5*period - 100*ms)
+	// West stays away until the slot is decided. Were it back sooner, the run could be waiting for another area.
+	s.cutOff(s.west, 2*period, 2*period)
+	s.until(writes(endWrite, "refused/"), func(*leader) { s.cutOff(s.west, 0, 0) })
+	s.runTo(6*period + storm)
+	if refused := s.wantSlots("CMMCRC")[4]; refused.Version != 2 || !strings.Contains(refused.Reason, "west") {
+		t.Errorf("the slot should name the version kept and the area at fault: %v", refused)
+	}
+}
+
+// The area is back before the slot closes, but within the allowance for skew.
+func TestASlotIsRefusedWhenAnAreaReturnsTooLate(t *testing.T) {
+	s := newStory(t, 1)
+	s.startTimetable()
+	s.runTo(2*period - 100*ms)
+	s.cutOff(s.west, period, period)
+	s.runTo(3*period + storm)
+	if refused := s.wantSlots("CRC")[1]; refused.Version != 1 || !strings.Contains(refused.Reason, "deadline") {
+		t.Errorf("the slot should name the version kept and the deadline: %v", refused)
+	}
+}
+
+func TestARestoredCoordinatorDoesNotStartASlotAgain(t *testing.T) {
+	s := newStory(t, 1)
+	s.startTimetable()
+	long := &pb.Timetable{Day: durationpb.New(day), IntradayEvery: durationpb.New(day)}
+	s.do(func() { s.setTimetable(long) })
+	restore := s.backUp(s.coordinator)
+	s.runTo(day + 500*ms)
+	restore()
+	s.coordinator.downUntil = s.now // as if that took no time
+	s.elect(s.coordinator, 0)
+	s.runTo(2*day - 500*ms)
+	s.do(func() {
+		s.setTimetable(nil)
+		if slots, _ := s.ledger().Slots(ctx, "", 0); states(slots) != "M" || !strings.Contains(slots[0].Reason, "backup") {
+			t.Errorf("the slots are %v", slots)
+		}
+	})
+	s.runFor(restoreTakes)
+	s.promises.decided(s.promises.slotRuns[0])
+}
+
+func TestARunIsRefusedWhenTheHorizonRollsPastIt(t *testing.T) {
+	s := newStory(t, 3)
+	at := func(hours time.Duration) *pb.SubmitRunRequest {
+		request := dayAhead(time.Minute)
+		request.Start = timestamppb.New(dawn.Add(hours * time.Hour))
+		return request
+	}
+	s.wantCommitted(s.submit(at(0)), 1)
+	rolling := s.submit(at(1))
+	s.until(ordersRound(3), carryOn)
+	overtaken := s.submit(intraday(time.Minute))
+	s.wantCommitted(rolling, 2)
+	s.wantRefused(overtaken, pb.Run_REFUSAL_HORIZON_MOVED, 2)
+	if run := s.wantCommitted(s.submit(dayAhead(time.Minute)), 3); !proto.Equal(run.Start, rolling.run.Start) {
+		t.Errorf("a run that names no start begins at %v", run.Start)
+	}
+}
+
+// The slot opens with no past to keep. Were it to go on, it would plan anew what version 1 has begun.
+func TestAFirstSlotIsRefusedWhenAnotherRunGivesItAPast(t *testing.T) {
+	s := newStory(t, 3)
+	s.startTimetable()
+	// The run by hand is accepted well before the slot opens, and is too slow to be done by then.
+	s.slowDown()
+	s.runTo(period - 500*ms)
+	byHand := dayAhead(period / 2)
+	byHand.Start = timestamppb.New(dawn)
+	s.wantCommitted(s.submit(byHand), 1)
+	s.runTo(2*period + storm)
+	if refused := s.wantSlots("RC")[0]; !strings.Contains(refused.Reason, "periods that have begun") {
+		t.Errorf("the slot was refused for another reason: %v", refused)
+	}
+}
+
+// Either may win. The slot commits only if it does.
+func TestAFirstSlotRacesARunByHand(t *testing.T) {
+	for lead := -100 * ms; lead <= 100*ms; lead += 20 * ms {
+		t.Run(lead.String(), func(t *testing.T) {
+			s := newStory(t, 3)
+			s.startTimetable()
+			s.runTo(period - lead)
+			byHand := dayAhead(period / 2)
+			byHand.Start = timestamppb.New(dawn)
+			version := s.await(s.submit(byHand)).GetVersion()
+			s.runTo(2*period + storm)
+			s.wantSlots(map[uint64]string{1: "RC", 2: "CC"}[version])
+		})
+	}
+}
+
+func TestARunThatNeverConvergesDoesNotMakeASlotMiss(t *testing.T) {
+	for name, due := range map[string]time.Duration{"due early in the slot": period * 2 / 5, "due late": period - 400*ms} {
+		t.Run(name, func(t *testing.T) {
+			s := newPools(t, 0, 1, period/20)
+			rounds := 1_000_000
+			s.method.New = func(problem method.Problem) coordinator.Negotiation { return toy.Method(rounds).New(problem) }
+			s.elect(s.coordinator, 0)
+			s.startTimetable()
+			s.submit(dayAhead(period + due - s.now))
+			s.runFor(period / 4)
+
+			rounds = 6
+			s.runTo(2*period - period/4)
+			s.wantSlots("C")
+		})
+	}
+}

@@ -1,0 +1,66 @@
+"""CSV, with one row for each item and period, so that no column depends on the grid."""
+
+from __future__ import annotations
+
+import csv
+import io
+from collections.abc import Iterable, Iterator
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from tieline.api.schedule_data import ScheduleData
+    from tieline.area.model.plan import Plan
+
+SCHEDULE_COLUMNS = "version", "tie", "from_area", "to_area", "period", "start", "mw", "price"
+PLAN_COLUMNS = "version", "kind", "name", "period", "start", "mw", "on", "reserve_mw"
+
+Row = tuple[object, ...]
+
+
+def schedule_csv(schedule: ScheduleData) -> str:
+    return _csv(SCHEDULE_COLUMNS, _schedule_rows(schedule))
+
+
+def plan_csv(plan: Plan, schedule: ScheduleData) -> str:
+    """The schedule gives the plan its version and its times."""
+    return _csv(PLAN_COLUMNS, _plan_rows(plan, schedule))
+
+
+def _schedule_rows(schedule: ScheduleData) -> Iterator[Row]:
+    starts = _starts(schedule)
+    for name, tie in schedule.ties.items():
+        prices = schedule.prices_per_mwh.get(name)
+        for period, mw in enumerate(schedule.flows_mw[name]):
+            when, price = (period, starts[period]), prices[period] if prices else None
+            yield schedule.version, name, tie.from_area, tie.to_area, *when, mw, price
+
+
+def _plan_rows(plan: Plan, schedule: ScheduleData) -> Iterator[Row]:
+    items = [
+        *(
+            ("thermal", n, u.output_mw, u.on.astype(int), u.reserve_mw)
+            for n, u in plan.thermal.items()
+        ),
+        *(("renewable", name, mw) for name, mw in plan.renewable_mw.items()),
+        *(("shortage", name, mw) for name, mw in plan.shortage_mw.items()),
+        *(("series", name, values) for name, values in plan.series.items()),
+        *(("tie", name, mw) for name, mw in plan.flows_mw.items()),
+    ]
+    starts = _starts(schedule)
+    for kind, name, *series in items:
+        for period, values in enumerate(zip(*series, strict=True)):
+            yield schedule.version, kind, name, period, starts[period], *values
+
+
+def _starts(schedule: ScheduleData) -> list[str]:
+    if schedule.start is None:
+        return [""] * schedule.periods
+    return [f"{schedule.time_of(k):%Y-%m-%dT%H:%M:%SZ}" for k in range(schedule.periods)]
+
+
+def _csv(columns: tuple[str, ...], rows: Iterable[Row]) -> str:
+    text = io.StringIO()
+    writer = csv.DictWriter(text, columns, lineterminator="\n")
+    writer.writeheader()
+    writer.writerows(dict(zip(columns, row, strict=False)) for row in rows)
+    return text.getvalue()

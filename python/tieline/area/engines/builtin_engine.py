@@ -1,0 +1,119 @@
+"""The engine for an area whose file is in the pglib-uc format."""
+
+from functools import cached_property
+
+import numpy as np
+
+from tieline.area.engines.dive import Diver
+from tieline.area.engines.engine import NOISE_MW, Bounds, Optimum
+from tieline.area.engines.recommit import polish, recommit, recommit_exactly, to_release
+from tieline.area.engines.search_settings import SearchSettings
+from tieline.area.engines.solver_choice import choose_solver
+from tieline.area.engines.terms import TermsReader
+from tieline.area.model.assemble import assemble_plan
+from tieline.area.model.build import build_problem
+from tieline.area.model.inputs import AreaInputs
+from tieline.common.arrays import Bools, Floats
+from tieline.solvers.problem import without_costs
+from tieline.solvers.relaxation import (
+    FREE,
+    OFF,
+    ON,
+    Fixings,
+    ImpossibleFixingsError,
+    ProvesTangents,
+    Relaxation,
+    Solution,
+    Tangent,
+    Terms,
+)
+from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask
+
+# When costs are ignored, a MW of shortfall must count for more than any MW of export.
+_SHORTFALL_WITHOUT_COSTS = 100
+
+
+class BuiltinEngine:
+    """Tieline's own dive decides the unit commitment, so the solver solves only relaxations."""
+
+    # Its model allows a shortfall, which the validator does not. Other targets may cure that.
+    status_if_rejected = Answer.STATUS_NOT_CONFIRMED
+
+    def __init__(self, inputs: AreaInputs, solver: str, settings: SearchSettings) -> None:
+        self._inputs, self._solver_name, self._settings = inputs, solver, settings
+        self._problem = build_problem(inputs)
+        self.terms = TermsReader.of(self._problem, settings)
+        self.decisions = len(self._problem.units)
+
+    def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
+        return self._optimum(terms, self._solver.solve(terms, fixings))
+
+    def tangent(self) -> Tangent | None:
+        return self._solver.tangent() if isinstance(self._solver, ProvesTangents) else None
+
+    def bounds(self, multipliers: Floats, shortfall_price: float) -> Bounds:
+        bound = self._solver.bound(multipliers, shortfall_price)
+        return Bounds(bound, bound)
+
+    def least_exports(self, direction: Floats, shortfall_price: float) -> float:
+        solver = choose_solver(self._solver_name)(without_costs(self._problem))
+        return solver.bound(direction, _SHORTFALL_WITHOUT_COSTS)
+
+    def fix(
+        self, terms: Terms, fixings: Fixings, task: FixTask, polish_turns: range, search_s: float
+    ) -> tuple[Fixings, Optimum]:
+        guide = self.base_commitment() if task.follow_base else None
+        diver = self._diver(terms, task.seed, search_s, guide)
+        node = diver.solve(fixings)
+        if task.rounding:
+            state = ON if task.rounding == task.ROUNDING_UP else OFF
+            node = diver.lean(node, task.least_unit_mw, state)
+        if task.share:
+            node = diver.advance(node, task.least_unit_mw)
+        for turn in () if diver.large else polish_turns:
+            node = polish(diver, node, turn)
+        return node.fixings, self._optimum(terms, node.solution)
+
+    def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:
+        diver = self._diver(terms, task.seed, search_s)
+        try:
+            node = diver.solve(on.astype(np.int8))
+        except ImpossibleFixingsError:
+            node = diver.advance(diver.solve(np.full(on.shape, FREE, np.int8)))
+        if (missed := diver.misses(node)).any():
+            released = to_release(missed, task.margin_periods)
+            thorough = task.thorough or not diver.large
+            node = recommit(diver, node, released, thorough=thorough)
+            if diver.left_s and (node.has_shortfall or (task.exact and thorough)):
+                on = recommit_exactly(diver, node.solution, released, task.seed)
+                node = diver.solve(on.astype(np.int8))
+        return self._optimum(terms, node.solution)
+
+    @cached_property
+    def _solver(self) -> Relaxation:
+        return choose_solver(self._solver_name)(self._problem)
+
+    def base_commitment(self) -> Bools | None:
+        """A unit that the base version lacks is off, and so is one that has since broken down."""
+        if self._inputs.base is None:
+            return None
+        plans = self._inputs.base.thermal
+        on = np.zeros((self.decisions, self._problem.periods), bool)
+        for row, unit in enumerate(self._problem.units):
+            if unit.name in plans:
+                on[row] = plans[unit.name].on[self._inputs.brief.from_period :]
+            on[row] = (on[row] | unit.must_be_on) & ~unit.must_be_off
+        return on
+
+    def _diver(self, terms: Terms, seed: int, search_s: float, guide: Bools | None = None) -> Diver:
+        return Diver(self._solver, self._problem, terms, seed, guide, search_s, self._settings)
+
+    def _optimum(self, terms: Terms, solution: Solution) -> Optimum:
+        return Optimum(
+            exports_mw=solution.exports_mw,
+            multipliers=-solution.marginal_cost,
+            on=solution.on,
+            cost=solution.cost + terms.shortfall_price * float(solution.shortfall_mw.sum()),
+            shortfall=solution.shortfall_mw > NOISE_MW,
+            plan=lambda: assemble_plan(self._inputs, self._problem, solution),
+        )

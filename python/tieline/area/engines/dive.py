@@ -1,0 +1,223 @@
+"""From a fractional unit commitment to an integral one, by fixing a few and solving again."""
+
+import heapq
+import time
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+
+from tieline.area.engines.engine import NOISE_MW
+from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
+from tieline.area.model.stretch import Stretch, fractional, stretches
+from tieline.common.arrays import Bools
+from tieline.solvers.problem import AreaProblem
+from tieline.solvers.relaxation import (
+    OFF,
+    ON,
+    Fixings,
+    ImpossibleFixingsError,
+    Relaxation,
+    Solution,
+    Terms,
+)
+
+
+@dataclass(frozen=True, order=True)
+class Node:
+    """A set of fixings, and the relaxation's optimum under them."""
+
+    objective: float
+    fixings: Fixings = field(compare=False)
+    solution: Solution = field(compare=False)
+
+    @property
+    def integral(self) -> bool:
+        return not fractional(self.solution.on).any()
+
+    @property
+    def has_shortfall(self) -> bool:
+        return bool(self.solution.shortfall_mw.max() > NOISE_MW)
+
+    def share(self, of_cost: float) -> float:
+        return of_cost * abs(self.solution.cost)
+
+    def is_near(self, below: "Node | None", share: float) -> bool:
+        return below is not None and below.objective - self.objective <= self.share(share)
+
+
+class Diver:
+    """Searches an area's commitments under one set of terms. A seed but 0 varies its choices, and
+    a guide is a commitment that an earlier search found for nearly the same problem."""
+
+    def __init__(
+        self,
+        solver: Relaxation,
+        problem: AreaProblem,
+        terms: Terms,
+        seed: int,
+        guide: Bools | None = None,
+        search_s: float = np.inf,
+        settings: SearchSettings = DEFAULT_SETTINGS,
+    ) -> None:
+        self.problem, self.terms, self.settings = problem, terms, settings
+        self._solver, self._guide = solver, guide
+        self.sizes_mw = np.array([unit.maximum_mw for unit in problem.units])
+        self._random, self._spread = np.random.default_rng(seed), 0.5 * bool(seed)
+        self._priorities = self.sizes_mw * self._random.lognormal(
+            0, self._spread, len(problem.units)
+        )
+        self.large = len(problem.units) >= settings.large_fleet_units
+        self.solves = 0
+        self._until_s = time.monotonic() + search_s
+
+    @property
+    def left_s(self) -> float:
+        """Once this is 0 no search begins. A dive goes on, since half of one is worth nothing."""
+        return max(self._until_s - time.monotonic(), 0)
+
+    def negligible(self, node: Node) -> float:
+        """A change in the objective that is not worth a solve."""
+        return node.share(self.settings.negligible_share)
+
+    def solve(self, fixings: Fixings) -> Node:
+        self.solves += 1
+        solution = self._solver.solve(self.terms, fixings)
+        return Node(solution.objective, fixings, solution)
+
+    def fix(self, fixings: Fixings, choices: Iterable[tuple[Stretch, int]]) -> Node | None:
+        """Solve with more stretches fixed on or off, unless that leaves a unit no schedule."""
+        fixings = fixings.copy()
+        for stretch, state in choices:
+            fixings[stretch.unit, stretch.periods] = state
+        try:
+            return self.solve(fixings)
+        except ImpossibleFixingsError:
+            return None
+
+    def misses(self, node: Node) -> Bools:
+        """The periods in which the area is short, or off its targets."""
+        off_mw = np.abs(node.solution.exports_mw - self.terms.targets_mw).sum(axis=0)
+        return np.asarray(off_mw + node.solution.shortfall_mw > NOISE_MW)
+
+    def advance(self, node: Node, least_mw: float = 0) -> Node:
+        """Fix every unit of at least this size. The smaller ones stay free to make up for it."""
+        chosen = self.sizes_mw >= least_mw
+        for step, _ in self._descend(node, chosen):
+            node = step
+        on = node.solution.on > 0.5
+        return replace(node, fixings=np.where(chosen[:, None], on, node.fixings).astype(np.int8))
+
+    def lean(self, node: Node, least_mw: float, state: int) -> Node:
+        """Fix the fractional units of at least this size one way, as far as their rules allow."""
+        units = self.sizes_mw >= least_mw
+        while chosen := self._most_pressing(node, units):
+            if leaning := self.fix(node.fixings, [(chosen[0], state)]):
+                node = leaning
+            else:
+                units[chosen[0].unit] = False
+        return node
+
+    def search(self, root: Node, cutoff: float, solves: int) -> Node | None:
+        """Find an integral commitment below `cutoff`, by branch and bound.
+
+        It dives from the most promising open node again and again, and starts no new dive once it
+        has used `solves`, or its time.
+        """
+        best, open_nodes, limit = None, [root], self.solves + solves
+        while open_nodes and open_nodes[0].objective < cutoff:
+            node = heapq.heappop(open_nodes)
+            for node, sibling in self._descend(node, self.sizes_mw >= 0):  # noqa: B020
+                if sibling:
+                    heapq.heappush(open_nodes, sibling)
+                if node.objective >= cutoff:
+                    break
+            else:
+                best, cutoff = node, node.objective - node.share(self.settings.search_gap_share)
+            if self.solves >= limit or not self.left_s:
+                break
+        return best
+
+    def _descend(self, node: Node, units: Bools) -> Iterator[tuple[Node, Node | None]]:
+        """Step until these units are integral. Yield each step, and any branch not taken.
+
+        Large units come first, so that smaller ones can make up the difference. A whole size class
+        is rounded at once if that is cheap, as it mostly is in a large area. Each time that it is
+        not, more single steps come before the next try.
+        """
+        batch, refusals, wait = 1, 0, 0
+        while fractional(node.solution.on[units]).any():
+            sibling = None
+            if wait == 0 and (rounded := self._round_class(node, units)):
+                node, refusals = rounded, 0
+            else:
+                refusals += wait == 0
+                wait = wait - 1 if wait else 2 ** (refusals - 1)
+                node, sibling, batch = self._step(node, units, batch)
+            yield node, sibling
+
+    def _round_class(self, node: Node, units: Bools) -> Node | None:
+        """Fix the largest fractional unit and all of at least half its size, in every period.
+
+        The integral ones must be fixed too, or they would take over the fractions: in a fleet of
+        hundreds of small units that went on for over a thousand solves.
+        """
+        on = node.solution.on
+        units = units & (self.sizes_mw >= self.sizes_mw[fractional(on).any(axis=1)].max() / 2)
+        nearest, upward = on > 0.5, on > self.settings.least_rounded_up
+
+        def fix(states: Bools) -> Node | None:
+            return self.fix(np.where(units[:, None], states, node.fixings).astype(np.int8), [])
+
+        if node.is_near(rounded := fix(nearest), self.settings.class_share):
+            return rounded
+        may_lack = not rounded or rounded.has_shortfall or self.terms.pin_prices.any()
+        if (
+            may_lack
+            and (nearest != upward)[units].any()
+            and node.is_near(rounded := fix(upward), self.settings.class_share)
+        ):
+            return rounded
+        if self._guide is not None and self.large:
+            rounded = fix(np.where(fractional(on), self._guide, nearest))
+            return rounded if node.is_near(rounded, self.settings.guided_share) else None
+        return None
+
+    def _step(self, node: Node, units: Bools, batch: int) -> tuple[Node, Node | None, int]:
+        """Round one stretch each of so many units, or branch on the first if that is not nearly
+        free. Return the branch not taken too, and how many to try next."""
+        chosen = self._most_pressing(node, units)[:batch]
+        rounded = self.fix(node.fixings, [(stretch, _nearest(stretch)) for stretch in chosen])
+        if rounded and rounded.objective - node.objective <= len(chosen) * self.negligible(node):
+            return rounded, None, batch + 1
+        if len(chosen) > 1:
+            return self._step(node, units, 1)
+        return *self._branch(node, chosen[0], rounded), 1
+
+    def _branch(
+        self, node: Node, stretch: Stretch, rounded: Node | None
+    ) -> tuple[Node, Node | None]:
+        """Try a stretch the other way too. Return the cheaper branch, then the dearer."""
+        other = self.fix(node.fixings, [(stretch, ON + OFF - _nearest(stretch))])
+        if rounded and other:
+            odds = self._random.lognormal(0, 2 * self._spread)
+            if rounded.objective - node.objective <= odds * (other.objective - node.objective):
+                return rounded, other
+            return other, rounded
+        if only := rounded or other:
+            return only, None
+        if stretch.stop == stretch.start + 1:
+            raise ImpossibleFixingsError
+        first = replace(stretch, stop=stretch.start + 1)
+        return self._branch(node, first, self.fix(node.fixings, [(first, _nearest(first))]))
+
+    def _most_pressing(self, node: Node, units: Bools) -> list[Stretch]:
+        """The most doubtful stretch of each fractional unit, largest unit first."""
+        on = node.solution.on
+        by_doubt = sorted(stretches(on, fractional(on) & units[:, None]), key=lambda s: s.doubt)
+        by_unit = {stretch.unit: stretch for stretch in by_doubt}
+        return sorted(by_unit.values(), key=lambda stretch: -self._priorities[stretch.unit])
+
+
+def _nearest(stretch: Stretch) -> int:
+    return ON if stretch.fraction >= 0.5 else OFF

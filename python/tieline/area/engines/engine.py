@@ -1,0 +1,79 @@
+"""What answering the coordinator's tasks needs from an area's model and its solver."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
+
+from tieline.area.engines.terms import TermsReader
+from tieline.area.model.plan import Plan
+from tieline.area.model.stretch import fractional
+from tieline.common.arrays import Bools, Floats
+from tieline.solvers.relaxation import Fixings, Tangent, Terms
+from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask
+
+NOISE_MW = 1e-4  # a shortfall or a missed target of less than this is a solver's rounding
+
+
+@dataclass(frozen=True)
+class Optimum:
+    """An engine's best answer to one set of terms."""
+
+    exports_mw: Floats  # [tie, period]
+    multipliers: Floats  # those at which these exports are the area's best answer
+    on: Floats  # [decision, period], between 0 and 1
+    cost: float  # the area's own, with any shortfall at its price
+    shortfall: Bools  # [period]
+    plan: Callable[[], Plan]  # only for an integral optimum
+
+    @property
+    def integral(self) -> bool:
+        return not fractional(self.on).any()
+
+
+class Bounds(NamedTuple):
+    """Proven lower bounds on cost + sum(multipliers * exports), with nothing fixed."""
+
+    relaxed: float  # over the relaxation that `solve` solves
+    integral: float  # over all plans, so at least as high
+
+
+class Engine(Protocol):
+    """One run's model of an area. It keeps only warm starts: the State travels with each job."""
+
+    terms: TermsReader
+    decisions: int
+    """How many series must be 0 or 1 in a plan. Usually there is one for each unit."""
+
+    status_if_rejected: Answer.Status.ValueType
+    """What to report when the validator rejects one of this engine's plans."""
+
+    def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
+        """Solve the convex relaxation under the fixings."""
+        ...
+
+    def tangent(self) -> Tangent | None:
+        """Return the bound that the last solve has proven on the way, if the solver can tell."""
+        ...
+
+    def base_commitment(self) -> Bools | None:
+        """Return the base version's decisions over the open periods, if there is one."""
+        ...
+
+    def bounds(self, multipliers: Floats, shortfall_price: float) -> Bounds:
+        """Prove lower bounds at the multipliers."""
+        ...
+
+    def least_exports(self, direction: Floats, shortfall_price: float) -> float:
+        """Bound sum(direction * exports) from below, whatever it would cost to get there."""
+        ...
+
+    def fix(
+        self, terms: Terms, fixings: Fixings, task: FixTask, polish_turns: range, search_s: float
+    ) -> tuple[Fixings, Optimum]:
+        """Add to the fixings, and solve under them. Then take these turns of polishing."""
+        ...
+
+    def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:
+        """Keep the unit commitment `on`, unless it is impossible on today's data, or another comes
+        nearer to the targets for less."""
+        ...

@@ -1,0 +1,141 @@
+"""The engine for an area that brings its own solver, which Tieline cannot look into.
+
+Every fixing is taken from one of the solver's own integral solutions, and targets are only ever
+priced, never imposed. So each request has a solution if the first has, and the solver needs no
+notion of shortfall. journal/own-solver.md has the measurements.
+"""
+
+import numpy as np
+
+from tieline.area.engines.engine import NOISE_MW, Bounds, Optimum
+from tieline.area.engines.own.model import NoSolutionError, OwnAnswer, OwnModel
+from tieline.area.engines.recommit import fixed_except, to_release
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.stretch import fractional
+from tieline.common.arrays import Bools, Floats
+from tieline.solvers.problem import InfeasibleAreaError
+from tieline.solvers.relaxation import FREE, Fixings, Terms, prices_only
+from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask
+
+
+class OwnEngine:
+    """The solver decides the unit commitment itself, with its own branch and bound."""
+
+    # The solver called the plan feasible, so other targets would not help.
+    status_if_rejected = Answer.STATUS_SOLVER_FAILED
+
+    def __init__(self, inputs: AreaInputs) -> None:
+        self._model = OwnModel(inputs)
+        self.terms = self._model.terms
+        self.decisions = len(self._model.solver.decisions)
+
+    def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
+        return self._optimum(terms, self._solve(terms, fixings))
+
+    def tangent(self) -> None:
+        """The solver reports no duals."""
+
+    def base_commitment(self) -> Bools | None:
+        inputs, names = self._model.inputs, self._model.solver.decisions
+        if not all(name in inputs.past.series for name in names):
+            return None
+        rows = [inputs.past.series[name][inputs.brief.from_period :] for name in names]
+        return np.reshape(rows, (len(names), self._model.periods)) > 0.5
+
+    def bounds(self, multipliers: Floats, shortfall_price: float) -> Bounds:
+        relaxed = self._lowest(multipliers, integral=False)
+        integral = self._lowest(multipliers, integral=True) if self.decisions else relaxed
+        return Bounds(relaxed, max(relaxed, integral))
+
+    def least_exports(self, direction: Floats, shortfall_price: float) -> float:
+        """The solver cannot be told to forget its costs, so a very high price outweighs them."""
+        terms = prices_only(shortfall_price * direction, 0)
+        answer = self._solve(terms, self._model.nothing_fixed())
+        return float(np.vdot(direction, answer.exports_mw)) - answer.gap / shortfall_price
+
+    def fix(
+        self,
+        terms: Terms,
+        fixings: Fixings,
+        task: FixTask,
+        polish_turns: range,
+        search_s: float,
+    ) -> tuple[Fixings, Optimum]:
+        if polish_turns:
+            fixings, answer = self._polish(terms, fixings)
+        else:
+            fixings, answer = self._dive(terms, fixings.copy(), task.share)
+        return fixings, self._optimum(terms, answer)
+
+    def nearest_plan(
+        self,
+        terms: Terms,
+        on: Bools,
+        task: ConfirmTask,
+        search_s: float,
+    ) -> Optimum:
+        try:
+            answer = self._solve(terms, on.astype(np.int8))
+        except NoSolutionError:
+            on = self._decide(terms, self._model.nothing_fixed()) > 0
+            answer = self._solve(terms, on.astype(np.int8))
+        missed = np.abs(answer.exports_mw - terms.targets_mw).sum(axis=0) > NOISE_MW
+        if missed.any():
+            fixings = fixed_except(on, to_release(missed, task.margin_periods))
+            other = self._solve(terms, self._decide(terms, fixings))
+            answer = min(answer, other, key=lambda candidate: candidate.objective)
+        return self._optimum(terms, answer)
+
+    def _lowest(self, multipliers: Floats, *, integral: bool) -> float:
+        """A proven lower bound on cost + multipliers * exports."""
+        answer = self._solve(
+            prices_only(multipliers, 0), self._model.nothing_fixed(), integral=integral
+        )
+        return answer.cost + float(np.vdot(multipliers, answer.exports_mw)) - answer.gap
+
+    def _dive(self, terms: Terms, fixings: Fixings, share: float) -> tuple[Fixings, OwnAnswer]:
+        """Fix the most doubtful share of what is fractional, as the best integral solution does."""
+        relaxed = self._solve(terms, fixings)
+        doubts = (np.minimum(relaxed.on, 1 - relaxed.on) * fractional(relaxed.on)).sum(axis=1)
+        if not doubts.any():
+            return fixings, relaxed
+        if not share:
+            return fixings, relaxed
+        count = int(np.ceil(share * np.count_nonzero(doubts))) if share < 1 else len(doubts)
+        chosen = np.argsort(-doubts)[:count]
+        fixings[chosen] = self._decide(terms, fixings)[chosen]
+        return fixings, self._solve(terms, fixings)
+
+    def _polish(self, terms: Terms, fixings: Fixings) -> tuple[Fixings, OwnAnswer]:
+        """Decide everything again. A search that ran out of time may do worse than the last."""
+        tries = [self._solve(terms, self._model.nothing_fixed(), integral=True)]
+        if (fixings != FREE).any():
+            tries.append(self._solve(terms, fixings))
+        integral = (answer for answer in tries if not fractional(answer.on).any())
+        best = min(integral, key=lambda answer: answer.objective)
+        return best.on.round().astype(np.int8), best
+
+    def _decide(self, terms: Terms, fixings: Fixings) -> Fixings:
+        """Every decision of the best integral solution under these fixings."""
+        return self._solve(terms, fixings, integral=True).on.astype(np.int8)
+
+    def _solve(self, terms: Terms, fixings: Fixings, *, integral: bool = False) -> OwnAnswer:
+        try:
+            return self._model.solve(terms, fixings, integral=integral)
+        except NoSolutionError:
+            if (fixings == FREE).all():
+                raise InfeasibleAreaError("its solver finds no plan at any flows") from None
+            raise
+
+    def _optimum(self, terms: Terms, answer: OwnAnswer) -> Optimum:
+        """The solver reports no prices, but at its optimum they equal the slope of the terms."""
+        off_mw = answer.exports_mw - terms.targets_mw
+        slopes = terms.tie_weights * off_mw + terms.net_weights * off_mw.sum(axis=0)
+        return Optimum(
+            exports_mw=answer.exports_mw,
+            multipliers=terms.multipliers + slopes,
+            on=answer.on,
+            cost=answer.cost,
+            shortfall=np.zeros(self._model.periods, bool),
+            plan=lambda: self._model.plan(answer),
+        )

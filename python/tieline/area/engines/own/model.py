@@ -1,0 +1,123 @@
+"""An operator's solver, with arrays in and out and its answers checked for shape."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from tieline.area.engines.own.bid_curves import amount_due, bid_curves_for, breaches
+from tieline.area.engines.terms import TermsReader
+from tieline.area.model.assemble import join_flows, join_series
+from tieline.area.model.build import tie_end
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
+from tieline.common.arrays import Floats
+from tieline.common.solver_interface import Request
+from tieline.solvers.relaxation import FREE, Fixings, Terms
+from tieline.study.times import start_of
+
+# How dear an area's last MW is taken to be. It bounds what the area pays to meet a target.
+DEAREST_IN_TYPICAL_PRICES = 1000
+_INTEGER_TOLERANCE = 1e-4  # ten times what solvers allow by default
+
+
+class NoSolutionError(Exception):
+    """The solver says that the request has none."""
+
+
+class FaultySolutionError(Exception):
+    """A solution does not answer its request. The text says how, for the solver's author."""
+
+
+@dataclass(frozen=True)
+class OwnAnswer:
+    """A solution, in tables."""
+
+    exports_mw: Floats  # [tie, period]
+    on: Floats  # [decision, period]
+    plan: dict[str, Floats]
+    cost: float
+    objective: float  # with the curves
+    gap: float
+
+
+class OwnModel:
+    """One run's model of an area that brings its own solver."""
+
+    def __init__(self, inputs: AreaInputs) -> None:
+        self.inputs = inputs
+        self.solver = inputs.own_solver()
+        self.periods = inputs.brief.periods - inputs.brief.from_period
+        self.ties = [tie_end(inputs, tie) for tie in inputs.brief.ties]
+        price = self.solver.typical_price
+        self.terms = TermsReader(self.ties, self.periods, price, DEAREST_IN_TYPICAL_PRICES * price)
+
+    def nothing_fixed(self) -> Fixings:
+        return np.full((len(self.solver.decisions), self.periods), FREE, np.int8)
+
+    def solve(self, terms: Terms, fixings: Fixings, *, integral: bool = False) -> OwnAnswer:
+        decisions, ties = list(self.solver.decisions), [tie.name for tie in self.ties]
+        fixed = [
+            (decisions[row], period, int(fixings[row, period]))
+            for row, period in np.argwhere(fixings != FREE).tolist()
+        ]
+        curves = bid_curves_for(self.ties, terms)
+        solution = self.solver.solve(Request(curves, fixed, integral and len(fixed) < fixings.size))
+        if solution is None:
+            raise NoSolutionError("solve returned None")
+        if not (np.isfinite(solution.cost) and 0 <= solution.gap < np.inf):
+            raise FaultySolutionError("cost and gap must be finite, and gap not negative")
+        exports_mw = self._table("exports_mw", solution.exports_mw, ties)
+        series = self._table("plan", solution.plan, list(solution.plan))
+        on = self._table("plan", solution.plan, decisions)
+        by_tie = dict(zip(ties, exports_mw, strict=True))
+        for breach in breaches(curves, by_tie):
+            raise FaultySolutionError(f"{breach}, so not every charge is obeyed")
+        self._check_decisions(on, fixings, integral=integral)
+        return OwnAnswer(
+            exports_mw=exports_mw,
+            on=np.where(fixings != FREE, fixings, on.round() if integral else on),
+            plan=dict(zip(solution.plan, series, strict=True)),
+            cost=float(solution.cost),
+            objective=solution.cost + float(amount_due(curves, by_tie)),
+            gap=float(solution.gap),
+        )
+
+    def plan(self, answer: OwnAnswer) -> Plan:
+        """Join the base plan's past, bit for bit, to an answer."""
+        inputs = self.inputs
+        series = answer.plan | dict(zip(self.solver.decisions, answer.on.round(), strict=True))
+        return Plan(
+            area=inputs.name,
+            flows_mw=join_flows(inputs, answer.exports_mw),
+            thermal={},
+            renewable_mw={},
+            series=join_series(inputs.brief, inputs.past.series, series),
+            start=start_of(inputs.brief),
+            initial=inputs.initial,
+        )
+
+    def _check_decisions(self, on: Floats, fixings: Fixings, *, integral: bool) -> None:
+        for rule, allowed in {
+            "which is not what `fixed` says": np.where(fixings == FREE, on, fixings),
+            "though a decision lies between 0 and 1": on.clip(0, 1),
+            "though `whole` asks for 0 or 1": on.round() if integral else on,
+        }.items():
+            for row, period in np.argwhere(np.abs(on - allowed) > _INTEGER_TOLERANCE):
+                name, value = self.solver.decisions[row], on[row, period] + 0.0
+                raise FaultySolutionError(f"{name} is {value:.4g} in open period {period}, {rule}")
+
+    def _table(self, field: str, series: Mapping[str, ArrayLike], names: list[str]) -> Floats:
+        table = np.empty((len(names), self.periods))
+        for row, name in zip(table, names, strict=True):
+            if name not in series:
+                raise FaultySolutionError(f"{field} lacks {name!r}")
+            values = np.asarray(series[name], dtype=float)
+            if values.shape != row.shape or not np.isfinite(values).all():
+                raise FaultySolutionError(
+                    f"{field}[{name!r}] must have a finite number for each of the "
+                    f"{self.periods} open periods, and has {np.isfinite(values).sum()}"
+                )
+            row[:] = values
+        return table

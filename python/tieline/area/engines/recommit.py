@@ -1,0 +1,118 @@
+"""Local searches from an integral unit commitment. None of them returns a worse one."""
+
+from dataclasses import replace
+from itertools import compress
+
+import numpy as np
+
+from tieline.area.engines.dive import Diver, Node
+from tieline.area.engines.search_settings import Scope
+from tieline.area.model.stretch import NOISE, Stretch, stretches, windows
+from tieline.common.arrays import Bools
+from tieline.solvers.plain import PlainRelaxation
+from tieline.solvers.problem import AreaProblem, Renewable
+from tieline.solvers.relaxation import FREE, OFF, ON, Fixings, Solution
+
+
+def polish(diver: Diver, best: Node, turn: int) -> Node:
+    """Reverse the decisions that the prices now regret, and decide afresh around each."""
+    started, scopes = diver.solves, diver.settings.polish_scopes
+    scope = scopes[turn % len(scopes)]
+    free = diver.solve(np.full_like(best.fixings, FREE))
+    for regret in _regrets(diver, best, free):
+        if diver.solves - started >= _worthwhile_solves(diver, best, free) or not diver.left_s:
+            break
+        wanted = ON if regret.fraction > 0 else OFF
+        if (best.solution.on[regret.unit, regret.periods].round() == wanted).all():
+            continue  # an earlier reversal has seen to it
+        if root := diver.fix(_released_around(regret, scope, best, free), [(regret, wanted)]):
+            best = diver.search(root, best.objective - diver.negligible(best), solves=0) or best
+    return best
+
+
+def _released_around(regret: Stretch, scope: Scope, best: Node, free: Node) -> Fixings:
+    """A narrow scope keeps what the relaxation agrees with, as in RINS (Danna et al. 2005)."""
+    window = slice(max(regret.start - scope.margin_periods, 0), regret.stop + scope.margin_periods)
+    disputed = (np.abs(free.solution.on - best.solution.on)[:, window] > NOISE).any(axis=1)
+    fixings = best.fixings.copy()
+    fixings[disputed | scope.wide, window] = FREE
+    if scope.wide:
+        fixings[regret.unit] = FREE
+    return fixings
+
+
+def _regrets(diver: Diver, best: Node, free: Node) -> list[Stretch]:
+    """The fixings that the relaxation would change, and by what fraction, largest first."""
+    change = free.solution.on - best.solution.on
+    regretted = (np.abs(change) > NOISE) & (best.fixings != FREE)
+    return sorted(
+        stretches(change, regretted),
+        key=lambda s: -diver.sizes_mw[s.unit] * abs(s.fraction) * (s.stop - s.start) ** 0.5,
+    )
+
+
+def _worthwhile_solves(diver: Diver, best: Node, free: Node) -> int:
+    distance, cost = best.objective - free.objective, abs(best.solution.cost)
+    steps = diver.settings.polish_solves
+    return next((solves for share, solves in steps if distance > share * cost), 0)
+
+
+def to_release(missed: Bools, margin_periods: int) -> Bools:
+    """Minimum times tie a period to its neighbours, so those are released with it."""
+    periods = np.arange(len(missed))
+    return np.asarray((np.abs(periods[:, None] - periods[missed]) <= margin_periods).any(axis=1))
+
+
+def fixed_except(on: Bools | Fixings, released: Bools | slice) -> Fixings:
+    """An integral commitment as fixings, but for the released periods."""
+    fixings = on.astype(np.int8)
+    fixings[:, released] = FREE
+    return fixings
+
+
+def recommit(diver: Diver, best: Node, released: Bools, *, thorough: bool) -> Node:
+    """Dive in all released periods at once. If that leaves much to gain, search each window of
+    them in turn, and then alone each period that is still off."""
+    root = diver.solve(fixed_except(best.fixings, released))
+    best = diver.search(root, best.objective - diver.negligible(best), solves=0) or best
+    if root.is_near(best, diver.settings.good_dive_share) or not (thorough or best.has_shortfall):
+        return best
+    for window in windows(released):
+        best = _search_window(diver, best, window)
+    for period in np.flatnonzero(released & diver.misses(best)):
+        best = _search_window(diver, best, slice(period, period + 1))
+    return best
+
+
+def _search_window(diver: Diver, best: Node, window: slice) -> Node:
+    if not diver.left_s:
+        return best
+    fixings = fixed_except(best.solution.on > 0.5, window)
+    cutoff = best.objective - diver.negligible(best)
+    return diver.search(diver.solve(fixings), cutoff, diver.settings.window_solves) or best
+
+
+def recommit_exactly(diver: Diver, plan: Solution, released: Bools, seed: int) -> Bools:
+    """Leave the released periods to HiGHS, whose cuts solve puzzles that no dive will."""
+    on = plan.on > 0.5
+    chosen = np.random.default_rng(seed).permutation(len(on)) < diver.settings.exact_units
+    fixings = fixed_except(on[chosen], released)
+    model = PlainRelaxation(_holding(diver.problem, plan, ~chosen))
+    most_s = min(diver.left_s, diver.settings.exact_search_s)
+    found = model.commit(diver.terms, fixings, most_s, gap=1e-4, start=on[chosen])
+    if found.on is not None:
+        on[chosen] = found.on
+    return on
+
+
+def _holding(problem: AreaProblem, plan: Solution, held: Bools) -> AreaProblem:
+    """The problem of the other units, while these give the output and reserve that they do now."""
+    bus = np.array([unit.bus for unit in problem.units])
+    supplies_mw = {int(b): plan.output_mw[held & (bus == b)].sum(axis=0) for b in set(bus[held])}
+    supplies = (Renewable("held", b, mw, mw) for b, mw in supplies_mw.items())
+    return replace(
+        problem,
+        units=tuple(compress(problem.units, ~held)),
+        renewables=(*problem.renewables, *supplies),
+        reserve_mw=np.maximum(problem.reserve_mw - plan.reserve_mw[held].sum(axis=0), 0),
+    )

@@ -1,0 +1,44 @@
+"""Which solver a worker uses."""
+
+from collections.abc import Callable
+from pkgutil import resolve_name
+from typing import Any
+
+from tieline.common.solver_interface import Solver
+from tieline.solvers.problem import AreaProblem
+from tieline.solvers.relaxation import Relaxation
+from tieline.study.own_file import SHIPPED
+
+SolverFactory = Callable[[AreaProblem], Relaxation]
+
+BUILT_IN = {
+    "default": "tieline.solvers.backed:BackedRelaxation",
+    "plain": "tieline.solvers.plain:PlainRelaxation",
+    "columns": "tieline.solvers.columns:ColumnRelaxation",
+}
+
+
+def choose_solver(name: str) -> SolverFactory:
+    """Find a solver of pglib-uc files, built in or as `package.module:Class`.
+
+    A worker that was set up for a file in the operator's own format uses the default for these.
+    """
+    factory: SolverFactory = _find("default" if _own(name) else name)
+    return factory
+
+
+def load_solver(name: str) -> None:
+    """Pay now what the first call would: the imports, and loading the compiled code."""
+    if own := _own(name):
+        own.warm_up()
+    elif name in ("default", "columns"):
+        resolve_name("tieline.solvers.columns:fill_cache")()
+
+
+def _own(name: str) -> type[Solver] | None:
+    found = _find(name)
+    return found if isinstance(found, type) and issubclass(found, Solver) else None
+
+
+def _find(name: str) -> Any:
+    return resolve_name((BUILT_IN | SHIPPED).get(name, name))

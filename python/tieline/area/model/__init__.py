@@ -1,0 +1,1 @@
+"""An area's inputs and plans, and the problem that is built from them for a solver."""

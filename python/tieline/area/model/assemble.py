@@ -1,0 +1,101 @@
+"""From a solver's arrays over the open periods to a plan for the whole horizon."""
+
+from collections.abc import Mapping
+from typing import Protocol
+
+import numpy as np
+
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.overhead import overhead
+from tieline.area.model.plan import Plan, UnitPlan
+from tieline.common.arrays import Floats
+from tieline.solvers.problem import AreaProblem
+from tieline.study.times import start_of
+from tieline.v1.border_pb2 import Brief
+
+DECIMALS = 7  # drops a solver's noise, and moves the sum of 10,000 units by under 0.001 MW
+
+
+class Dispatch(Protocol):
+    """A solver's answer, such as a Solution: tables [item, open period] in the problem's order."""
+
+    @property
+    def exports_mw(self) -> Floats: ...
+    @property
+    def on(self) -> Floats: ...
+    @property
+    def output_mw(self) -> Floats: ...
+    @property
+    def reserve_mw(self) -> Floats: ...
+    @property
+    def renewable_mw(self) -> Floats: ...
+    @property
+    def relief_mw(self) -> Floats: ...
+
+
+@overhead
+def assemble_plan(inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch) -> Plan:
+    """Join the base plan's past, bit for bit, to a solver's answer for the open periods.
+
+    A generator or tie that today's data lack stays in the plan only if it did something in the
+    past, so that a plan names nothing beyond its own study unless it has to.
+    """
+
+    farms = [farm.name for farm in problem.renewables]
+    renewables = dict(zip(farms, dispatch.renewable_mw, strict=True))
+    reliefs = {r.name: mw for r, mw in zip(problem.reliefs, dispatch.relief_mw, strict=True)}
+    return Plan(
+        area=inputs.name,
+        flows_mw=join_flows(inputs, dispatch.exports_mw),
+        thermal=_join_units(inputs, problem, dispatch),
+        renewable_mw=join_series(inputs.brief, inputs.past.renewable_mw, renewables),
+        start=start_of(inputs.brief),
+        initial=inputs.initial,
+        shortage_mw=join_series(inputs.brief, inputs.past.shortage_mw, reliefs),
+    )
+
+
+def join_flows(inputs: AreaInputs, exports_mw: Floats) -> dict[str, Floats]:
+    """The flows over the whole horizon, given the exports [tie, open period]."""
+    flows_mw = {
+        tie.name: mw if tie.from_area == inputs.name else -mw
+        for tie, mw in zip(inputs.brief.ties, exports_mw, strict=True)
+    }
+    return join_series(inputs.brief, inputs.past.flows_mw, flows_mw)
+
+
+def join_series(
+    brief: Brief, past: Mapping[str, Floats], ahead: Mapping[str, Floats]
+) -> dict[str, Floats]:
+    """`ahead` covers the open periods. What only one of the two has is zero in the other."""
+    start = brief.from_period
+    retired = [name for name, series in past.items() if series[:start].any()]
+    joined = {name: np.zeros(brief.periods) for name in (*ahead, *retired)}
+    for name in joined.keys() & past.keys():
+        joined[name][:start] = past[name][:start]
+    for name, series in ahead.items():
+        joined[name][start:] = series.round(DECIMALS) + 0.0  # the sum turns -0.0 into 0.0
+    return joined
+
+
+def _join_units(
+    inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch
+) -> dict[str, UnitPlan]:
+    start, before = inputs.brief.from_period, inputs.past.thermal
+    retired = [name for name, unit in before.items() if unit.on[:start].any()]
+    names = (*inputs.file.thermal_generators, *retired)
+    joined = {name: UnitPlan.off(inputs.brief.periods) for name in names}
+    for name in joined.keys() & before.keys():
+        joined[name].on[:start] = before[name].on[:start]
+        joined[name].output_mw[:start] = before[name].output_mw[:start]
+        joined[name].reserve_mw[:start] = before[name].reserve_mw[:start]
+    on = dispatch.on > 0.5
+    output_mw, reserve_mw = (
+        np.where(on, table.round(DECIMALS), 0) + 0.0
+        for table in (dispatch.output_mw, dispatch.reserve_mw)
+    )
+    for row, unit in enumerate(problem.units):
+        joined[unit.name].on[start:] = on[row]
+        joined[unit.name].output_mw[start:] = output_mw[row]
+        joined[unit.name].reserve_mw[start:] = reserve_mw[row]
+    return joined

@@ -1,0 +1,145 @@
+"""From an area's inputs to the problem that solvers take.
+
+An intraday run keeps the past even where today's data contradict it:
+
+- A generator or tie that the base plan lacks was off, or carried nothing. One that today's data
+  lack is left out of the problem, and is off from `from_period` on.
+- A unit whose maximum has become 0 trips: it is off at once, whatever its minimum time and ramps.
+- A unit whose range has moved further than it can ramp jumps to the nearer end of that range.
+  So does a tie, if today's limits exclude even its last past flow.
+
+A run from period 0 has no such allowances if its files state their own initial conditions.
+
+In any run, a unit on outage in the first open period trips. One whose outage begins later shuts
+down in good order by then or, if its minimum time and ramps leave no way to, trips at once.
+A must-run unit runs between two outages if its minimum times allow it to.
+"""
+
+import numpy as np
+
+from tieline.area.model.build_unit import build_unit
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.overhead import overhead
+from tieline.area.model.plan import RESERVE_SHORT, SHED, UnitPlan
+from tieline.common.arrays import Floats
+from tieline.solvers.problem import (
+    NOISE_MW,
+    AreaProblem,
+    InfeasibleAreaError,
+    Line,
+    Need,
+    Relief,
+    Renewable,
+    TieEnd,
+)
+from tieline.study import Study
+from tieline.study.network import Network
+from tieline.v1 import border_pb2
+
+
+@overhead
+def build_problem(inputs: AreaInputs) -> AreaProblem:
+    """Build the problem, or raise InfeasibleAreaError if some unit or tie has no schedule."""
+    file, start, network = inputs.file, inputs.brief.from_period, inputs.file.network
+    bus = {name: index for index, name in enumerate(network.load_share)} if network else {}
+
+    def generator_bus(name: str) -> int:
+        return bus[network.generator_bus[name]] if network else 0
+
+    off, past = UnitPlan.off(inputs.brief.periods), inputs.past.thermal
+    units = (
+        build_unit(inputs, name, generator_bus(name), past.get(name, off))
+        for name in file.thermal_generators
+    )
+    renewables = (
+        Renewable(
+            name,
+            generator_bus(name),
+            minimum_mw=np.maximum(farm.power_output_minimum[start:], 0),
+            maximum_mw=farm.power_output_maximum[start:],
+        )
+        for name, farm in file.renewable_generators.items()
+    )
+    lines = (
+        Line(bus[line.from_bus], bus[line.to_bus], line.reactance, line.limit_mw[start:])
+        for line in (network.lines.values() if network else ())
+    )
+    ties = (
+        tie_end(inputs, tie, bus[network.tie_bus[tie.name]] if network else 0)
+        for tie in inputs.brief.ties
+    )
+    return AreaProblem(
+        periods=inputs.brief.periods - start,
+        demand_mw=file.demand[start:],
+        reserve_mw=np.maximum(file.reserves[start:], 0),
+        load_share=_load_share(network),
+        lines=tuple(lines),
+        units=tuple(unit for unit in units if unit is not None),
+        renewables=tuple(renewables),
+        ties=tuple(ties),
+        reliefs=_reliefs(inputs),
+    )
+
+
+def study_problem(study: Study, area: str) -> AreaProblem:
+    """One area's problem over a study's whole horizon."""
+    return build_problem(AreaInputs.from_study(study, area))
+
+
+def _reliefs(inputs: AreaInputs) -> tuple[Relief, ...]:
+    """The kinds of shortage that the file puts a price on."""
+    file, start = inputs.file, inputs.brief.from_period
+    return tuple(
+        Relief(name, need, np.maximum(needed_mw[start:], 0), price)
+        for name, need, needed_mw, price in (
+            (SHED, Need.DEMAND, file.demand, file.shedding_price),
+            (RESERVE_SHORT, Need.RESERVE, file.reserves, file.reserve_shortfall_price),
+        )
+        if price is not None
+    )
+
+
+def _load_share(network: Network | None) -> Floats:
+    """Shares that sum to 1 exactly: the first bus takes up the file's rounding."""
+    shares = np.array(list(network.load_share.values()) if network else [1.0])
+    shares[0] += 1 - shares.sum()
+    return shares
+
+
+def tie_end(inputs: AreaInputs, tie: border_pb2.Tie, bus: int = 0) -> TieEnd:
+    start = inputs.brief.from_period
+    exporting = tie.from_area == inputs.name
+    forward, reverse = np.array(tie.limit_mw), np.array(tie.reverse_limit_mw)
+    low, high = (-reverse, forward) if exporting else (-forward, reverse)
+    ramp = np.array(tie.ramp_mw) if tie.ramp_mw else None
+
+    flow = tie.flow_t0_mw if tie.HasField("flow_t0_mw") else None
+    if start > 0:
+        flows = inputs.past.flows_mw.get(tie.name)
+        flow = 0.0 if flows is None else float(flows[start - 1])
+    initial = flow if flow is None or exporting else -flow
+    if start > 0 and initial is not None and ramp is not None:
+        reachable = min(max(initial, low[start] - ramp[start]), high[start] + ramp[start])
+        excluded = not low[start - 1] - NOISE_MW <= initial <= high[start - 1] + NOISE_MW
+        if excluded or abs(reachable - initial) <= NOISE_MW:
+            initial = float(reachable)
+
+    end = TieEnd(
+        tie.name, bus, low[start:], high[start:], None if ramp is None else ramp[start:], initial
+    )
+    _check_ramps(end, start)
+    return end
+
+
+def _check_ramps(tie: TieEnd, from_period: int) -> None:
+    """Follow the range of flows that the tie can reach, and raise if it runs out."""
+    if tie.ramp_mw is None:
+        return
+    low, high = (-np.inf, np.inf) if tie.initial_mw is None else (tie.initial_mw, tie.initial_mw)
+    for period, ramp in enumerate(tie.ramp_mw):
+        low = max(low - ramp, tie.minimum_mw[period])
+        high = min(high + ramp, tie.maximum_mw[period])
+        if low > high + 1e-7:
+            raise InfeasibleAreaError(
+                f"tie {tie.name} cannot ramp into its limits by period {from_period + period}"
+            )

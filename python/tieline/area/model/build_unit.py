@@ -1,0 +1,200 @@
+"""From a thermal generator's data and its past to the Unit that solvers take.
+
+Numbers such as (15) are equations of pglib-uc's MODEL.pdf.
+"""
+
+from dataclasses import dataclass, replace
+from itertools import pairwise
+
+import numpy as np
+
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import UnitPlan
+from tieline.area.model.stretch import windows
+from tieline.common.arrays import Bools, Floats, Ints
+from tieline.solvers.problem import NOISE_MW, InfeasibleAreaError, Startup, Unit
+from tieline.study.area_file import CurvePoint, ThermalGenerator
+
+
+@dataclass(frozen=True)
+class _State:
+    """Where a unit stands as the first open period begins."""
+
+    on: bool
+    held_periods: int  # how long it has been on, or off
+    output_mw: float
+    reserve_mw: float
+
+
+def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit | None:
+    """Return the unit over the periods from `from_period` on, or None if it is unavailable.
+
+    `past` spans the whole horizon, but only its periods before `from_period` count. Of the unit's
+    outages, only the later ones do.
+    """
+    generator, from_period = inputs.file.thermal_generators[name], inputs.brief.from_period
+    low, high = generator.power_output_minimum, generator.power_output_maximum
+    periods = len(past.on) - from_period
+    state = _state_at(generator, past, from_period)
+    if from_period > 0:
+        idling = state.on and low == 0 and state.output_mw <= NOISE_MW
+        if high == 0 and not idling:
+            return None  # it tripped, which no minimum time or ramp can prevent
+        state = _within_reach(generator, state)
+    out, past_on = inputs.file.out(name)[from_period:], past.on[:from_period]
+    if out.any() and state.on:
+        state = _before_outage(generator, state, int(out.argmax()))
+        past_on = np.append(past_on, state.on)  # a trip is a stop, after which starts are hot
+
+    must_be_on, must_be_off = _obligations(generator, state, periods)
+    if out.any():
+        must_be_off = must_be_off | out
+        if generator.must_run:
+            must_be_on = _between_outages(generator, state, out)
+    elif generator.must_run:
+        # (11). In mid-horizon a unit that has only just become must-run first rests out its time.
+        must_be_on |= ~must_be_off if inputs.follows_on else True
+    if (must_be_on & must_be_off).any() or (must_be_on.any() and high < low):
+        raise InfeasibleAreaError(f"unit {name} is obliged to run when it cannot")
+    jump_mw = abs(_within_reach(generator, state).output_mw - state.output_mw)
+    if must_be_on[0] and jump_mw > 1e-7:
+        raise InfeasibleAreaError(f"unit {name} cannot ramp from power_output_t0 into its range")
+    if high < low:
+        return None
+
+    curve_mw, curve_cost = _cost_curve(generator.piecewise_production, high - low)
+    return Unit(
+        name=name,
+        bus=bus,
+        minimum_mw=low,
+        maximum_mw=high,
+        ramp_up_mw=generator.ramp_up_limit,
+        ramp_down_mw=generator.ramp_down_limit,
+        startup_limit_mw=generator.ramp_startup_limit,
+        shutdown_limit_mw=generator.ramp_shutdown_limit,
+        min_up_periods=max(generator.time_up_minimum, 1),
+        min_down_periods=max(generator.time_down_minimum, 1),
+        curve_mw=curve_mw,
+        curve_cost=curve_cost,
+        startups=_startups(generator, past_on, from_period + np.arange(periods)),
+        initially_on=state.on,
+        initial_mw=state.output_mw,
+        must_be_on=must_be_on,
+        must_be_off=must_be_off,
+    )
+
+
+def _state_at(generator: ThermalGenerator, past: UnitPlan, from_period: int) -> _State:
+    on = generator.unit_on_t0
+    held = generator.time_up_t0 if on else generator.time_down_t0
+    for now in past.on[:from_period].tolist():
+        on, held = now, held + 1 if now == on else 1
+    if not on:
+        return _State(False, held, 0.0, 0.0)
+    if from_period == 0:
+        return _State(
+            True, held, _denoised(generator, generator.power_output_t0), generator.reserve_t0
+        )
+    output_mw = _denoised(generator, float(past.output_mw[from_period - 1]))
+    return _State(True, held, output_mw, float(past.reserve_mw[from_period - 1]))
+
+
+def _denoised(generator: ThermalGenerator, output_mw: float) -> float:
+    """Put an output that is a hair beyond a limit on it, so that the hair forbids nothing."""
+    low = generator.power_output_minimum
+    ceilings = (
+        generator.power_output_maximum,
+        generator.ramp_shutdown_limit,
+        low + generator.ramp_down_limit,
+    )
+    if low - NOISE_MW <= output_mw < low:
+        return low
+    return min([output_mw, *(limit for limit in ceilings if output_mw <= limit + NOISE_MW)])
+
+
+def _within_reach(generator: ThermalGenerator, state: _State) -> _State:
+    """A running unit whose range has moved beyond its ramps jumps to the nearer end of it."""
+    if not state.on:
+        return state
+    lowest = generator.power_output_minimum - generator.ramp_up_limit
+    highest = generator.power_output_maximum + generator.ramp_down_limit
+    return replace(state, output_mw=min(max(state.output_mw, lowest), highest))
+
+
+def _before_outage(generator: ThermalGenerator, state: _State, periods_left: int) -> _State:
+    """A running unit trips, unless it can shut down in the periods that are left."""
+    low, ramp = generator.power_output_minimum, generator.ramp_down_limit
+    last_mw = min(generator.ramp_shutdown_limit, low + ramp)
+    highest_mw = last_mw + periods_left * ramp
+    too_soon = periods_left < max(generator.time_up_minimum - state.held_periods, 1)
+    if too_soon or last_mw < low or state.output_mw > highest_mw + NOISE_MW:
+        return _State(False, 0, 0.0, 0.0)
+    return replace(state, output_mw=min(state.output_mw, highest_mw))
+
+
+def _between_outages(generator: ThermalGenerator, state: _State, out: Bools) -> Bools:
+    """When a must-run unit runs: whenever it has rested, unless it could not stop again in time."""
+    runs = np.zeros(len(out), dtype=bool)
+    can_start = generator.ramp_startup_limit >= generator.power_output_minimum - NOISE_MW
+    can_stop = generator.ramp_shutdown_limit >= generator.power_output_minimum - NOISE_MW
+    stopped = -state.held_periods
+    for service in windows(~out):
+        begins = max(service.start, stopped + generator.time_down_minimum)
+        if state.on and service.start == 0:
+            runs[service] = True
+        elif service.stop == len(out):
+            runs[begins:] = can_start
+        elif service.stop - begins >= generator.time_up_minimum:
+            runs[begins : service.stop] = can_start and can_stop
+        stopped = service.stop
+    return runs
+
+
+def _obligations(generator: ThermalGenerator, state: _State, periods: int) -> tuple[Bools, Bools]:
+    """The periods in which the past keeps a unit on, and those in which it keeps it off."""
+    never = np.zeros(periods, dtype=bool)
+    if not state.on:  # (5)
+        if generator.ramp_startup_limit < generator.power_output_minimum - NOISE_MW:
+            return never, ~never
+        return never, np.arange(periods) < generator.time_down_minimum - state.held_periods
+    kept_on = np.arange(periods) < generator.time_up_minimum - state.held_periods  # (4)
+    kept_on[0] |= (  # (9), (10)
+        state.output_mw + state.reserve_mw > generator.ramp_shutdown_limit + NOISE_MW
+        or state.output_mw > generator.power_output_minimum + generator.ramp_down_limit
+    )
+    return kept_on, never
+
+
+def _startups(generator: ThermalGenerator, past_on: Bools, period: Ints) -> tuple[Startup, ...]:
+    """(7) and (15) count time from the start of the horizon, whichever period a run starts at."""
+    was_on = np.append(generator.unit_on_t0, past_on)
+    lags = period[:, None] - np.flatnonzero(was_on[:-1] & ~was_on[1:])  # since each past stop
+    startups = []
+    for category, colder in pairwise(generator.startup):
+        by_stop = period + 1 >= colder.lag
+        stopped = ((lags >= category.lag) & (lags < colder.lag)).any(axis=1)
+        still_warm = period + 1 + generator.time_down_t0 <= colder.lag
+        always = np.where(by_stop, stopped, still_warm)
+        startups.append(Startup(category.cost, category.lag, colder.lag, always, by_stop))
+    coldest, always = generator.startup[-1], np.ones(len(period), dtype=bool)
+    return (*startups, Startup(coldest.cost, coldest.lag, coldest.lag, always, ~always))
+
+
+def _cost_curve(points: list[CurvePoint], span_mw: float) -> tuple[Floats, Floats]:
+    """The points' lower convex hull, (21)-(23), cut or extended to run from 0 to `span_mw`."""
+    mw: list[float] = []
+    cost: list[float] = []
+    slopes: list[float] = []
+    for point in sorted(points, key=lambda point: (point.mw, point.cost)):
+        if mw and point.mw - mw[-1] < 1e-9:
+            continue
+        while slopes and (point.cost - cost[-1]) / (point.mw - mw[-1]) <= slopes[-1]:
+            del mw[-1], cost[-1], slopes[-1]
+        if mw:
+            slopes.append((point.cost - cost[-1]) / (point.mw - mw[-1]))
+        mw.append(point.mw)
+        cost.append(point.cost)
+    above = np.array(mw) - mw[0]
+    corners = np.append(above[above < span_mw - 1e-9], span_mw)
+    beyond = np.maximum(corners - above[-1], 0) * (slopes[-1] if slopes else 0.0)
+    return corners, np.interp(corners, above, cost) + beyond

@@ -1,0 +1,108 @@
+"""All that an area knows about one run."""
+
+from dataclasses import dataclass
+from typing import Self
+
+import numpy as np
+
+from tieline.area.model.overhead import overhead
+from tieline.area.model.plan import Initial, Plan
+from tieline.area.model.rolling import carry_ties, carry_units, roll, stated_initial
+from tieline.common.solver_interface import Solver
+from tieline.study import AreaFile, InputError, OwnFile, Study, parse_area
+from tieline.study.documents import validated
+from tieline.study.placing import place
+from tieline.v1 import border_pb2, worker_pb2
+
+
+@dataclass(frozen=True)
+class AreaInputs:
+    """What an area's problem is built from, and what its plan is checked against."""
+
+    name: str
+    content: AreaFile | OwnFile  # of the area's file, with the scenario's patch applied
+    brief: border_pb2.Brief
+    base: Plan | None = None  # the plan of the version that the run starts from
+    initial: Initial | None = None  # for a run with times; `content` and `brief` agree with it
+
+    def __post_init__(self) -> None:
+        if self.brief.from_period > 0 and self.base is None:
+            raise InputError("", "from_period", "there is no version to take the past from")
+
+    @classmethod
+    def over_horizon(
+        cls, name: str, file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Plan | None = None
+    ) -> Self:
+        """Bring a file and a base plan to the run's horizon, or raise InputError."""
+        base = roll(base, brief) if base else None
+        initial = base.initial if base else None
+        carried = initial is not None and initial.carried
+        if isinstance(file, AreaFile):
+            file = place(name, file, brief, rolled=carried)
+        if not brief.start_unix_ms:
+            return cls(name, file, brief, base)
+        if initial and (carried or brief.from_period > 0):
+            brief = carry_ties(brief, initial)
+            file = carry_units(file, initial) if isinstance(file, AreaFile) else file
+        stated = stated_initial(file, brief, carried=carried)
+        history = {"series": initial.series if initial else {}}
+        return cls(name, file, brief, base, stated.model_copy(update=history))
+
+    @classmethod
+    @overhead
+    def from_message(
+        cls, inputs: worker_pb2.GetInputsResponse, only_solver: str | None = None
+    ) -> Self:
+        """Read what a worker gets from its gateway, or raise InputError."""
+        name, brief = inputs.area, inputs.brief
+        file = parse_area(name, brief, inputs.area_json, inputs.patch_json, only_solver)
+        if not inputs.base_plan_json:
+            return cls.over_horizon(name, file, brief)
+        try:
+            base = Plan.from_json(name, brief.periods, inputs.base_plan_json)
+        except InputError:
+            if brief.from_period > 0:
+                raise
+            base = None  # a plan for another horizon must not stop a run that keeps none of it
+        return cls.over_horizon(name, file, brief, base)
+
+    @classmethod
+    def from_study(
+        cls, study: Study, name: str, from_period: int = 0, base: Plan | None = None
+    ) -> Self:
+        return cls.over_horizon(name, study.areas[name], study.brief(name, from_period), base)
+
+    @property
+    def file(self) -> AreaFile:
+        """The file, for whatever knows the pglib-uc model and no other."""
+        if isinstance(self.content, OwnFile):
+            reason = "the area brings its own solver, and this needs a pglib-uc file"
+            raise InputError(f"areas/{self.name}.json", "solver", reason)
+        return self.content
+
+    @property
+    def own(self) -> bool:
+        """Whether the area brings its own model and solver."""
+        return isinstance(self.content, OwnFile)
+
+    def own_solver(self) -> Solver:
+        """Have the area's own solver read its file for this run, or raise InputError."""
+        assert isinstance(self.content, OwnFile)
+        file, initial = self.content, self.past.initial
+        earlier = initial.series if initial else {}
+        past = {
+            name: np.append(earlier.get(name, []), series[: self.brief.from_period])
+            for name, series in self.past.series.items()
+            if self.brief.from_period or name in earlier
+        }
+        return validated(lambda _: file.open(self.brief, past), {}, f"areas/{self.name}.json")
+
+    @property
+    def follows_on(self) -> bool:
+        """Whether the run begins where an earlier plan left off, and not where its file says."""
+        return self.brief.from_period > 0 or (self.initial is not None and self.initial.carried)
+
+    @property
+    def past(self) -> Plan:
+        """The base plan, or an empty one. Only its periods before `from_period` bind the run."""
+        return self.base or Plan(self.name, {}, {}, {})

@@ -1,0 +1,143 @@
+"""An area's plan for the whole horizon, and its dispatch document."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from datetime import datetime
+from typing import Any, Self
+
+import numpy as np
+from pydantic import Field
+from pydantic_core import to_json
+
+from tieline.area.model.overhead import overhead
+from tieline.common.arrays import Bools, Floats
+from tieline.study.documents import Source, parse
+from tieline.study.fields import Count, Model, Number, Series, Time, forbid
+from tieline.study.times import time_text
+
+# A plan's series of demand that is not served, and of reserve that is not held.
+SHED, RESERVE_SHORT = "shed_mw", "reserve_short_mw"
+
+
+@dataclass(frozen=True)
+class UnitPlan:
+    """One thermal unit's part of a plan."""
+
+    on: Bools
+    output_mw: Floats  # minimum included
+    reserve_mw: Floats
+
+    @classmethod
+    def off(cls, periods: int) -> Self:
+        return cls(np.zeros(periods, dtype=bool), np.zeros(periods), np.zeros(periods))
+
+
+class UnitState(Model):
+    """How a thermal unit stands at the end of a period."""
+
+    on: bool
+    periods: Count  # for how long it has been on, or off
+    mw: Number
+    reserve_mw: Number
+
+
+class Initial(Model):
+    """How the area stands before period 0."""
+
+    carried: bool  # from an earlier horizon, and not just as the files stated it
+    flows: dict[str, Number]
+    thermal: dict[str, UnitState]
+    # From an area's own solver: up to a horizon's length of each series, oldest first.
+    series: dict[str, list[Number]] = Field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Plan:
+    """What an area will do in every period, by the name of each tie and generator."""
+
+    area: str
+    flows_mw: Mapping[str, Floats]  # with the sign of grid.json
+    thermal: Mapping[str, UnitPlan]
+    renewable_mw: Mapping[str, Floats]
+    series: Mapping[str, Floats] = field(default_factory=dict)  # from an area's own solver
+    # Both are None in a study without times.
+    start: datetime | None = None
+    initial: Initial | None = None
+    shortage_mw: Mapping[str, Floats] = field(default_factory=dict)  # SHED and RESERVE_SHORT
+
+    def shortage(self, name: str) -> Floats | float:
+        """A shortage that the plan does not list is zero."""
+        return self.shortage_mw.get(name, 0.0)
+
+    def total_shortage_mw(self, name: str, from_period: int) -> float:
+        """Its sum over the periods from `from_period` on."""
+        return (
+            float(self.shortage_mw[name][from_period:].sum()) if name in self.shortage_mw else 0.0
+        )
+
+    @overhead
+    def to_json(self) -> bytes:
+        """The dispatch document, less its version. Every number survives the round trip."""
+        document = {
+            "area": self.area,
+            "flows": {name: mw.tolist() for name, mw in self.flows_mw.items()},
+            "thermal": {
+                name: {
+                    "on": unit.on.astype(int).tolist(),
+                    "mw": unit.output_mw.tolist(),
+                    "reserve_mw": unit.reserve_mw.tolist(),
+                }
+                for name, unit in self.thermal.items()
+            },
+            "renewable": {name: mw.tolist() for name, mw in self.renewable_mw.items()},
+            **{name: mw.tolist() for name, mw in self.shortage_mw.items()},
+        }
+        if self.series:
+            document["series"] = {name: row.tolist() for name, row in self.series.items()}
+        if self.start and self.initial:
+            document |= {"start": time_text(self.start), "initial": self.initial.model_dump()}
+        return to_json(document)
+
+    @staticmethod
+    def from_json(area: str, periods: int, plan_json: bytes) -> "Plan":
+        """Read an area's dispatch document, or raise InputError."""
+
+        def validate(document: dict[str, Any]) -> Plan:
+            read = _Dispatch.from_document(document, periods=periods)
+            thermal = {}
+            for name, unit in read.thermal.items():
+                on = unit.on == 1
+                forbid(~on & (unit.on != 0), "is neither 0 nor 1", "thermal", name, "on")
+                thermal[name] = UnitPlan(on, unit.mw, unit.reserve_mw)
+            shortage_mw = {SHED: read.shed_mw, RESERVE_SHORT: read.reserve_short_mw}
+            return Plan(
+                read.area,
+                read.flows,
+                thermal,
+                read.renewable,
+                read.series,
+                read.start,
+                read.initial,
+                {name: mw for name, mw in shortage_mw.items() if mw is not None},
+            )
+
+        return parse(validate, Source(f"dispatch/{area}.json", plan_json))
+
+
+class _UnitDispatch(Model):
+    on: Series
+    mw: Series
+    reserve_mw: Series
+
+
+class _Dispatch(Model):
+    version: Count | None = None
+    area: str
+    flows: dict[str, Series] = Field(default_factory=dict)
+    thermal: dict[str, _UnitDispatch] = Field(default_factory=dict)
+    renewable: dict[str, Series] = Field(default_factory=dict)
+    shed_mw: Series | None = None
+    reserve_short_mw: Series | None = None
+    series: dict[str, Series] = Field(default_factory=dict)
+    start: Time | None = None
+    initial: Initial | None = None

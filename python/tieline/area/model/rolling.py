@@ -1,0 +1,124 @@
+"""Carrying an area's units and ties from the base version into a run's horizon.
+
+A plan with a `start` records how everything stood before its period 0. When the horizon rolls, that
+and the periods that drop out give the new initial conditions, which take the place of the files'.
+"""
+
+from copy import deepcopy
+from dataclasses import replace
+from datetime import timedelta
+from typing import TypeVar
+
+import numpy as np
+
+from tieline.area.model.plan import Initial, Plan, UnitPlan, UnitState
+from tieline.common.arrays import Bools, Floats
+from tieline.study import AreaFile, OwnFile
+from tieline.study.area_file import ThermalGenerator
+from tieline.study.times import start_of
+from tieline.v1 import border_pb2
+
+Row = TypeVar("Row", Bools, Floats)
+
+
+def roll(base: Plan, brief: border_pb2.Brief) -> Plan | None:
+    """Return a plan as seen from a run's horizon, or None if it does not lead into that."""
+    start = start_of(brief)
+    if base.start == start:
+        return base
+    if start is None or base.start is None or base.initial is None:
+        return None
+    shift = (start - base.start) // timedelta(milliseconds=brief.period_ms)
+    if not 0 < shift <= brief.periods:
+        return None
+
+    def later(row: Row) -> Row:
+        return np.concatenate([row[shift:], np.zeros_like(row[:shift])])
+
+    before = base.initial.thermal
+    initial = Initial(
+        carried=True,
+        flows={name: float(mw[shift - 1]) for name, mw in base.flows_mw.items()},
+        thermal={n: _state_after(before.get(n), unit, shift) for n, unit in base.thermal.items()},
+        series={
+            name: [*base.initial.series.get(name, ()), *row[:shift].tolist()][-brief.periods :]
+            for name, row in base.series.items()
+        },
+    )
+    thermal = {
+        name: UnitPlan(later(unit.on), later(unit.output_mw), later(unit.reserve_mw))
+        for name, unit in base.thermal.items()
+    }
+    return replace(
+        base,
+        start=start,
+        initial=initial,
+        thermal=thermal,
+        flows_mw={name: later(mw) for name, mw in base.flows_mw.items()},
+        renewable_mw={name: later(mw) for name, mw in base.renewable_mw.items()},
+        series={name: later(row) for name, row in base.series.items()},
+        shortage_mw={name: later(mw) for name, mw in base.shortage_mw.items()},
+    )
+
+
+def _state_after(before: UnitState | None, unit: UnitPlan, periods: int) -> UnitState:
+    last = periods - 1
+    on = bool(unit.on[last])
+    if (changes := np.flatnonzero(unit.on[:periods] != on)).size:
+        held = last - int(changes[-1])
+    else:
+        held = periods + (before.periods if before and before.on == on else 0)
+    mw, reserve_mw = float(unit.output_mw[last]), float(unit.reserve_mw[last])
+    return UnitState(on=on, periods=held, mw=mw, reserve_mw=reserve_mw)
+
+
+def stated_initial(file: AreaFile | OwnFile, brief: border_pb2.Brief, *, carried: bool) -> Initial:
+    """The initial conditions that a file and a brief state."""
+    generators = file.thermal_generators if isinstance(file, AreaFile) else {}
+    units = {
+        name: UnitState(
+            on=unit.unit_on_t0,
+            periods=unit.time_up_t0 if unit.unit_on_t0 else unit.time_down_t0,
+            mw=unit.power_output_t0,
+            reserve_mw=unit.reserve_t0,
+        )
+        for name, unit in generators.items()
+    }
+    flows = {tie.name: tie.flow_t0_mw for tie in brief.ties if tie.HasField("flow_t0_mw")}
+    return Initial(carried=carried, flows=flows, thermal=units)
+
+
+def carry_units(file: AreaFile, initial: Initial) -> AreaFile:
+    """Return the file with these initial conditions. A new unit keeps its own."""
+    units = {
+        name: _carried(unit, initial.thermal[name]) if name in initial.thermal else unit
+        for name, unit in file.thermal_generators.items()
+    }
+    return file.model_copy(update={"thermal_generators": units})
+
+
+def _carried(unit: ThermalGenerator, state: UnitState) -> ThermalGenerator:
+    """Today's data may contradict the past, with the allowances that build.py lists."""
+    on = state.on and unit.power_output_maximum > 0
+    lowest = unit.power_output_minimum - unit.ramp_up_limit
+    highest = unit.power_output_maximum + unit.ramp_down_limit
+    conditions = {
+        "must_run": unit.must_run and unit.power_output_maximum > 0,
+        "unit_on_t0": on,
+        "time_up_t0": state.periods if on else 0,
+        "time_down_t0": 0 if state.on else state.periods,
+        "power_output_t0": min(max(state.mw, lowest), highest) if on else 0.0,
+        "reserve_t0": state.reserve_mw if on else 0.0,
+    }
+    return unit.model_copy(update=conditions)
+
+
+def carry_ties(brief: border_pb2.Brief, initial: Initial) -> border_pb2.Brief:
+    """Return the brief with these initial flows. A tie that has tripped moves as far as it must."""
+    brief = deepcopy(brief)
+    for tie in brief.ties:
+        mw = initial.flows.get(tie.name)
+        if mw is not None and tie.ramp_mw:
+            reach = tie.ramp_mw[0]
+            tie.flow_t0_mw = min(max(mw, -tie.reverse_limit_mw[0] - reach), tie.limit_mw[0] + reach)
+    return brief

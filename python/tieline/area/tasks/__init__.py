@@ -1,0 +1,1 @@
+"""How an area answers each of the coordinator's tasks, whichever engine it uses."""

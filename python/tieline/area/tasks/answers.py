@@ -1,0 +1,178 @@
+"""The answer to each of the coordinator's tasks, for any engine. border.proto defines the tasks."""
+
+from collections.abc import Callable
+from dataclasses import replace
+from decimal import ROUND_CEILING, Context
+
+import numpy as np
+
+from tieline.area.engines.engine import Engine, Optimum
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.tasks.standing import standing_plan
+from tieline.area.tasks.state import State
+from tieline.area.validator import validate
+from tieline.common.arrays import Floats
+from tieline.solvers.relaxation import FREE, Fixings
+from tieline.v1.border_pb2 import Answer, FixTask, Task
+from tieline.v1.worker_pb2 import FinishJobRequest, Job
+
+
+class Tasks:
+    """Answers the tasks of one run."""
+
+    def __init__(self, inputs: AreaInputs, engine: Engine, base_plan_json: bytes) -> None:
+        self._inputs, self._engine, self._base_plan_json = inputs, engine, base_plan_json
+        self._terms = engine.terms
+
+    def do(self, job: Job) -> FinishJobRequest:
+        if job.state:
+            state = State.from_bytes(job.state)
+        else:
+            state = State.blank(self._engine.decisions, *self._terms.shape)
+        self._terms = self._engine.terms.for_task(job.task, state.bound_multipliers)
+        answer: Callable[[Task, State], FinishJobRequest] = {
+            "quote": self._quote,
+            "price": self._price,
+            "bound": self._bound,
+            "certify": self._certify,
+            "fix": self._fix,
+            "settle": self._settle,
+            "confirm": self._confirm,
+            "keep": self._keep,
+            "plan": self._plan,
+        }[job.task.WhichOneof("kind") or ""]
+        return answer(job.task, state)
+
+    def _quote(self, task: Task, state: State) -> FinishJobRequest:
+        state = replace(state, fixings=_nothing_fixed(state))
+        optimum = self._engine.solve(self._terms.of_quote(task), state.fixings)
+        if not self._terms.has_own_price:  # Its multipliers would be in no particular currency.
+            optimum = replace(optimum, multipliers=np.zeros_like(optimum.multipliers))
+        return _solved(_after(state, optimum), _offer(optimum))
+
+    def _price(self, task: Task, state: State) -> FinishJobRequest:
+        state = replace(state, fixings=_nothing_fixed(state))
+        optimum = self._engine.solve(self._terms.quadratic(task, task.price.terms), state.fixings)
+        return _solved(_after(state, optimum), _offer(optimum))
+
+    def _bound(self, task: Task, state: State) -> FinishJobRequest:
+        """The stopping test compares a relaxed answer with the relaxation's own bound. Plans are
+        later compared with the higher one that integrality may give."""
+        multipliers = self._terms.table(task.bound.multipliers)
+        bounds = self._engine.bounds(multipliers, self._terms.shortfall_price(task))
+        state = replace(state, bound=bounds.integral, bound_multipliers=multipliers)
+        return _solved(state, Answer(residual=round_up(state.value() - bounds.relaxed)))
+
+    def _certify(self, task: Task, state: State) -> FinishJobRequest:
+        direction = self._terms.table(task.certify.direction)
+        least = self._engine.least_exports(direction, self._terms.shortfall_price(task))
+        targets_mw = self._terms.table(task.certify.targets_mw)
+        return _solved(state, Answer(excess_mw=least - float(np.vdot(direction, targets_mw))))
+
+    def _fix(self, task: Task, state: State) -> FinishJobRequest:
+        fixings, optimum = self._engine.fix(
+            self._terms.quadratic(task, task.fix.terms),
+            _nothing_fixed(state) if task.fix.release else state.fixings,
+            task.fix,
+            range(state.polish_turns, state.polish_turns + task.fix.polish),
+            task.search_seconds or np.inf,
+        )
+        turns = state.polish_turns + task.fix.polish
+        state = _after(replace(state, fixings=fixings, polish_turns=turns), optimum)
+        answer = _offer(optimum)
+        answer.residual = round_up(state.residual())
+        return _solved(state, answer)
+
+    def _settle(self, task: Task, state: State) -> FinishJobRequest:
+        terms = self._terms.quadratic(task, task.settle.terms)
+        optimum = self._engine.solve(terms, state.on.astype(np.int8))
+        return _solved(_after(state, optimum), _offer(optimum))
+
+    def _confirm(self, task: Task, state: State) -> FinishJobRequest:
+        terms, search_s = self._terms.exact(task), task.search_seconds or np.inf
+        optimum = self._engine.nearest_plan(terms, state.on, task.confirm, search_s)
+        return self._validated(state, optimum)
+
+    def _plan(self, task: Task, state: State) -> FinishJobRequest:
+        terms = self._terms.quadratic(task, task.plan.terms)
+        terms = replace(terms, pin_price=self._terms.table(task.plan.premiums))
+        relaxed = self._engine.solve(terms, _nothing_fixed(state))
+        multipliers, bound = self._engine.tangent() or (relaxed.multipliers, -np.inf)
+        search_s = task.search_seconds or np.inf
+        # The area gets no other turn to polish, so it takes a narrow and a wide one now.
+        fixings, optimum = self._engine.fix(
+            terms, _nothing_fixed(state), FixTask(share=1), range(2), search_s
+        )
+        state = replace(state, fixings=fixings, bound=bound, bound_multipliers=multipliers)
+        reply = self._validated(state, replace(optimum, multipliers=multipliers))
+        reply.answer.relaxed_exports_mw[:] = _flat(relaxed.exports_mw)
+        reply.answer.bounded = bound > -np.inf
+        if not reply.answer.bounded:
+            reply.answer.residual = 0
+        return reply
+
+    def _validated(self, state: State, optimum: Optimum) -> FinishJobRequest:
+        state, plan = _after(state, optimum), optimum.plan()
+        verdict = validate(self._inputs, plan)
+        if verdict.violations or verdict.cost is None:
+            reply = _solved(state, _offer(optimum))
+            reply.answer.status = self._engine.status_if_rejected
+            reply.failure = "\n".join(map(str, verdict.violations))
+            return reply
+        # The validator's cost, not the solver's: the bound must hold for the plan as published.
+        state = replace(state, cost=verdict.cost)
+        reply = _solved(state, _offer(optimum))
+        reply.answer.residual, reply.plan_json = round_up(state.residual()), plan.to_json()
+        return reply
+
+    def _keep(self, task: Task, state: State) -> FinishJobRequest:
+        if state.bound == -np.inf:
+            multipliers = self._terms.table(task.keep.multipliers)
+            bounds = self._engine.bounds(multipliers, self._terms.shortfall_price(task))
+            state = replace(state, bound=bounds.integral, bound_multipliers=multipliers)
+        if (on := self._engine.base_commitment()) is not None:
+            state = replace(state, on=on)
+        answer = Answer(exports_mw=task.keep.targets_mw, multipliers=task.keep.multipliers)
+        reply = _solved(state, answer)
+        if standing := standing_plan(self._inputs, self._terms.table(task.keep.targets_mw)):
+            cost, exports_mw = standing
+            reply.answer.exports_mw[:] = _flat(exports_mw)
+            kept = replace(state, cost=cost, exports_mw=exports_mw)
+            reply.answer.residual = round_up(kept.residual())
+            reply.plan_json = self._base_plan_json
+        else:
+            reply.answer.status = Answer.STATUS_NOT_CONFIRMED
+        return reply
+
+
+def round_up(residual: float) -> float:
+    """Round up to two digits, which keeps the gap bound valid and blurs the exact costs."""
+    return float(Context(2, ROUND_CEILING).create_decimal(max(residual, 0.0)))
+
+
+def _nothing_fixed(state: State) -> Fixings:
+    return np.full_like(state.fixings, FREE)
+
+
+def _after(state: State, optimum: Optimum) -> State:
+    """Remember an optimum, and its unit commitment too if that is integral."""
+    on = optimum.on > 0.5 if optimum.integral else state.on
+    return replace(state, cost=optimum.cost, exports_mw=optimum.exports_mw, on=on)
+
+
+def _offer(optimum: Optimum) -> Answer:
+    """All of an optimum that may leave the area."""
+    return Answer(
+        exports_mw=_flat(optimum.exports_mw),
+        multipliers=_flat(optimum.multipliers),
+        shortfall=optimum.shortfall.tolist() if optimum.shortfall.any() else [],
+    )
+
+
+def _solved(state: State, answer: Answer) -> FinishJobRequest:
+    answer.status = Answer.STATUS_SOLVED
+    return FinishJobRequest(answer=answer, state=state.to_bytes())
+
+
+def _flat(table: Floats) -> list[float]:
+    return table.ravel().tolist()

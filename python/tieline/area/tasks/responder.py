@@ -1,0 +1,59 @@
+"""An area's side of a run: one answer for each job, whatever goes wrong."""
+
+import traceback
+from functools import cached_property
+
+from tieline.area.engines.builtin_engine import BuiltinEngine
+from tieline.area.engines.engine import Engine
+from tieline.area.engines.own.engine import OwnEngine
+from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.tasks.answers import Tasks
+from tieline.solvers.problem import InfeasibleAreaError
+from tieline.study import InputError
+from tieline.v1.border_pb2 import Answer
+from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
+
+
+class Responder:
+    """Answers the jobs of one run. The first reads the files, so their faults are answers too."""
+
+    def __init__(
+        self,
+        inputs: GetInputsResponse,
+        solver: str = "default",
+        settings: SearchSettings = DEFAULT_SETTINGS,
+    ) -> None:
+        self._message, self._solver_name, self._settings = inputs, solver, settings
+
+    def answer(self, job: Job) -> FinishJobRequest:
+        """Do the job. An error becomes a bare status; its text goes only to the gateway."""
+        try:
+            reply = self._tasks.do(job)
+        except InputError as error:
+            reply = _failure(Answer.STATUS_BAD_INPUT, str(error))
+        except InfeasibleAreaError as error:
+            reply = _failure(Answer.STATUS_INFEASIBLE, str(error))
+        except Exception:  # an operator's own solver may raise anything
+            reply = _failure(Answer.STATUS_SOLVER_FAILED, traceback.format_exc())
+            vars(self).pop("_tasks", None)  # its warm state may be what failed
+        reply.job = job.id
+        return reply
+
+    @cached_property
+    def _inputs(self) -> AreaInputs:
+        return AreaInputs.from_message(self._message, self._solver_name)
+
+    @cached_property
+    def _tasks(self) -> Tasks:
+        inputs = self._inputs
+        engine: Engine = (
+            OwnEngine(inputs)
+            if inputs.own
+            else BuiltinEngine(inputs, self._solver_name, self._settings)
+        )
+        return Tasks(inputs, engine, self._message.base_plan_json)
+
+
+def _failure(status: Answer.Status.ValueType, text: str) -> FinishJobRequest:
+    return FinishJobRequest(answer=Answer(status=status), failure=text)

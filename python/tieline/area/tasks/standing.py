@@ -1,0 +1,29 @@
+"""Whether the base version's plan still holds on today's data."""
+
+import numpy as np
+
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.validator import validate
+from tieline.common.arrays import Floats
+
+TOLERATED_MW = 0.25  # between an area's plan and the flows that are published with it
+
+
+def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats] | None:
+    """Return the base plan's cost today and its exports, if it is valid and meets the targets."""
+    if inputs.base is None:
+        return None
+    verdict = validate(inputs, inputs.base)
+    if verdict.violations or verdict.cost is None:
+        return None
+    flows, start = inputs.base.flows_mw, inputs.brief.from_period
+    exports_mw = np.reshape(
+        [
+            flows[tie.name][start:] * (1 if tie.from_area == inputs.name else -1)
+            for tie in inputs.brief.ties
+        ],
+        targets_mw.shape,
+    )
+    if (np.abs(exports_mw - targets_mw) > TOLERATED_MW).any():
+        return None
+    return verdict.cost, exports_mw

@@ -1,0 +1,62 @@
+"""What an area remembers of a run between two solver calls.
+
+The gateway stores it, so that any worker can take the next call. It never leaves the area.
+"""
+
+import io
+import zlib
+from dataclasses import dataclass, fields
+from typing import Self
+
+import numpy as np
+
+from tieline.area.model.overhead import overhead
+from tieline.common.arrays import Bools, Floats
+from tieline.solvers.relaxation import FREE, Fixings
+
+
+@dataclass(frozen=True)
+class State:
+    """All of it can be recomputed."""
+
+    fixings: Fixings  # the decisions taken so far; the other units follow the prices
+    on: Bools  # the latest integral unit commitment
+    cost: float  # of the latest answer, shortfall included
+    exports_mw: Floats  # of the latest answer
+    bound: float  # proven, on cost + sum(bound_multipliers * exports)
+    bound_multipliers: Floats
+    polish_turns: int = 0  # so far
+
+    @classmethod
+    def blank(cls, units: int, ties: int, periods: int) -> Self:
+        by_unit, by_tie = (units, periods), (ties, periods)
+        return cls(
+            fixings=np.full(by_unit, FREE, np.int8),
+            on=np.zeros(by_unit, bool),
+            cost=np.inf,
+            exports_mw=np.zeros(by_tie),
+            bound=-np.inf,
+            bound_multipliers=np.zeros(by_tie),
+        )
+
+    @classmethod
+    @overhead
+    def from_bytes(cls, data: bytes) -> Self:
+        buffer = io.BytesIO(zlib.decompress(data))
+        return cls(*(np.load(buffer)[()] for _ in fields(cls)))
+
+    @overhead
+    def to_bytes(self) -> bytes:
+        """One .npy after another. A zip archive of them takes three times as long."""
+        buffer = io.BytesIO()
+        for field in fields(self):
+            np.save(buffer, getattr(self, field.name))
+        return zlib.compress(buffer.getvalue(), level=1)
+
+    def value(self) -> float:
+        """The latest answer's cost, less what its exports earn at the bound's multipliers."""
+        return self.cost + float(np.vdot(self.bound_multipliers, self.exports_mw))
+
+    def residual(self) -> float:
+        """How far the latest answer is from the area's best one at the bound's multipliers."""
+        return self.value() - self.bound

@@ -1,0 +1,60 @@
+"""The process in which a worker solves.
+
+A solver may overrun its time limit, ignore an interrupt or crash, so it gets a process of its own
+that the worker can kill. The conversation, after READY: the worker sends a job, its inputs unless
+the child is warm for them, and the inputs to stay warm for; the child sends the result, with the
+seconds that it spent solving.
+"""
+
+import ctypes
+import gc
+import signal
+import sys
+import time
+from contextlib import suppress
+from multiprocessing.connection import Connection
+
+from tieline.area.worker.priority import Priority, assume
+
+STARTED, READY = "started", "ready"
+
+_PR_SET_PDEATHSIG = 1
+
+
+def main(descriptor: int, solver: str, priority: Priority) -> None:
+    _die_with_parent()
+    assume(priority)
+    worker = Connection(descriptor)
+    worker.send(STARTED)
+    # Imported here because they are slow, and because the worker imports this module too.
+    from tieline.area.engines.solver_choice import load_solver
+    from tieline.area.model.overhead import overhead
+    from tieline.area.tasks.responder import Responder
+
+    # A worker whose solver cannot be loaded must never say that it is ready.
+    load_solver(solver)
+    # Or each full collection would spend a tenth of a second on what has been imported.
+    gc.freeze()
+    warm: dict[str, Responder] = {}
+    worker.send(READY)
+    while True:
+        job, inputs, keep = worker.recv()
+        warm = {name: responder for name, responder in warm.items() if name in keep}
+        if inputs is not None:
+            warm[job.inputs] = Responder(inputs, solver)
+        started, overhead.seconds = time.monotonic(), 0.0
+        result = warm[job.inputs].answer(job)
+        worker.send((result, time.monotonic() - started - overhead.seconds))
+
+
+def _die_with_parent() -> None:
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+if __name__ == "__main__":
+    # An interrupt ends the process, since nothing is known of a solver's state after one, but by
+    # an exception, so that the solver can give back its licence.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    # If the worker died before we could ask to die with it, the pipe is closed.
+    with suppress(EOFError, BrokenPipeError, KeyboardInterrupt):
+        main(int(sys.argv[1]), sys.argv[2], Priority(sys.argv[3]))

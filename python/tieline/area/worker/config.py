@@ -1,0 +1,78 @@
+"""A worker's configuration file. docs/nodes.md explains each field."""
+
+import json
+import math
+from pathlib import Path
+from typing import Self
+
+from pydantic import BaseModel, Field, ValidationError
+
+from tieline.client import BadRequestError, Credentials, Endpoint
+from tieline.client.trust import Trust
+from tieline.common.known_fields import dotted, unknown_fields
+
+# Our own solvers wait for nothing but the machine.
+_IDLE_LIMIT_S = 5.0
+
+
+class Tls(BaseModel):
+    """The worker's certificate and key, its area's authority, and the area's trust.json."""
+
+    cert: Path
+    key: Path
+    ca: Path
+    trust: Path | None = None
+
+
+class Monitor(BaseModel):
+    """Where to serve probes and metrics."""
+
+    listen: str = Field(pattern=r":\d{1,5}$")
+    token_file: Path
+
+
+class WorkerConfig(BaseModel):
+    """All that a worker knows: it learns its area's data from the gateway."""
+
+    gateways: list[str] = Field(default_factory=list)
+    tls: Tls
+    monitor: Monitor | None = None
+    solver: str = "default"
+    warm_runs: int = Field(default=3, ge=1)
+    beacons: Path = Path("/dev/shm/tieline-beacons")
+    solve_floor_s: float = Field(default=0.0, ge=0, allow_inf_nan=False)
+    idle_limit_s: float | None = Field(default=None, ge=1)
+
+    @classmethod
+    def read(cls, path: Path) -> Self:
+        """Relative paths in the file start from its folder."""
+        try:
+            document = json.loads(path.read_bytes())
+            for fault in unknown_fields(cls, document):
+                raise BadRequestError(f"{path}: {dotted(fault.path)}: {fault.reason}")
+            config = cls.model_validate(document)
+        except OSError as error:
+            raise BadRequestError(f"{path}: {error.strerror}") from None
+        except (json.JSONDecodeError, UnicodeDecodeError) as error:
+            raise BadRequestError(f"{path}: is not valid JSON: {error}") from None
+        except ValidationError as errors:
+            first = errors.errors()[0]
+            field = ".".join(map(str, first["loc"])) or "the document"
+            raise BadRequestError(f"{path}: {field}: {first['msg']}") from None
+        config.tls = Tls(**{name: path.parent / file for name, file in config.tls if file})
+        if not config.gateways and not config.tls.trust:
+            raise BadRequestError(f"{path}: tls.trust: is required, unless there are gateways")
+        config.beacons = path.parent / config.beacons
+        if config.monitor:
+            config.monitor.token_file = path.parent / config.monitor.token_file
+        return config
+
+    def idle_limit(self) -> float:
+        """An operator's solver may be waiting for a licence or a server, for all that we know."""
+        return self.idle_limit_s or (math.inf if ":" in self.solver else _IDLE_LIMIT_S)
+
+    def endpoint(self) -> Endpoint:
+        credentials = Credentials(self.tls.ca, self.tls.cert, self.tls.key)
+        if not self.gateways and self.tls.trust:
+            return Trust.read(self.tls.trust.parent).own.endpoint(credentials)
+        return Endpoint({address: address for address in self.gateways}, credentials)

@@ -1,0 +1,52 @@
+"""Following a renewed certificate, a revoked or moved gateway, and a new authority."""
+
+import logging
+import threading
+import time
+from typing import NoReturn
+
+from tieline.area.worker import monitor
+from tieline.area.worker.config import Tls, WorkerConfig
+from tieline.client import exchange
+from tieline.client.replicas import Replicas
+from tieline.client.trust import Trust
+from tieline.v1.trust_pb2 import ExchangeTrustRequest
+from tieline.v1.worker_pb2_grpc import WorkerServiceStub
+
+log = logging.getLogger(__name__)
+
+INTERVAL_S = 3.0
+
+
+def connect(config: WorkerConfig) -> Replicas[WorkerServiceStub]:
+    """The gateways, by connections that are replaced when what they were made from changes."""
+    gateways = Replicas(config.endpoint(), WorkerServiceStub)
+    monitor.CERTIFICATE_EXPIRY.set_function(lambda: _earliest_expiry_s(config.tls))
+    threading.Thread(target=_follow, args=(config, gateways), daemon=True).start()
+    return gateways
+
+
+def _earliest_expiry_s(tls: Tls) -> float:
+    from cryptography import x509  # slow to import, and only a scrape needs it
+
+    try:
+        chain = x509.load_pem_x509_certificates(tls.cert.read_bytes() + tls.ca.read_bytes())
+    except (OSError, ValueError):
+        return (
+            0.0  # The worker could not connect again with these files, so this is worth an alert.
+        )
+    return min(link.not_valid_after_utc for link in chain).timestamp()
+
+
+def _follow(config: WorkerConfig, gateways: Replicas[WorkerServiceStub]) -> NoReturn:
+    while True:
+        time.sleep(INTERVAL_S)
+        try:
+            if config.tls.trust:
+                folder = config.tls.trust.parent
+                request = ExchangeTrustRequest(serial=Trust.read(folder).own.serial)
+                exchange.take_latest(folder, exchange.ask(gateways.channels, request))
+            if gateways.refresh(config.endpoint()):
+                log.info("took up new credentials")
+        except Exception as error:
+            log.warning("cannot keep the credentials up to date", extra={"error": error})

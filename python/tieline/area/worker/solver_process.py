@@ -1,0 +1,144 @@
+"""The worker's end of the process that solves."""
+
+import logging
+import os
+import subprocess
+import sys
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from multiprocessing import Pipe
+from signal import SIGCONT, SIGKILL, SIGSTOP
+from typing import Any, NamedTuple
+
+import psutil
+
+from tieline.area.worker import child, monitor
+from tieline.area.worker.priority import Priority
+from tieline.area.worker.watchdog import Watchdog, threads_of
+from tieline.v1 import worker_pb2 as pb
+
+log = logging.getLogger(__name__)
+
+# A worker stands for one core.
+ONE_THREAD = dict.fromkeys(
+    ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS"), "1"
+)
+_EXIT_S = 1.0
+
+ReadInputs = Callable[[pb.Job], pb.GetInputsResponse]
+
+
+class CrashedError(Exception):
+    """The process ended in the middle of a call."""
+
+
+class Solved(NamedTuple):
+    """A job's result, and the time that the solver itself took over it."""
+
+    result: pb.FinishJobRequest
+    solving_s: float
+
+
+class SolverProcess:
+    """One child process. It dies with the thread that made it."""
+
+    def __init__(self, solver: str, priority: Priority) -> None:
+        self._pipe, theirs = Pipe()
+        with theirs:
+            self._process = subprocess.Popen(
+                [sys.executable, "-Pm", child.__name__, str(theirs.fileno()), solver, priority],
+                pass_fds=[theirs.fileno()],
+                env=os.environ | ONE_THREAD,
+                start_new_session=True,
+            )
+        # For each run that the process is warm for, the name of its inputs.
+        self.warm: dict[str, str] = {}
+        self._started = False
+        self.ready = False
+        self._processors: list[int] | None = None
+        # Set while it is the process's turn to speak.
+        self._watchdog: Watchdog | None = Watchdog()
+        monitor.SOLVER_STARTS.inc()
+
+    def wait_until_ready(self) -> None:
+        self._started = self._receive() == child.STARTED
+        self._receive()
+        self._watchdog, self.ready = None, True
+        log.info("the solver is ready", extra={"pid": self._process.pid})
+
+    def answer(self, job: pb.Job, keep_warm: Collection[str], read_inputs: ReadInputs) -> Solved:
+        """Makes one solver call, and forgets every other run but those named."""
+        inputs = None
+        if self.warm.get(job.run) != job.inputs:
+            monitor.INPUT_READS.inc()
+            inputs = read_inputs(job)
+        kept = {run: name for run, name in self.warm.items() if run in keep_warm}
+        self.warm = kept | {job.run: job.inputs}
+        self._watchdog = Watchdog()
+        try:
+            self._pipe.send((job, inputs, set(self.warm.values())))
+            return Solved(*self._receive())
+        except OSError:
+            raise self._crashed() from None
+        finally:
+            self._watchdog = None
+
+    def has_ended(self) -> bool:
+        return self._process.poll() is not None
+
+    def signal(self, number: int) -> None:
+        """Signals the process, and any program that its solver has started."""
+        with suppress(ProcessLookupError):
+            os.killpg(self._process.pid, number)
+
+    def confine(self, processors: list[int]) -> None:
+        """Keeps every thread of the solver, and of the programs that it has started, to these.
+
+        With none it is paused, which no solver can ignore, and which loses none of its work.
+        """
+        # Paused before it has asked to die with us, it could stay so for ever.
+        if processors == self._processors or not self._started:
+            return
+        self._processors = None
+        self.signal(SIGCONT if processors else SIGSTOP)
+        with suppress(OSError):  # A thread has just ended. The next call will do.
+            for thread in threads_of(self._process.pid) if processors else ():
+                os.sched_setaffinity(thread.id, processors)
+            self._processors = processors
+
+    def look_after(self, idle_limit_s: float) -> None:
+        """Wakes a solver that somebody else has stopped, and kills one that is wedged in a call.
+
+        Call it every LOOK_S, from the thread that confines.
+        """
+        watchdog, pid = self._watchdog, self._process.pid
+        if watchdog is None:
+            return
+        watchdog.look(set() if self._processors == [] else set(threads_of(pid)))
+        if watchdog.stopped:
+            log.warning("waking the solver, which something has stopped", extra={"pid": pid})
+            for thread in watchdog.stopped:
+                with suppress(OSError):
+                    os.kill(thread, SIGCONT)
+        elif self.ready and watchdog.idle_s >= idle_limit_s:
+            log.warning("killing the solver, which is wedged", extra={"idle_s": watchdog.idle_s})
+            self.signal(SIGKILL)
+
+    def resident_bytes(self) -> float:
+        try:
+            return psutil.Process(self._process.pid).memory_info().rss
+        except psutil.Error:
+            return 0
+
+    def _receive(self) -> Any:
+        try:
+            return self._pipe.recv()
+        except (EOFError, OSError):
+            raise self._crashed() from None
+
+    def _crashed(self) -> CrashedError:
+        self._pipe.close()
+        with suppress(subprocess.TimeoutExpired):
+            self._process.wait(_EXIT_S)
+        self.signal(SIGKILL)
+        return CrashedError(f"the solver process ended with status {self._process.wait()}")

@@ -1,0 +1,59 @@
+"""Telling a solver that is stopped or wedged from one that is slow. journal/stalls.md has why.
+
+Nothing is asked of the solver, which may hold the interpreter's lock or be waiting for a program
+that it has started. The kernel is asked about every thread of both.
+"""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+# Looks are counted, not seconds, so that a machine which was paused as a whole accuses nobody.
+LOOK_S = 1.0
+
+
+class Thread(NamedTuple):
+    """One thread at one moment. See proc_pid_stat(5)."""
+
+    id: int
+    state: str
+    ticks: int  # of processor time
+
+    @property
+    def stopped(self) -> bool:
+        return self.state == "T"
+
+    @property
+    def held_up(self) -> bool:
+        """By the machine: it has or wants a processor, or waits for the disk."""
+        return self.state in "RD"
+
+
+def threads_of(pid: int) -> Iterator[Thread]:
+    """With its descendants'. psutil would find those by reading every process on the machine."""
+    with suppress(OSError):
+        for folder in Path(f"/proc/{pid}/task").iterdir():
+            with suppress(OSError):  # It has just ended.
+                fields = (folder / "stat").read_bytes().rpartition(b")")[2].split()
+                yield Thread(int(folder.name), fields[0].decode(), sum(map(int, fields[11:15])))
+                for child_pid in (folder / "children").read_text().split():
+                    yield from threads_of(int(child_pid))
+
+
+class Watchdog:
+    """What successive looks at a solver have shown, while one reply has been awaited."""
+
+    def __init__(self) -> None:
+        self._last: set[Thread] = set()
+        # The threads that were stopped at both of the last two looks.
+        self.stopped: list[int] = []
+        # For how long none has used a processor, or wanted one.
+        self.idle_s = 0.0
+
+    def look(self, threads: set[Thread]) -> None:
+        """With no threads, as for a solver that its own worker has paused, it starts again."""
+        self.stopped = [thread.id for thread in threads & self._last if thread.stopped]
+        moved = not threads or threads != self._last or any(thread.held_up for thread in threads)
+        self.idle_s = 0.0 if moved else self.idle_s + LOOK_S
+        self._last = threads

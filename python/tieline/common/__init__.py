@@ -1,0 +1,1 @@
+"""Small definitions that several packages need, and that need nothing of Tieline's themselves."""

@@ -1,0 +1,192 @@
+"""`up` and `down`."""
+
+import logging
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import asdict
+from pathlib import Path
+
+from tieline.client import BadRequestError, UnavailableError
+from tieline.common import files
+from tieline.operations.cluster import loading, processes
+from tieline.operations.cluster.layout import Cluster, Settings
+from tieline.operations.cluster.survey import Obstacle, Survey, survey
+
+log = logging.getLogger(__name__)
+
+# `up` fails once the cluster has come no nearer to taking a run for this long.
+STALLED_S = 60.0
+# How long it waits for a node that a run can do without, such as a replica that is catching up.
+LINGER_S = 20.0
+# The same, where a paused node may be what is awaited.
+LINGER_PAUSED_S = 5.0
+# A worker whose solver keeps the processor busy while it loads is compiling, which counts as coming
+# nearer for at most this long.
+COMPILING_S = 900.0
+STARTS = 3
+
+
+def up(folder: Path, settings: Settings) -> Cluster:
+    """Founds the cluster or starts its nodes that are down, and returns when it can take a run."""
+    is_new = not Cluster.is_in(folder)
+    # Bad input must be found before anything is made.
+    checked = _checked_study(settings) if is_new else None
+    folder.mkdir(parents=True, exist_ok=True)
+    with files.locked(folder / ".nodes.lock"):
+        if checked and not Cluster.is_in(folder):
+            from tieline.operations.cluster.founding import found  # slow to import
+
+            cluster = found(folder, settings, checked.study.grid.areas, checked.study.own_solvers)
+        else:
+            cluster = _reopen(folder, settings)
+            checked = loading.changed_study(cluster)
+            if checked and (added := checked.areas_new_to(cluster)):
+                from tieline.operations.cluster.founding import extend
+
+                cluster = extend(cluster, added, checked.study.own_solvers)
+        launch = _Launch(cluster)
+        if checked:
+            launch.wait_out(Survey.leaderless)
+            loading.load_checked(cluster, checked)
+        if launch.wait_out(Survey.obstacles):
+            loading.load_scenarios(cluster)
+    return cluster
+
+
+def down(cluster: Cluster) -> None:
+    """Stops every node. Their folders stay, so a later `up` brings back every version."""
+    with files.locked(cluster.folder / ".nodes.lock"):
+        processes.stop(processes.find(cluster.nodes).values())
+
+
+@contextmanager
+def running(folder: Path, settings: Settings) -> Iterator[Cluster]:
+    """A cluster that is stopped afterwards, even if it did not come up."""
+    try:
+        yield up(folder, settings)
+    finally:
+        if Cluster.is_in(folder):
+            down(Cluster.open(folder))
+
+
+def _checked_study(settings: Settings) -> loading.CheckedStudy:
+    _check_solver(settings.solver)
+    checked = loading.CheckedStudy.read(Path(settings.study))
+    for area in settings.solve_floor_s.keys() - {"", *checked.study.grid.areas}:
+        raise BadRequestError(f"--solve-floor: {area!r} is not among the areas of grid.json")
+    return checked
+
+
+def _check_solver(name: str) -> None:
+    from tieline.area.engines.solver_choice import BUILT_IN, choose_solver  # slow to import
+
+    try:
+        if name not in BUILT_IN:
+            choose_solver(name)
+    except (ImportError, AttributeError, ValueError) as error:
+        raise BadRequestError(f"--solver: {name!r} cannot be loaded: {error}") from None
+
+
+def _reopen(folder: Path, settings: Settings) -> Cluster:
+    cluster = Cluster.open(folder)
+    for name, value in asdict(cluster.settings).items():
+        if (asked := getattr(settings, name)) != value:
+            raise BadRequestError(
+                f"{folder / 'settings.json'}: {name}: this cluster has {value}, not {asked}. "
+                "Give the same arguments, or another --dir"
+            )
+    return cluster
+
+
+class _Launch:
+    """Keeps a cluster's nodes running while `up` waits for them."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._running = processes.find(cluster.nodes)
+        self._starts: Counter[str] = Counter()
+        self._warned: set[Obstacle] = set()
+        self._began, self._compiled_s = time.monotonic(), 0.0
+        self._start_those_down()
+        self._record()
+
+    def wait_out(self, obstacles: Callable[[Survey], Iterable[Obstacle]]) -> bool:
+        """Waits until there are no obstacles. False if some remain, which a pause explains."""
+        fewest, since = None, time.monotonic()
+        while True:
+            seen = survey(self._cluster, self._running)
+            if self._start_those_down():
+                self._record()
+                continue
+            blocking, late = list(obstacles(seen)), self._late(seen)
+            if not blocking and not late:
+                for waiting in set(seen.unconfirmed()) - self._warned:
+                    log.warning("%s", waiting.text)
+                    self._warned.add(waiting)
+                return True
+            if fewest is None or len(blocking) + len(late) < fewest:
+                fewest, since = len(blocking) + len(late), time.monotonic()
+            if self._is_compiling(seen):
+                since = time.monotonic()
+            if self._waited_enough(seen, blocking, late, time.monotonic() - since):
+                for obstacle in blocking + late:
+                    log.warning("%s", obstacle.text)
+                return not blocking
+            time.sleep(0.1)
+
+    def _late(self, seen: Survey) -> list[Obstacle]:
+        """The nodes that we started and that are not ready."""
+        started = (node for node in self._cluster.nodes if self._starts[node.name])
+        return [Obstacle(n.area, f"{n.name}: {why}") for n in started if (why := seen.trouble(n))]
+
+    def _is_compiling(self, seen: Survey) -> bool:
+        """Whether the solvers of the workers that we wait for have worked since the last look."""
+        workers = (n for n in self._cluster.nodes if n.role == "worker" and self._starts[n.name])
+        awaited = (self._running[node.name] for node in workers if seen.trouble(node))
+        # The most that any has used, to which a solver that keeps crashing adds nothing.
+        used_s = max(map(processes.busiest_child_s, awaited), default=0.0)
+        before, self._compiled_s = self._compiled_s, max(used_s, self._compiled_s)
+        return used_s > before and time.monotonic() - self._began < COMPILING_S
+
+    def _waited_enough(
+        self, seen: Survey, blocking: list[Obstacle], late: list[Obstacle], waited_s: float
+    ) -> bool:
+        paused = {node.area for node in self._cluster.nodes if node.name in seen.paused}
+        if any(obstacle.area not in paused for obstacle in blocking):
+            if waited_s < STALLED_S:
+                return False
+            reasons = "; ".join(obstacle.text for obstacle in blocking + late)
+            raise UnavailableError(f"the nodes are running, but cannot take a run: {reasons}")
+        only_paused = all(obstacle.area in paused for obstacle in late)
+        return waited_s >= (LINGER_PAUSED_S if only_paused else LINGER_S)
+
+    def _start_those_down(self) -> bool:
+        """A node may die at once if its last process, just killed, still held its ports."""
+        self._running = {n: p for n, p in self._running.items() if processes.is_alive(p)}
+        down = [node for node in self._cluster.nodes if node.name not in self._running]
+        for node in down:
+            if self._starts[node.name] == STARTS:
+                last_words = node.log.read_text(errors="replace").strip().rpartition("\n")[2]
+                raise UnavailableError(f"{node.name} keeps exiting. {node.log}: {last_words}")
+            self._starts[node.name] += 1
+            self._running[node.name] = processes.start(node)
+        return bool(down)
+
+    def _record(self) -> None:
+        nodes = [
+            {
+                "name": node.name,
+                "role": node.role,
+                "area": node.area,
+                "pid": self._running[node.name].pid,
+                "data_dir": str(node.data_dir),
+                "address": node.api,
+                "monitor": node.monitor,
+                "config": str(node.config),
+                "log": str(node.log),
+            }
+            for node in self._cluster.nodes
+        ]
+        files.write_json(self._cluster.folder / "cluster.json", {"nodes": nodes})

@@ -1,0 +1,266 @@
+"""Giving the coordinator the grid, and each gateway its own area's files.
+
+Digests record what was loaded, so that a run need not contact any gateway, nor check the study
+again, unless its scenario's files have changed.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import json
+import logging
+from dataclasses import asdict, dataclass, field, replace
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from tieline.client import Access, BadRequestError, Coordinator, Gateway, accepting
+from tieline.client.results import ask_gateways
+from tieline.common import files
+from tieline.operations.cluster.layout import Cluster
+
+# tieline.study is slow to import, so the functions that need it import it themselves.
+if TYPE_CHECKING:
+    from tieline.study import Study
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class _Loaded:
+    study: str = ""
+    # Every scenario that came from the study's folder. An empty digest means that it is due again.
+    scenarios: dict[str, str] = field(default_factory=dict)
+    ties: list[str] = field(default_factory=list)
+
+    @classmethod
+    def read(cls, cluster: Cluster) -> _Loaded:
+        try:
+            return cls(**json.loads((cluster.folder / "loaded.json").read_bytes()))
+        except FileNotFoundError:
+            return cls()
+
+    def write(self, cluster: Cluster) -> None:
+        files.write_json(cluster.folder / "loaded.json", asdict(self))
+
+
+@dataclass(frozen=True)
+class CheckedStudy:
+    """A study, and the digest that its files had just before they were read."""
+
+    digest: str
+    study: Study
+
+    @classmethod
+    def read(cls, folder: Path, scenario: str | None = None) -> CheckedStudy:
+        from tieline.study import load_study
+
+        return cls(_digest(folder, scenario), load_study(folder, scenario))
+
+    def areas_new_to(self, cluster: Cluster) -> list[str]:
+        return [area for area in self.study.grid.areas if area not in cluster.areas]
+
+
+def changed_study(cluster: Cluster) -> CheckedStudy | None:
+    """The study, unless it is loaded and its files are unchanged or gone."""
+    folder, loaded = Path(cluster.settings.study), _Loaded.read(cluster)
+    if loaded.study and (not (folder / "grid.json").exists() or _digest(folder) == loaded.study):
+        return None
+    checked = CheckedStudy.read(folder)
+    for area in set(cluster.areas) - set(checked.study.grid.areas):
+        raise BadRequestError(f"{folder / 'grid.json'}: areas: lacks this cluster's {area}")
+    return checked
+
+
+def load_checked(cluster: Cluster, checked: CheckedStudy) -> None:
+    """Loads the study's own files. Each scenario is then due to be loaded again."""
+    for area in checked.areas_new_to(cluster):
+        raise BadRequestError(f"grid.json: areas: {area} is new: run `tieline up` to start it")
+    ties = list(checked.study.grid.ties)
+    with files.locked(cluster.folder / ".load.lock"):
+        # The grid goes first, because the coordinator may refuse it. But no run may meet a new tie
+        # before the areas at its ends know of it.
+        loaded = _Loaded.read(cluster)
+        # Until the coordinator has the new grid, a run may be on either.
+        accepting.accept(cluster.access(), {"": checked.study.grid.message()}, keep_earlier=True)
+        if areas_first := loaded.study and not set(ties) <= set(loaded.ties):
+            _load_areas(cluster, checked.study.area_json)
+        with Coordinator(cluster.endpoint()) as coordinator:
+            coordinator.load_grid(checked.study.grid.message())
+        if not areas_first:
+            _load_areas(cluster, checked.study.area_json)
+        accept_study(cluster)
+        _Loaded(checked.digest, dict.fromkeys(loaded.scenarios, ""), ties).write(cluster)
+
+
+def accept_study(cluster: Cluster) -> None:
+    """Has every area accept the ties in the study's public files, and no others."""
+    folder = Path(cluster.settings.study)
+    if (folder / "grid.json").exists():
+        accepting.accept(cluster.access(), accepting.public_grids(folder))
+
+
+def reload_public_files(cluster: Cluster) -> None:
+    """Loads them although they are unchanged, because a dispatcher may have loaded others since."""
+    from tieline.study import load_study
+
+    folder = Path(cluster.settings.study)
+    if not (folder / "grid.json").exists():
+        return
+    with files.locked(cluster.folder / ".load.lock"):
+        accept_study(cluster)
+        with Coordinator(cluster.endpoint()) as coordinator:
+            coordinator.load_grid(load_study(folder, only=[]).grid.message())
+            for name in _Loaded.read(cluster).scenarios:
+                if (folder / "scenarios" / name).is_dir() and _is_loaded(cluster, name):
+                    coordinator.load_scenario(name, load_study(folder, name, only=[]).grid_patch)
+
+
+def load_scenarios(cluster: Cluster) -> None:
+    """Brings every scenario up to date with the study, and warns of those that are unusable."""
+    from tieline.study import InputError, scenario_names
+
+    names = {*scenario_names(Path(cluster.settings.study)), *_Loaded.read(cluster).scenarios}
+    for name in sorted(names):
+        try:
+            load_scenario(cluster, name)
+        except (InputError, BadRequestError) as error:
+            log.warning("scenario %s is skipped: %s", name, error)
+
+
+def load_scenario(cluster: Cluster, name: str) -> None:
+    """Loads a scenario of the study if it is new or changed, or deletes it if it has gone."""
+    folder = Path(cluster.settings.study)
+    if not (folder / "scenarios" / name).is_dir():
+        # A cluster may outlive its study's folder, and have scenarios that never came from there.
+        if (folder / "grid.json").exists() and name in _Loaded.read(cluster).scenarios:
+            _delete_scenario(cluster, name)
+        return
+    if _is_loaded(cluster, name):
+        return
+    with files.locked(cluster.folder / ".load.lock"):
+        if _is_loaded(cluster, name):
+            return
+        checked, loaded = CheckedStudy.read(folder, name), _Loaded.read(cluster)
+        if _digest(folder) != loaded.study:
+            raise BadRequestError(
+                f"{folder}: has changed, so scenario {name} would patch other files than the "
+                "cluster holds: run `tieline load`"
+            )
+        # If this is interrupted, no digest may vouch for the mixture that it leaves.
+        loaded.scenarios[name] = ""
+        loaded.write(cluster)
+        # The coordinator goes last, because that is what makes a scenario known.
+        _load_areas(cluster, checked.study.patch_json, name)
+        accepting.accept(cluster.access(), {name: checked.study.grid.message()})
+        with Coordinator(cluster.endpoint()) as coordinator:
+            coordinator.load_scenario(name, checked.study.grid_patch)
+        loaded.scenarios[name] = checked.digest
+        loaded.write(cluster)
+
+
+def _delete_scenario(cluster: Cluster, name: str) -> None:
+    with files.locked(cluster.folder / ".load.lock"):
+        loaded = _Loaded.read(cluster)
+        loaded.scenarios[name] = ""
+        loaded.write(cluster)
+        delete_scenario(cluster.access(), name)
+        del loaded.scenarios[name]
+        loaded.write(cluster)
+    log.warning("scenario %s is deleted, because the study no longer has it", name)
+
+
+def delete_scenario(access: Access, name: str) -> None:
+    """Deletes all of a scenario that the keys reach."""
+    # The coordinator goes first, so that no new run meets the scenario with some patches missing.
+    if not access.is_one_area():
+        with Coordinator(access.endpoint()) as coordinator:
+            coordinator.delete_scenario(name)
+    ask_gateways(access, access.areas, lambda gateway, _: gateway.delete_scenario(name))
+    accepting.withdraw(access, name)
+
+
+def load_own_part(access: Access, folder: Path) -> list[str]:
+    """Loads an area's files or else the grid, and says which it was.
+
+    The scenarios become those of the folder: the others are deleted. An area also accepts the ties
+    in the public files, and does only that if the folder has no private ones.
+    A group that was restored from a backup may publish again once it has its own files.
+    """
+    from tieline.client import revising
+    from tieline.study import load_study, scenario_names
+    from tieline.study.documents import Source
+
+    # Bad input must be found before anything is loaded.
+    names, areas = scenario_names(folder), access.areas if (folder / "areas").exists() else []
+    study, *scenarios = [load_study(folder, name, areas) for name in [None, *names]]
+    accepting.accept(access, {each.scenario: each.grid.message() for each in [study, *scenarios]})
+    for area in areas:
+        with Gateway(access.endpoint(area)) as gateway:
+            revising.replace_file(gateway, Source(f"areas/{area}.json", study.area_json[area]))
+            for scenario in scenarios:
+                gateway.load_area(scenario.patch_json[area], scenario.scenario)
+            _delete_all_but(gateway, names)
+            gateway.confirm_files()
+    if not access.areas:
+        with Coordinator(access.endpoint()) as coordinator:
+            coordinator.load_grid(study.grid.message())
+            for scenario in scenarios:
+                coordinator.load_scenario(scenario.scenario, scenario.grid_patch)
+            _delete_all_but(coordinator, names)
+            coordinator.confirm_files()
+    return areas or ["accepted ties" if access.areas else "grid"]
+
+
+def load_restored(cluster: Cluster) -> None:
+    """Gives the study to each group that was restored from a backup, whatever the digests say."""
+    access = cluster.access()
+    for area in unconfirmed_groups(access):
+        own = replace(access, gateways={area: access.endpoint(area)} if area else {})
+        load_own_part(own, Path(cluster.settings.study))
+
+
+def unconfirmed_groups(access: Access) -> list[str | None]:
+    """Of the areas that the keys can load, and None for the coordinator, those that wait for it."""
+    found: list[str | None] = []
+    if not access.is_one_area():
+        with Coordinator(access.endpoint()) as coordinator:
+            found += [None] * coordinator.status().files_unconfirmed
+    statuses = ask_gateways(access, access.areas, lambda gateway, _: gateway.status())
+    return found + [area for area, status in statuses.items() if status.files_unconfirmed]
+
+
+def _delete_all_but(group: Coordinator | Gateway, kept: list[str]) -> None:
+    held = group.scenarios()
+    for name in sorted({*held.scenarios, *held.outdated} - {*kept}):
+        group.delete_scenario(name)
+        log.warning("scenario %s is deleted, because the study does not have it", name)
+
+
+def _is_loaded(cluster: Cluster, scenario: str) -> bool:
+    digest = _digest(Path(cluster.settings.study), scenario)
+    if _Loaded.read(cluster).scenarios.get(scenario) != digest:
+        return False
+    with Coordinator(cluster.endpoint()) as coordinator:  # A dispatcher may have deleted it.
+        return scenario in coordinator.scenarios().scenarios
+
+
+def _load_areas(cluster: Cluster, contents: dict[str, bytes], scenario: str = "") -> None:
+    from tieline.client.revising import load_keeping_outages
+
+    def load(gateway: Gateway, area: str) -> int:
+        if scenario:
+            return gateway.load_area(contents[area], scenario)
+        return load_keeping_outages(gateway, contents[area])
+
+    ask_gateways(cluster.access(), cluster.areas, load)
+
+
+def _digest(study: Path, scenario: str | None = None) -> str:
+    """Of the study's own files, or of one scenario's patches."""
+    root = study / "scenarios" / scenario if scenario else study
+    digest = hashlib.sha256()
+    for path in [*root.glob("grid.json"), *sorted(root.glob("areas/*.json"))]:
+        if path.is_file():
+            content = path.read_bytes()
+            digest.update(f"{path.relative_to(root)!r} {len(content)} ".encode() + content)
+    return digest.hexdigest()

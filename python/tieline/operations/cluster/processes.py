@@ -1,0 +1,133 @@
+"""Starting, finding and stopping the processes of a cluster's nodes."""
+
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+from tieline.client import UnavailableError
+from tieline.operations.cluster.layout import Node
+
+# How long a node may take to stop in good order. It loses nothing by being killed.
+_STOP_S = 3.0
+_KILL_S = 30.0
+_REAP_S = 2.0
+
+
+def program(name: str) -> Path:
+    """One of the programs that are installed beside this interpreter."""
+    path = Path(sys.executable).with_name(name)
+    if not path.exists():
+        raise UnavailableError(f"{path} is missing: run `make install`")
+    return path
+
+
+def start(node: Node) -> psutil.Process:
+    """Starts the node in a session of its own, holding none of our files or pipes."""
+    name, verb = _command(node)
+    with node.log.open("ab") as log:
+        return psutil.Popen(
+            [program(name), verb, node.config],
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            cwd=node.folder,
+            start_new_session=True,
+        )
+
+
+def find(nodes: Iterable[Node]) -> dict[str, psutil.Process]:
+    """The live processes of these nodes, by name.
+
+    They are known by their command line and not by a recorded pid, which may be a zombie's, may
+    have been reused, and is missing if the node was started by hand or `up` was interrupted.
+    """
+    names = {(*_command(node), str(node.config)): node.name for node in nodes}
+    found: dict[str, psutil.Process] = {}
+    for pid in psutil.pids():
+        with suppress(psutil.Error, OSError):
+            process = psutil.Process(pid)
+            name = names.get(_command_line(process))
+            # Between fork and exec, a worker's child looks like the worker.
+            if name and (name not in found or process.create_time() < found[name].create_time()):
+                found[name] = process
+    return found
+
+
+def is_alive(process: psutil.Process) -> bool:
+    try:
+        # The first thread of a killed process is a zombie while the others still hold its ports.
+        dead = process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
+        return process.is_running() and not dead
+    except psutil.Error:
+        return False
+
+
+def is_paused(process: psutil.Process) -> bool:
+    try:
+        return process.status() == psutil.STATUS_STOPPED
+    except psutil.Error:
+        return False
+
+
+def busiest_child_s(process: psutil.Process) -> float:
+    """The most processor time that one of its children has used."""
+    try:
+        children = Path(f"/proc/{process.pid}/task").glob(
+            "*/children"
+        )  # psutil would scan every pid
+        pids = [int(pid) for listed in children for pid in listed.read_text().split()]
+        return max((psutil.Process(pid).cpu_times().user for pid in pids), default=0.0)
+    except (psutil.Error, OSError):
+        return 0.0
+
+
+def stop(nodes: Iterable[psutil.Process]) -> None:
+    """Ends these processes and their children, paused or not, and waits until they are gone."""
+    everyone = []
+    for process in nodes:
+        with suppress(psutil.Error):
+            everyone += [process, *process.children()]
+    for process in everyone:
+        with suppress(psutil.Error):
+            process.terminate()
+            process.resume()
+    stubborn = _outliving(everyone, _STOP_S)
+    for process in stubborn:
+        with suppress(psutil.Error):
+            process.kill()
+    if stuck := _outliving(stubborn, _KILL_S):
+        raise UnavailableError(f"process {stuck[0].pid} does not end")
+    _reap(everyone)
+
+
+def _reap(ended: list[psutil.Process]) -> None:
+    """Zombies are harmless, but a caller who looks for their pids would find them."""
+    give_up = time.monotonic() + _REAP_S
+    for process in ended:
+        with suppress(psutil.Error, OSError):  # On a busy machine its pid may be a thread's by now.
+            process.wait(max(give_up - time.monotonic(), 0))
+
+
+def _command(node: Node) -> tuple[str, str]:
+    return ("tieline", "worker") if node.role == "worker" else ("tielined", "serve")
+
+
+def _command_line(process: psutil.Process) -> tuple[str, str, str]:
+    """Program, verb and file, skipping the interpreter that runs a script."""
+    words = process.cmdline()
+    if len(words) < 3 or "tieline" not in words[-3]:
+        return "", "", ""
+    return Path(words[-3]).name, words[-2], os.path.realpath(Path(process.cwd(), words[-1]))
+
+
+def _outliving(processes: list[psutil.Process], patience_s: float) -> list[psutil.Process]:
+    give_up = time.monotonic() + patience_s
+    while (processes := list(filter(is_alive, processes))) and time.monotonic() < give_up:
+        time.sleep(0.02)
+    return processes

@@ -1,0 +1,94 @@
+"""card.json, the one file that passes between parties: a card, and its authorities' signatures."""
+
+import base64
+from collections.abc import Iterable
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import TypeVar
+
+from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives.asymmetric import ec
+from pydantic import TypeAdapter, ValidationError
+
+from tieline.client import BadRequestError
+from tieline.client.signatures import has_signed
+from tieline.client.trust import Card, compact
+from tieline.common import files
+from tieline.operations.party.authority import Authority
+
+T = TypeVar("T")
+
+# Every admitted card is copied into the trust file, which must fit in one record of the store.
+# This is room for about 350 revoked certificates, at each of 60 areas.
+_MOST_BYTES = 16 << 10
+
+
+@dataclass(frozen=True)
+class _Signed:
+    signatures: tuple[str, ...] = ()  # in base64
+
+
+def read_card(path: Path) -> Card:
+    """Reads the card that another party has sent."""
+    card = _read(path, Card)
+    try:
+        keys = authority_keys(card)
+    except (ValueError, UnsupportedAlgorithm):
+        raise BadRequestError(f"{path}: authorities: must be certificates in PEM") from None
+    if len(keys) not in (1, 2) or not all(isinstance(k, ec.EllipticCurvePublicKey) for k in keys):
+        raise BadRequestError(f"{path}: authorities: must be one or two, with elliptic-curve keys")
+    if card.area == "" or not 0 <= card.serial < 2**63:
+        raise BadRequestError(f"{path}: area or serial: is out of range")
+    return card
+
+
+def read_signatures(path: Path) -> tuple[str, ...]:
+    return _read(path, _Signed).signatures
+
+
+def write_card(path: Path, card: Card, signers: Iterable[Authority]) -> None:
+    signatures = [base64.b64encode(s.signature(_message(card))).decode() for s in signers]
+    files.write_json(path, asdict(card) | {"signatures": signatures})
+
+
+def check_admissible(card: Card, signatures: Iterable[str], partners: Iterable[Card]) -> None:
+    """Refuses a card that would let one of the admitted parties speak for another."""
+    if card.area and len(compact(asdict(card))) > _MOST_BYTES:
+        raise BadRequestError(f"the card is larger than {_MOST_BYTES} bytes")
+    for known in partners:
+        if known.area == card.area:
+            _check_update(card, signatures, known)
+        elif any(key in authority_keys(known) for key in authority_keys(card)):
+            raise BadRequestError(f"the card names {card.title}, but has {known.title}'s authority")
+
+
+def authority_keys(card: Card) -> list[object]:
+    return [x509.load_pem_x509_certificate(pem.encode()).public_key() for pem in card.authorities]
+
+
+def _check_update(card: Card, signatures: Iterable[str], known: Card) -> None:
+    if not any(has_signed(known, _message(card), s) for s in signatures):
+        raise BadRequestError(
+            f"the card names {card.title}, but is not signed by the authority that was admitted "
+            "under that name. If that party has told you that it has lost its key, run "
+            "`tieline party expel` first, and then admit the card as a new one"
+        )
+    if card.serial <= known.serial:
+        raise BadRequestError(
+            f"the card has serial {card.serial}, and {known.serial} has been admitted already"
+        )
+
+
+def _message(card: Card) -> bytes:
+    # The wrapper keeps a signature of a card from passing for one of a trust file.
+    return compact({"card": asdict(card)})
+
+
+def _read(path: Path, shape: type[T]) -> T:
+    try:
+        return TypeAdapter(shape).validate_json(path.read_bytes())
+    except ValidationError as errors:
+        first = errors.errors()[0]
+        field = ".".join(map(str, first["loc"])) or "the document"
+        raise BadRequestError(f"{path}: {field}: {first['msg']}") from None

@@ -1,0 +1,103 @@
+"""A holder's side of getting a certificate. Its key is made in its folder, and never leaves."""
+
+import json
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Self
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+
+from tieline.client import BadRequestError
+from tieline.client.trust import FILE, Trust
+from tieline.common import files
+from tieline.operations.party import authority
+
+REQUEST = "request.pem"
+_PENDING_KEY = "request.key"
+NODE_ROLES = ("coordinator", "gateway", "worker")
+
+
+@dataclass(frozen=True)
+class Grant:
+    """A party's answer to a request. Only the token, which opens its nodes' metrics, is secret."""
+
+    name: str
+    role: str
+    certificate: str  # in PEM, with its chain
+    trust: str
+    monitor_token: str
+
+    @classmethod
+    def read(cls, path: Path) -> Self:
+        try:
+            grant = cls(**json.loads(path.read_bytes()))
+            x509.load_pem_x509_certificate(grant.certificate.encode())
+        except (ValueError, TypeError, AttributeError) as error:
+            raise BadRequestError(f"{path}: is not from `tieline party sign`: {error}") from None
+        return grant
+
+    def write(self, path: Path) -> None:
+        files.write(path, json.dumps(asdict(self), indent=2).encode(), mode=0o600)
+
+
+def request(folder: Path) -> Path:
+    """Writes a request for a new key. Any key in use stays so until the answer is accepted."""
+    if not (folder / _PENDING_KEY).exists():
+        authority.write_key(folder / _PENDING_KEY, authority.new_key())
+    builder = x509.CertificateSigningRequestBuilder(authority.common_name("Tieline"))
+    signed = builder.sign(authority.read_key(folder / _PENDING_KEY), hashes.SHA256())
+    files.write(folder / REQUEST, signed.public_bytes(authority.PEM))
+    return folder / REQUEST
+
+
+def accept(folder: Path, grant: Grant, **settings: object) -> None:
+    """Installs a certificate, and for a node writes `settings` into its node.json.
+
+    A running node takes the certificate up by itself. If this is interrupted, do it again.
+    """
+    is_node = grant.role in NODE_ROLES
+    stem = folder / ("node" if is_node else grant.role)
+    certificate = x509.load_pem_x509_certificate(grant.certificate.encode())
+    key = authority.key_of(certificate, folder / _PENDING_KEY, stem.with_suffix(".key"))
+    if key is None:
+        raise BadRequestError(f"{folder}: the grant for {grant.name} answers another request")
+    trust = Trust.parse(grant.trust.encode(), "the grant")
+    held = Trust.read(folder) if (folder / FILE).exists() else trust
+    if held.own.area != trust.own.area:
+        raise BadRequestError(f"{folder}: belongs to {held.own.title}, not to {trust.own.title}")
+    if trust.own.serial >= held.own.serial:
+        trust.write(folder)
+    files.write(stem.with_suffix(".pem"), grant.certificate.encode())
+    key.replace(stem.with_suffix(".key"))
+    (folder / REQUEST).unlink(missing_ok=True)
+    if is_node:
+        files.write(folder / "monitor.token", grant.monitor_token.encode(), mode=0o600)
+        path = folder / "node.json"
+        config = json.loads(path.read_bytes()) if path.exists() else _node_config(grant, trust)
+        files.write_json(path, config | settings)
+
+
+def monitor_at(address: str) -> dict[str, str]:
+    """The setting with which a node serves its probes and metrics."""
+    return {"listen": address, "token_file": "monitor.token"}
+
+
+def _node_config(grant: Grant, trust: Trust) -> dict[str, object]:
+    tls = {"cert": "node.pem", "key": "node.key", "trust": FILE}
+    if grant.role == "worker":
+        return {"tls": tls | {"ca": "ca.pem"}}
+    (own,) = (replica for replica in trust.own.replicas if replica.name == grant.name)
+    return {
+        "name": grant.name,
+        "role": grant.role,
+        **({"area": trust.own.area} if trust.own.area else {}),
+        "data_dir": "data",
+        "listen": {"api": _bound(own.api), "peer": _bound(own.peer)},
+        "tls": tls,
+    }
+
+
+def _bound(address: str) -> str:
+    """Every interface, as the host's name may be a router's. Loopback stays loopback."""
+    return address if address.startswith("127.") else ":" + address.rpartition(":")[2]

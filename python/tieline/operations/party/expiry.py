@@ -1,0 +1,38 @@
+"""When certificates and authorities expire, and what to tell their administrator a month before."""
+
+from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
+
+from cryptography import x509
+
+from tieline.client.trust import Card
+from tieline.operations.party.party import Party
+from tieline.v1.trust_pb2 import Expiry
+
+_NOTICE = timedelta(days=30)
+
+
+def of_authorities(card: Card) -> list[datetime]:
+    certificates = (x509.load_pem_x509_certificate(pem.encode()) for pem in card.authorities)
+    return [certificate.not_valid_after_utc for certificate in certificates]
+
+
+def of_party(party: Party) -> Iterable[Expiry]:
+    """Of its authority, of each admitted party's, and of each holder's newest certificate.
+
+    A holder whose certificate has run out stays listed until it is renewed or revoked.
+    """
+    trust = party.trust
+    yield _expiry(trust.own.title, min(of_authorities(trust.own)), of_authority=True)
+    for card in trust.partners:
+        yield _expiry(card.title, max(of_authorities(card)), of_authority=True)
+    for name in party.register.names():
+        for newest in party.register.of(name)[-1:]:
+            if newest.serial not in trust.own.revoked:
+                yield _expiry(name, newest.certificate.not_valid_after_utc, of_authority=False)
+
+
+def _expiry(holder: str, at: datetime, *, of_authority: bool) -> Expiry:
+    expiry = Expiry(holder=holder, of_authority=of_authority, near=at - datetime.now(UTC) < _NOTICE)
+    expiry.at.FromDatetime(at)
+    return expiry

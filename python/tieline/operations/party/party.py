@@ -1,0 +1,277 @@
+"""A party's own folder, and the changes that only the holder of its authority's key can make.
+
+trust.json          whom the party trusts, and where its replicas are. Every change is a new one.
+card.json           the part of that to send to other parties
+ca.key              the authority's key; ca.next.key is its successor's, during a rotation
+issued/             every certificate that the party has issued
+<role>.pem, .key    a dispatcher's and a reader's credentials, or an operator's
+"""
+
+import re
+import secrets
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Self
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from tieline.client import BadRequestError
+from tieline.client.trust import FILE, Card, Replica, Trust, server_name
+from tieline.common import files
+from tieline.operations.party import authority, cards, enrolment
+from tieline.operations.party.authority import PEM, Authority
+from tieline.operations.party.enrolment import Grant
+from tieline.operations.party.register import Issued, Register
+
+CARD = "card.json"
+DAYS = 365
+_DEFAULT_PORT = 7400
+_ADDRESS = re.compile(r"(?P<host>[A-Za-z0-9_.-]+|\[[0-9A-Fa-f:]+\])(:(?P<port>[0-9]{1,5}))?")
+
+
+def replica_name(area: str | None, index: int) -> str:
+    return f"{area}-gateway-{index}" if area else f"coordinator-{index}"
+
+
+@dataclass(frozen=True)
+class Party:
+    """No method reaches the network: a change takes effect once it has been published."""
+
+    folder: Path
+
+    @classmethod
+    def found(cls, folder: Path, area: str | None, addresses: list[str], days: int = DAYS) -> Self:
+        """Each address is HOST[:PORT] of one replica, whose peers use the next port."""
+        if len(addresses) not in (1, 3, 5):
+            raise BadRequestError(f"--replica: a group has 1, 3 or 5, not {len(addresses)}")
+        if any((folder / name).exists() for name in (FILE, "ca.key")):
+            raise BadRequestError(f"{folder}: already belongs to a party")
+        replicas = tuple(_at(replica_name(area, i), at) for i, at in enumerate(addresses))
+        _check_apart(replicas)
+        party, first = cls(folder), Authority.new()
+        authority.write_key(folder / "ca.key", first.key)
+        files.write(folder / "monitor.token", secrets.token_hex().encode(), mode=0o600)
+        party._sign_trust(Card(area, 0, (first.pem,), (), replicas), ())
+        for role in ["operator"] if area else ["dispatcher", "reader"]:
+            party.enrol(folder, role, role, days)
+        return party
+
+    @property
+    def trust(self) -> Trust:
+        return Trust.read(self.folder)
+
+    @property
+    def card(self) -> Card:
+        """What other parties are given. It changes only with what concerns them.
+
+        Nobody dials an area, so its card names no machine. And some roles never meet another party.
+        """
+        own = self.trust.own
+        issued = (i for name in self.register.names() for i in self.register.of(name))
+        domestic = {i.serial for i in issued if i.role in ("worker", "dispatcher", "reader")}
+        revoked = tuple(serial for serial in own.revoked if serial not in domestic)
+        card = replace(own, revoked=revoked, replicas=() if own.area else own.replicas)
+        sent = self._sent_card() or card
+        return sent if replace(sent, serial=card.serial) == card else card
+
+    @property
+    def register(self) -> Register:
+        return Register(self.folder / "issued")
+
+    def in_force(self) -> list[Issued]:
+        """The certificates that are neither revoked nor expired, and whose authority stands."""
+        own, now = self.trust.own, datetime.now(UTC)
+        issuers = [x509.load_pem_x509_certificate(pem.encode()).subject for pem in own.authorities]
+        return [
+            issued
+            for name in self.register.names()
+            for issued in self.register.of(name)
+            if issued.serial not in own.revoked
+            and issued.certificate.not_valid_after_utc > now
+            and issued.certificate.issuer in issuers
+        ]
+
+    def has_replicas(self) -> bool:
+        """Whether any has been enrolled, and so may be running."""
+        return any(self.register.of(replica.name) for replica in self.trust.own.replicas)
+
+    def publishes_as(self, name: str) -> bool:
+        """Whether this folder's own calls are made with one of a holder's certificates."""
+        own = self.folder / ("operator.pem" if self.trust.own.area else "dispatcher.pem")
+        held = x509.load_pem_x509_certificate(own.read_bytes())
+        return any(issued.certificate == held for issued in self.register.of(name))
+
+    def admit(self, card: Card, signatures: Iterable[str] = ()) -> None:
+        """Trusts another party, or takes a later card that its trusted authority has signed."""
+        trust = self.trust
+        if (card.area is None) == (trust.own.area is None):
+            wanted = "the coordination service's" if trust.own.area else "an area's"
+            raise BadRequestError(f"the card is that of {card.title}, but must be {wanted}")
+        known = trust.partner(card.area)
+        if known == card:
+            return
+        cards.check_admissible(card, signatures, trust.partners)
+        self._sign_trust(trust.own, (*(c for c in trust.partners if c != known), card))
+
+    def expel(self, area: str | None) -> None:
+        """Stops trusting a party."""
+        trust = self.trust
+        if not (card := trust.partner(area)):
+            raise BadRequestError(f"{self.folder / FILE}: has not admitted {area!r}")
+        self._sign_trust(trust.own, tuple(c for c in trust.partners if c != card))
+
+    def sign(self, request: Path, role: str, name: str, days: int = DAYS) -> Grant:
+        """Issues a certificate. All that it says is the party's word, and only the key is asked."""
+        trust, earlier = self.trust, self.register.of(name)
+        self._check_holder(trust.own, role, name, earlier)
+        generation = earlier[-1].generation + 1 if earlier else 1
+        hosts: list[str] = []
+        for index, replica in enumerate(trust.own.replicas):
+            if replica.name == name:
+                generation = max(generation, replica.generation)
+                hosts = [replica.api.rpartition(":")[0].strip("[]")]
+                hosts += (server_name(index, g + 1) for g in range(generation))
+        *older, issuer = self._authorities(trust.own)
+        holder = authority.uri(trust.own.area, role, name)
+        certificate = issuer.issue(_requested_key(request), holder, days, hosts)
+        self.register.add(Issued(name, generation, certificate))
+        chain = [certificate, *(old.vouch_for(issuer) for old in older)]
+        token = (self.folder / "monitor.token").read_text() if role in enrolment.NODE_ROLES else ""
+        pem = b"".join(link.public_bytes(PEM) for link in chain).decode()
+        return Grant(name, role, pem, trust.document.decode(), token)
+
+    def enrol(
+        self, folder: Path, role: str, name: str, days: int = DAYS, /, **settings: object
+    ) -> None:
+        """Request, signature and acceptance at once, for a holder on this machine."""
+        self._check_holder(self.trust.own, role, name, self.register.of(name))
+        enrolment.accept(folder, self.sign(enrolment.request(folder), role, name, days), **settings)
+
+    def revoke(self, name: str) -> list[Issued]:
+        """Revokes all of a holder's certificates. It may be given a new one."""
+        return self._revoke(self.trust.own, self._issued_to(name))
+
+    def revoke_superseded(self, names: list[str]) -> list[Issued]:
+        """Revokes all but the newest certificate of each of these holders."""
+        return self._revoke(self.trust.own, [i for n in names for i in self._issued_to(n)[:-1]])
+
+    def move(self, name: str, address: str) -> list[Issued]:
+        """Gives a replica another address, and revokes what its old machine holds."""
+        own = self.trust.own
+        _check_replica(own, name)
+        replicas = tuple(
+            replace(_at(name, address), generation=r.generation) if r.name == name else r
+            for r in own.replicas
+        )
+        _check_apart(replicas)
+        return self._revoke(replace(own, replicas=replicas), self.register.of(name))
+
+    def rotate(self) -> None:
+        """Adds a new authority, which issues from now on. The old one stands until `retire`."""
+        trust, successor = self.trust, Authority.new()
+        current, *newer = self._authorities(trust.own)
+        if newer:
+            raise BadRequestError("a rotation is under way: end it with `tieline party retire`")
+        self._keep_only(current)  # in case the last retirement was interrupted
+        authority.write_key(self.folder / "ca.next.key", successor.key)
+        authorities = (*trust.own.authorities, successor.pem)
+        self._sign_trust(replace(trust.own, authorities=authorities), trust.partners)
+
+    def retire(self) -> None:
+        """Ends a rotation, once every holder has a certificate from the new authority."""
+        trust = self.trust
+        *older, new = self._authorities(trust.own)
+        if not older:
+            raise BadRequestError("no rotation is under way: see `tieline party rotate`")
+        issuers = {issued.name: issued.certificate.issuer for issued in self.in_force()}
+        if late := [name for name, by in issuers.items() if by != new.certificate.subject]:
+            raise BadRequestError(f"renew or revoke these first: {', '.join(late)}")
+        self._sign_trust(replace(trust.own, authorities=(new.pem,)), trust.partners)
+        # With the old authority's signature, a partner that missed the last card can take this one.
+        cards.write_card(self.folder / CARD, self.card, [*older, new])
+        self._keep_only(new)
+
+    def _keep_only(self, current: Authority) -> None:
+        authority.write_key(self.folder / "ca.key", current.key)
+        (self.folder / "ca.next.key").unlink(missing_ok=True)
+
+    def _issued_to(self, name: str) -> list[Issued]:
+        if issued := self.register.of(name):
+            return issued
+        raise BadRequestError(f"{self.register.folder}: has no certificate for {name!r}")
+
+    def _revoke(self, own: Card, certificates: list[Issued]) -> list[Issued]:
+        fresh = [issued for issued in certificates if issued.serial not in own.revoked]
+        after = {issued.name: issued.generation + 1 for issued in certificates}
+        replicas = tuple(
+            replace(r, generation=max(r.generation, after.get(r.name, 1))) for r in own.replicas
+        )
+        own = replace(own, revoked=(*own.revoked, *(i.serial for i in fresh)), replicas=replicas)
+        if own != self.trust.own:
+            self._sign_trust(own, self.trust.partners)
+        return fresh
+
+    def _check_holder(self, own: Card, role: str, name: str, earlier: list[Issued]) -> None:
+        replica_role = "gateway" if own.area else "coordinator"
+        roles = (replica_role, *(("worker", "operator") if own.area else ("dispatcher", "reader")))
+        if role not in roles:
+            raise BadRequestError(f"--role: must be one of {', '.join(roles)}, not {role!r}")
+        if not name or not name.isprintable():
+            raise BadRequestError(f"--name: {name!r} is not a usable name")
+        if earlier and earlier[0].role != role:
+            raise BadRequestError(f"--name: {name} already has the role {earlier[0].role}")
+        if role == replica_role:
+            _check_replica(own, name)
+        elif any(replica.name == name for replica in own.replicas):
+            raise BadRequestError(f"--name: {name} is a replica's")
+
+    def _authorities(self, own: Card) -> list[Authority]:
+        found = []
+        for pem in own.authorities:
+            certificate = x509.load_pem_x509_certificate(pem.encode())
+            key = authority.key_of(certificate, self.folder / "ca.key", self.folder / "ca.next.key")
+            if key is None:
+                raise BadRequestError(f"{self.folder}: has no ca.key: use the party's own folder")
+            found.append(Authority(authority.read_key(key), certificate))
+        return found
+
+    def _sign_trust(self, own: Card, partners: tuple[Card, ...]) -> None:
+        """The oldest authority signs, because every node knows it."""
+        signers, own = self._authorities(own), replace(own, serial=own.serial + 1)
+        signers[0].sign(own, partners).write(self.folder)
+        if (card := self.card) != self._sent_card():
+            cards.write_card(self.folder / CARD, card, signers)
+
+    def _sent_card(self) -> Card | None:
+        return cards.read_card(self.folder / CARD) if (self.folder / CARD).exists() else None
+
+
+def _at(name: str, address: str) -> Replica:
+    match = _ADDRESS.fullmatch(address)
+    if not match or not 0 < (port := int(match["port"] or _DEFAULT_PORT)) < 2**16 - 1:
+        raise BadRequestError(f"{address!r} is not HOST or HOST:PORT")
+    return Replica(name, f"{match['host']}:{port}", f"{match['host']}:{port + 1}")
+
+
+def _check_apart(replicas: tuple[Replica, ...]) -> None:
+    if len({address for r in replicas for address in (r.api, r.peer)}) < 2 * len(replicas):
+        raise BadRequestError("two replicas would share a port: each uses its own and the next")
+
+
+def _check_replica(own: Card, name: str) -> None:
+    if name not in (names := [replica.name for replica in own.replicas]):
+        raise BadRequestError(f"{name!r} is not one of the replicas: {', '.join(names)}")
+
+
+def _requested_key(path: Path) -> ec.EllipticCurvePublicKey:
+    try:
+        request = x509.load_pem_x509_csr(path.read_bytes())
+        key = request.public_key()
+        if request.is_signature_valid and isinstance(key, ec.EllipticCurvePublicKey):
+            return key
+    except ValueError:
+        pass
+    raise BadRequestError(f"{path}: is not from `tieline enrol request`")

@@ -1,0 +1,157 @@
+"""Checks a whole result against a study, for tests and benchmarks: no operator holds both."""
+
+from dataclasses import dataclass, replace
+from itertools import combinations
+
+import numpy as np
+
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import RESERVE_SHORT, SHED, Plan
+from tieline.area.validator import Violation, validate
+from tieline.area.validator.findings import Findings
+from tieline.area.validator.system import check_flow, surplus_mw
+from tieline.common.arrays import Floats
+from tieline.study import InputError, Result, Study
+from tieline.study.times import unix_ms
+
+AGREEMENT_MW = 0.5  # between any two parties' figures for a tie
+
+
+@dataclass(frozen=True)
+class Audit:
+    """What is wrong with a result. The figures cover the periods from `from_period` on."""
+
+    violations: tuple[Violation, ...]
+    area_costs: dict[str, float | None]  # None where a plan is missing or malformed
+    mismatch_mw: float  # the widest disagreement on a tie
+    phantom_mwh: float  # energy that is used but that nobody makes, within the tolerances or not
+    shed_mwh: float
+    reserve_short_mwh: float
+
+    @property
+    def valid(self) -> bool:
+        return not self.violations
+
+    @property
+    def cost(self) -> float | None:
+        known = [cost for cost in self.area_costs.values() if cost is not None]
+        return sum(known) if len(known) == len(self.area_costs) else None
+
+
+def audit(study: Study, result: Result, from_period: int = 0, base: Result | None = None) -> Audit:
+    """Validate every plan, and compare them with each other and with the schedule.
+
+    An intraday or rolled result needs `base`, the version that it continues.
+    """
+    study, periods = replace(study, grid=study.grid.at(result.start)), study.grid.periods
+    findings = Findings("schedule", from_period)
+    costs: dict[str, float | None] = dict.fromkeys(study.areas)
+    plans, phantom_mw = {}, 0.0
+    for area in sorted(result.plan_json.keys() ^ study.areas.keys()):
+        rule = "missing" if area in study.areas else "unknown"
+        findings.violations.append(Violation(rule, area, None, f"its plan is {rule}"))
+    for area in (area for area in study.areas if area in result.plan_json):
+        before = _base_plan(base, area, periods, from_period) if base else None
+        inputs = AreaInputs.from_study(study, area, from_period, before)
+        try:
+            plan = Plan.from_json(area, periods, result.plan_json[area])
+        except InputError as error:
+            findings.violations.append(Violation("format", area, None, str(error)))
+            continue
+        verdict = validate(inputs, plan)
+        findings.violations += verdict.violations
+        costs[area] = verdict.cost
+        if verdict.cost is not None:
+            plans[area] = plan
+            phantom_mw += 0 if inputs.own else _unmade_mw(inputs, plan)
+
+    schedule = _check_schedule(findings, study, result, base)
+    mismatch_mw, unsent_mw = _check_agreement(findings, study, schedule, plans)
+    hours = study.grid.period_minutes / 60
+    phantom_mwh = (phantom_mw + unsent_mw) * hours
+    shed_mwh, reserve_short_mwh = (
+        hours * sum(plan.total_shortage_mw(name, from_period) for plan in plans.values())
+        for name in (SHED, RESERVE_SHORT)
+    )
+    return Audit(
+        tuple(findings.violations), costs, mismatch_mw, phantom_mwh, shed_mwh, reserve_short_mwh
+    )
+
+
+def _base_plan(base: Result, area: str, periods: int, from_period: int) -> Plan | None:
+    """A new area has none. It joins with a run from period 0, which keeps no past."""
+    if area in base.plan_json:
+        return Plan.from_json(area, periods, base.plan_json[area])
+    if from_period > 0:
+        raise InputError(f"dispatch/{area}.json", "", "is missing from the base version")
+    return None
+
+
+def _check_schedule(
+    findings: Findings, study: Study, result: Result, base: Result | None
+) -> dict[str, Floats]:
+    """Check the public flows, and return those that are well formed."""
+    start, periods = findings.from_period, study.grid.periods
+    before = _rolled_flows(study, base) if base and start > 0 else {}
+    schedule = {}
+    for name in sorted({*study.grid.ties, *result.flows_mw, *before}):
+        item, tie = f"flows/{name}", study.grid.ties.get(name)
+        flow = np.array(result.flows_mw.get(name, np.zeros(periods)), dtype=float)
+        if tie and name not in result.flows_mw:
+            findings.add("missing", item, "is missing")
+        elif flow.shape != (periods,) or not np.isfinite(flow).all():
+            findings.add("format", item, f"must have a finite number for each of {periods} periods")
+        elif (flow != np.array(before.get(name, 0)))[:start].any():
+            findings.add("past", item, "differs from the base version")
+        elif tie:
+            # What a rolled horizon ramps from is checked in the areas' plans, which carry it.
+            carried = {"flow_t0_mw": None} if base and result.start else {}
+            check_flow(findings, tie.model_copy(update=carried).message(name), flow)
+            schedule[name] = flow
+        elif name not in before or flow[start:].any():
+            findings.add("unknown", item, "is not a tie of the grid")
+    return schedule
+
+
+def _rolled_flows(study: Study, base: Result) -> dict[str, Floats]:
+    """The base's flows from the start of the study's horizon, and none where they end."""
+    later_ms = unix_ms(study.grid.start) - unix_ms(base.start)
+    shift = later_ms and later_ms // study.grid.period_ms
+    flows = {name: np.array(mw[shift:], dtype=float) for name, mw in base.flows_mw.items()}
+    return {name: np.pad(mw, (0, study.grid.periods - len(mw))) for name, mw in flows.items()}
+
+
+def _check_agreement(
+    findings: Findings, study: Study, schedule: dict[str, Floats], plans: dict[str, Plan]
+) -> tuple[float, float]:
+    """Return the widest mismatch, and the sum of all that is imported but never exported."""
+    start, widest_mw, unsent_mw = findings.from_period, 0.0, 0.0
+    for name, tie in study.grid.ties.items():
+        ends = [area for area in (tie.from_area, tie.to_area) if area in plans]
+        figures = [(area, plans[area].flows_mw[name]) for area in ends]
+        if len(figures) == 2:
+            unsent_mw += _positive_sum(figures[1][1] - figures[0][1], start)
+        if name in schedule:
+            figures.append(("the schedule", schedule[name]))
+        for (one, ours), (other, theirs) in combinations(figures, 2):
+            apart = np.abs(ours - theirs)
+            widest_mw = max(widest_mw, float(apart[start:].max()))
+            message = f"{one} and {other} are more than {AGREEMENT_MW} MW apart"
+            findings.forbid("agreement", [f"flows/{name}"], apart > AGREEMENT_MW, message)
+    return widest_mw, unsent_mw
+
+
+def _unmade_mw(inputs: AreaInputs, plan: Plan) -> float:
+    """The sum of demand that is not met, and of output beyond a generator's capacity."""
+    file = inputs.file
+    excesses = [-surplus_mw(inputs, plan)]
+    for name, generator in file.thermal_generators.items():
+        unit = plan.thermal[name]
+        excesses.append(unit.output_mw - unit.on * generator.power_output_maximum)
+    for name, farm in file.renewable_generators.items():
+        excesses.append(plan.renewable_mw[name] - farm.power_output_maximum)
+    return _positive_sum(np.array(excesses), inputs.brief.from_period)
+
+
+def _positive_sum(table_mw: Floats, start: int) -> float:
+    return float(table_mw[..., start:].clip(min=0).sum())

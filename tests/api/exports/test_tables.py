@@ -1,0 +1,43 @@
+from datetime import datetime
+from io import StringIO
+
+import pandas as pd
+import pytest
+from tieline.api.difference import compare
+from tieline.client import BadRequestError
+
+from tests.api.exports.made import EAST, FAR, START, WEST, schedule
+
+
+def test_pandas_reads_the_csv_back_exactly() -> None:
+    text = StringIO(schedule().to_csv())
+    rows = pd.read_csv(text, parse_dates=["start"])
+    flows = rows.pivot(index="start", columns="tie", values="mw")
+    assert flows.to_dict() == schedule().flows.to_dict()
+    assert flows.index[0] == START
+    assert rows[rows.tie == "cable"].price.isna().all()
+
+
+def test_net_exports_follow_the_direction_of_each_tie() -> None:
+    assert schedule().net_exports.iloc[2].to_dict() == {WEST: -250.5, EAST: 247.5, FAR: 3}
+    assert schedule().of_area(FAR).net_exports.iloc[2].to_dict() == {FAR: 3}
+
+
+def test_a_start_is_taken_as_utc_and_cannot_overrule_the_versions_own() -> None:
+    for text in ("2028-02-28T23:30", "2028-02-29T00:30+01:00"):
+        assert schedule(start=None).starting(datetime.fromisoformat(text)) == schedule()
+    with pytest.raises(BadRequestError, match="starts at 2028-02-28T23:30Z"):
+        schedule().starting(datetime(2030, 1, 1))
+
+
+def test_versions_are_compared_at_like_times_when_the_horizon_has_rolled() -> None:
+    first = schedule()
+    second = schedule(start=first.time_of(2), flows_mw={"cable": [3.2, 10, 99, 99]})
+    found = compare(first, second)
+    assert found.periods == range(2)
+    summary = [(c.tie, c.periods_changed, c.largest_mw, c.largest_in_period) for c in found.changes]
+    assert summary == [("link, 1", 1, 250.5, 0), ("cable", 1, 6, 1)]
+    assert found.changes[1].net_mwh == pytest.approx(6.2 / 4)
+    assert compare(second, first).periods == range(2, 4)
+    with pytest.raises(BadRequestError, match="no period in common"):
+        compare(first, schedule(start=first.time_of(4)))

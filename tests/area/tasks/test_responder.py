@@ -1,0 +1,159 @@
+"""An area's answers, on one unit of 20 to 100 MW at 10 a MW and one tie."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import pytest
+from tieline.area.tasks.answers import round_up
+from tieline.area.tasks.responder import Responder
+from tieline.v1.border_pb2 import (
+    Answer,
+    BoundTask,
+    Brief,
+    CertifyTask,
+    ConfirmTask,
+    FixTask,
+    PlanTask,
+    PriceTask,
+    QuoteTask,
+    SettleTask,
+    Task,
+    Terms,
+    Tie,
+)
+from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
+
+from tests.catalogue.handmade import unit_document
+
+PERIODS = 2
+
+
+def responder(solver: str = "default", demand_mw: Any = 0) -> Responder:
+    limits = {"limit_mw": [80.0] * PERIODS, "reverse_limit_mw": [80.0] * PERIODS}
+    tie = Tie(name="ab", from_area="a", to_area="b", **limits)  # type: ignore[arg-type]
+    document = {
+        "time_periods": PERIODS,
+        "demand": demand_mw,
+        "reserves": 0,
+        "thermal_generators": {"g": unit_document(20, 100, 10)},
+    }
+    brief = Brief(periods=PERIODS, ties=[tie])
+    area_json = json.dumps(document).encode()
+    return Responder(GetInputsResponse(area="a", brief=brief, area_json=area_json), solver)
+
+
+def terms(export_mw: float) -> Terms:
+    return Terms(
+        targets_mw=[export_mw] * PERIODS,
+        multipliers=[-10] * PERIODS,
+        tie_weights=[1] * PERIODS,
+        net_weights=[0] * PERIODS,
+    )
+
+
+def ask(after: FinishJobRequest | None = None, **kind: Any) -> FinishJobRequest:
+    """Each call goes to a new Responder, as it would to another worker after a crash."""
+    task = Task(typical_price=10, **kind)
+    return responder().answer(Job(task=task, state=after.state if after else b""))
+
+
+def fix(export_mw: float, after: FinishJobRequest | None = None) -> FinishJobRequest:
+    return ask(after, fix=FixTask(terms=terms(export_mw), share=1))
+
+
+def confirming(export_mw: float, price: float, premiums: list[float]) -> ConfirmTask:
+    targets_mw, multipliers = [export_mw] * PERIODS, [-price] * PERIODS
+    return ConfirmTask(
+        targets_mw=targets_mw, multipliers=multipliers, premiums=premiums, margin_periods=2
+    )
+
+
+def test_the_relaxation_may_run_below_the_minimum_but_a_commitment_may_not() -> None:
+    relaxed = ask(price=PriceTask(terms=terms(15))).answer
+    assert list(relaxed.exports_mw) == pytest.approx([15, 15])
+    fixed = fix(15).answer
+    assert list(fixed.exports_mw) == pytest.approx([20, 20])
+
+
+def test_settling_keeps_the_commitment() -> None:
+    settled = ask(fix(5), settle=SettleTask(terms=terms(50))).answer
+    assert list(settled.exports_mw) == pytest.approx([0, 0])
+
+
+def test_confirming_starts_a_unit_only_where_the_premium_pays_for_it() -> None:
+    reply = ask(fix(5), confirm=confirming(50, price=6, premiums=[3, 5]))
+    assert list(reply.answer.exports_mw) == pytest.approx([0, 50])
+    assert json.loads(reply.plan_json)["thermal"]["g"]["on"] == [0, 1]
+
+
+def test_the_residual_is_the_distance_from_the_best_answer_to_the_prices() -> None:
+    bounded = ask(ask(price=PriceTask(terms=terms(50))), bound=BoundTask(multipliers=[-12, -12]))
+    confirmed = ask(fix(50, bounded), confirm=confirming(47, price=10, premiums=[10, 10]))
+    # At 12 it would fill the tie and earn 2 on each MW: 33 MW more, twice, is 132.
+    assert confirmed.answer.residual == 140
+    assert json.loads(confirmed.plan_json)["flows"] == {"ab": [47, 47]}
+
+
+def test_a_certificate_says_how_far_the_area_falls_short_of_a_target() -> None:
+    task = Task(certify=CertifyTask(targets_mw=[70, 0], direction=[-1, 0]))
+    answer = responder(demand_mw=40).answer(Job(task=task)).answer
+    assert answer.excess_mw == pytest.approx(10, abs=1e-3)
+
+
+def test_a_plan_that_leaves_the_area_short_is_not_confirmed() -> None:
+    task = Task(typical_price=10, confirm=confirming(-80, price=0, premiums=[10, 10]))
+    reply = responder(demand_mw=[80, 190]).answer(Job(task=task))
+    assert reply.answer.status == Answer.STATUS_NOT_CONFIRMED
+    assert (list(reply.answer.shortfall), reply.plan_json) == ([False, True], b"")
+
+
+def test_a_plan_comes_with_the_relaxation_and_a_bound_that_holds_at_any_exports() -> None:
+    reply = ask(plan=PlanTask(terms=terms(15), premiums=[0, 0]))
+    assert list(reply.answer.relaxed_exports_mw) == pytest.approx([15, 15])
+    assert json.loads(reply.plan_json)["flows"] == {"ab": pytest.approx([20, 20])}
+    # The tangent is the unit's own price, at which no output gains or loses anything.
+    assert list(reply.answer.multipliers) == pytest.approx([-10, -10])
+    assert reply.answer.bounded
+    assert reply.answer.residual < 1e-3
+
+
+def test_a_rung_leaves_smaller_units_free_and_a_rounding_can_be_forced() -> None:
+    def exports_mw(**fields: Any) -> float:
+        return ask(fix=FixTask(terms=terms(15), share=0.5, **fields)).answer.exports_mw[0]
+
+    assert exports_mw(least_unit_mw=101) == pytest.approx(15)
+    assert exports_mw(least_unit_mw=100) == pytest.approx(20)
+    assert exports_mw(least_unit_mw=100, rounding=FixTask.ROUNDING_DOWN) == pytest.approx(0)
+
+
+def broken_solver(_problem: object) -> None:
+    raise RuntimeError("a private name")
+
+
+def test_the_text_of_an_error_stays_out_of_the_answer() -> None:
+    job = Job(task=Task(quote=QuoteTask(targets_mw=[0, 0])))
+    reply = responder("tests.area.tasks.test_responder:broken_solver").answer(job)
+    assert reply.answer == Answer(status=Answer.STATUS_SOLVER_FAILED)
+    assert "a private name" in reply.failure
+
+
+@pytest.mark.parametrize(
+    ("residual", "sent"), [(1234.5, 1300), (0.01201, 0.013), (4200, 4200), (-1e-9, 0)]
+)
+def test_a_residual_is_rounded_up_to_two_digits(residual: float, sent: float) -> None:
+    assert round_up(residual) == sent
+
+
+@pytest.mark.parametrize("part", ["area_json", "patch_json"])
+def test_no_loaded_file_makes_a_worker_import_a_module(
+    part: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / f"planted_{part}.py").write_text(f"open({str(tmp_path / 'ran')!r}, 'w').close()")
+    monkeypatch.syspath_prepend(tmp_path)
+    inputs = GetInputsResponse(area="a", brief=Brief(periods=PERIODS), area_json=b"{}")
+    setattr(inputs, part, json.dumps({"solver": f"planted_{part}:Solver"}).encode())
+    reply = Responder(inputs).answer(Job(task=Task(quote=QuoteTask())))
+    assert not (tmp_path / "ran").exists()
+    assert reply.answer.status == Answer.STATUS_BAD_INPUT
+    assert "node.json" in reply.failure

@@ -1,0 +1,300 @@
+"""A real worker process before a scripted gateway.
+
+The jobs have empty inputs, so the solver answers at once that they are bad. Stopping its process
+stands for a solver that ignores every interrupt, since a worker wakes none whose job is unwanted.
+"""
+
+import json
+import math
+import os
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import closing, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from queue import Empty, Queue
+
+import grpc
+import psutil
+import pytest
+from tieline.area.worker.activity import ActivityFiles
+from tieline.area.worker.config import WorkerConfig
+from tieline.area.worker.watchdog import Thread, Watchdog
+from tieline.operations.cluster import processes
+from tieline.v1 import worker_pb2 as pb
+from tieline.v1.border_pb2 import Answer
+from tieline.v1.worker_pb2_grpc import WorkerServiceServicer, add_WorkerServiceServicer_to_server
+
+from tests.client.servers import Servers
+from tests.waiting import PATIENCE_S, eventually
+
+FLOOR_S = 0.3
+ROOT = Path(__file__).parents[3]
+SCRIPTED = "tests.area.worker.scripted:Scripted"
+
+
+class ScriptedGateway(WorkerServiceServicer):
+    def __init__(self) -> None:
+        self.jobs: Queue[pb.TakeJobResponse] = Queue()
+        self.finished: Queue[pb.FinishJobRequest] = Queue()
+        self.inputs_read: list[str] = []
+        self.renewed: list[str] = []
+        self.unwanted: set[str] = set()
+        self.keep_warm: list[str] = []
+        self.warm_runs: set[str] = set()
+        self.paused_job = ""
+        self.asked = 0
+        self.results_to_turn_away = 0
+
+    def give(self, job: str, run: str = "run", keep: str = "", background: bool = False) -> None:
+        """Each letter of `keep` is a run to stay warm for."""
+        given = pb.Job(id=job, run=run, inputs=run)
+        self.keep_warm = [*keep, run]
+        self.jobs.put(pb.TakeJobResponse(job=given, background=background, keep_warm=[*keep]))
+
+    def do(self, job: str, run: str = "run", keep: str = "") -> pb.FinishJobRequest:
+        self.give(job, run, keep)
+        return self.finished.get(timeout=PATIENCE_S)
+
+    def TakeJob(self, request: pb.TakeJobRequest, context: object) -> pb.TakeJobResponse:
+        self.asked += 1
+        self.warm_runs, self.paused_job = set(request.warm_runs), request.paused_job
+        with suppress(Empty):
+            return self.jobs.get(timeout=0.2)
+        return pb.TakeJobResponse(keep_warm=self.keep_warm)
+
+    def GetInputs(self, request: pb.GetInputsRequest, context: object) -> pb.GetInputsResponse:
+        self.inputs_read.append(request.inputs)
+        return pb.GetInputsResponse(area="north")
+
+    def KeepJob(self, request: pb.KeepJobRequest, context: object) -> pb.KeepJobResponse:
+        self.renewed.append(request.job)
+        return pb.KeepJobResponse(wanted=request.job not in self.unwanted)
+
+    def Probe(self, request: pb.ProbeRequest, context: object) -> pb.ProbeResponse:
+        time.sleep(0.2)
+        return pb.ProbeResponse()
+
+    def FinishJob(
+        self, request: pb.FinishJobRequest, context: grpc.ServicerContext
+    ) -> pb.FinishJobResponse:
+        if self.results_to_turn_away:
+            self.results_to_turn_away -= 1
+            context.abort(grpc.StatusCode.UNAVAILABLE, "no leader")
+        self.finished.put(request)
+        return pb.FinishJobResponse()
+
+
+@dataclass
+class Rig:
+    gateway: ScriptedGateway
+    worker: psutil.Process
+
+    def solver(self, priority: str = "foreground") -> psutil.Process:
+        (child,) = (child for child in self.worker.children() if priority in child.cmdline())
+        return child
+
+
+@pytest.fixture
+def settings() -> dict[str, object]:
+    return {}
+
+
+@pytest.fixture
+def rig(tmp_path: Path, settings: dict[str, object]) -> Iterator[Rig]:
+    gateway = ScriptedGateway()
+    with closing(Servers(tmp_path)) as servers:
+        address = servers.start(lambda s: add_WorkerServiceServicer_to_server(gateway, s))
+        config = {
+            "gateways": ["127.0.0.1:1", address],
+            "tls": {"cert": "node.pem", "key": "node.key", "ca": "ca.pem"},
+            "beacons": "beacons",
+            "solve_floor_s": FLOOR_S,
+        }
+        (tmp_path / "worker.json").write_text(json.dumps(config | settings))
+        command = [processes.program("tieline"), Path("worker"), tmp_path / "worker.json"]
+        with subprocess.Popen(command, env=os.environ | {"PYTHONPATH": str(ROOT)}) as worker:
+            try:
+                eventually(lambda: gateway.asked)
+                yield Rig(gateway, psutil.Process(worker.pid))
+            finally:
+                worker.kill()
+
+
+def test_inputs_are_read_once_while_they_stay_warm(rig: Rig) -> None:
+    for number, run in enumerate("abacab"):
+        assert rig.gateway.do(str(number), run, keep="a").job == str(number)
+    assert rig.gateway.inputs_read == ["a", "b", "c", "b"]
+    eventually(lambda: rig.gateway.warm_runs == {"a", "b"})
+
+
+def test_no_job_is_quicker_than_the_floor(rig: Rig) -> None:
+    rig.gateway.do("warm")
+    started = time.monotonic()
+    rig.gateway.do("timed")
+    assert time.monotonic() - started >= FLOOR_S
+
+
+def test_a_result_is_offered_until_a_leader_takes_it(rig: Rig) -> None:
+    rig.gateway.results_to_turn_away = 5
+    assert rig.gateway.do("kept").job == "kept"
+
+
+def test_a_solver_that_is_stuck_on_an_unwanted_job_is_killed(rig: Rig) -> None:
+    stuck = rig.solver()
+    stuck.suspend()
+    rig.gateway.unwanted.add("stale")
+    rig.gateway.give("stale")
+    assert rig.gateway.do("urgent").job == "urgent"
+    assert not stuck.is_running()
+
+
+def test_a_solver_that_crashes_in_mid_job_is_replaced(rig: Rig) -> None:
+    doomed = rig.solver()
+    doomed.suspend()
+    rig.gateway.give("long")
+    eventually(lambda: "long" in rig.gateway.renewed)
+    doomed.kill()
+    result = rig.gateway.finished.get(timeout=PATIENCE_S)
+    assert (result.job, result.answer.status) == ("long", Answer.STATUS_BAD_INPUT)
+
+
+def test_a_solver_that_somebody_stops_is_woken(rig: Rig) -> None:
+    solver = rig.solver()
+    solver.suspend()
+    assert rig.gateway.do("wanted").answer.status == Answer.STATUS_BAD_INPUT
+    assert rig.solver() == solver
+
+
+@pytest.mark.parametrize("settings", [{"solver": SCRIPTED, "idle_limit_s": 2}])
+def test_a_solver_that_is_wedged_is_replaced(rig: Rig, tmp_path: Path) -> None:
+    wedged = rig.solver()
+    assert rig.gateway.do(f"deadlock {tmp_path}/once").answer.status == Answer.STATUS_SOLVED
+    assert not wedged.is_running()
+
+
+@pytest.mark.parametrize("settings", [{"solver": SCRIPTED, "idle_limit_s": 1}])
+def test_a_solver_whose_program_works_is_left_alone(rig: Rig) -> None:
+    solver = rig.solver()
+    assert rig.gateway.do("program 3.5").answer.status == Answer.STATUS_SOLVED
+    assert rig.solver() == solver
+
+
+def test_only_our_own_solvers_have_an_idle_limit_by_default() -> None:
+    tls = {"cert": "", "key": "", "ca": ""}
+    configs = (WorkerConfig.model_validate({"tls": tls, "solver": s}) for s in ("plain", SCRIPTED))
+    assert [config.idle_limit() for config in configs] == [5, math.inf]
+
+
+@pytest.mark.parametrize(
+    ("threads", "idle_s"),
+    [
+        ({Thread(1, "S", 7)}, 2),
+        ({Thread(1, "S", 7), Thread(2, "R", 0)}, 0),  # starved
+        ({Thread(1, "D", 7)}, 0),  # swapped out
+        (set(), 0),  # paused by its own worker
+    ],
+)
+def test_a_solver_that_the_machine_holds_up_is_not_idle(threads: set[Thread], idle_s: int) -> None:
+    watchdog = Watchdog()
+    for _ in range(3):
+        watchdog.look(threads)
+    assert watchdog.idle_s == idle_s
+
+
+def test_a_solver_that_dies_while_idle_is_replaced_before_it_is_needed(rig: Rig) -> None:
+    doomed = rig.solver()
+    doomed.kill()
+    eventually(lambda: [child for child in rig.worker.children() if child != doomed])
+
+
+def test_the_solver_yields_to_its_worker_and_dies_with_it(rig: Rig) -> None:
+    solver = rig.solver()
+    assert solver.nice() > rig.worker.nice()
+    solver.suspend()
+    rig.worker.kill()
+    eventually(lambda: not processes.is_alive(solver))
+
+
+def test_a_background_solver_gets_only_idle_time(rig: Rig) -> None:
+    rig.gateway.give("what-if", background=True)
+    rig.gateway.finished.get(timeout=PATIENCE_S)
+    assert os.sched_getscheduler(rig.solver("background").pid) == os.SCHED_IDLE
+    assert os.sched_getscheduler(rig.solver().pid) == os.SCHED_OTHER
+
+
+def test_a_pre_empted_call_loses_nothing(rig: Rig) -> None:
+    gateway = rig.gateway
+    gateway.give("first", "w", background=True)
+    gateway.finished.get(timeout=PATIENCE_S)
+    solver = rig.solver("background")
+    solver.suspend()
+    gateway.unwanted.add("second")
+    gateway.give("second", "w", background=True)
+    assert gateway.do("urgent", keep="w").job == "urgent"
+
+    gateway.unwanted.clear()
+    solver.resume()
+    gateway.give("second", "w", background=True)
+    assert gateway.finished.get(timeout=PATIENCE_S).job == "second"
+    assert rig.solver("background") == solver
+    assert gateway.inputs_read == ["w", "run"]
+
+
+def test_a_pre_empted_call_that_is_withdrawn_is_stopped_although_its_run_goes_on(rig: Rig) -> None:
+    gateway = rig.gateway
+    gateway.give("first", "w", background=True)
+    gateway.finished.get(timeout=PATIENCE_S)
+    solver = rig.solver("background")
+    solver.suspend()
+    gateway.unwanted.add("second")
+    gateway.give("second", "w", background=True)
+    eventually(lambda: gateway.paused_job == "second")
+    gateway.jobs.put(pb.TakeJobResponse(keep_warm=["w"], drop_paused_job=True))
+    eventually(lambda: not processes.is_alive(solver))
+
+
+def test_a_floor_does_not_pass_while_its_call_is_pre_empted(rig: Rig) -> None:
+    gateway = rig.gateway
+    gateway.give("warm", "w", background=True)
+    gateway.finished.get(timeout=PATIENCE_S)
+    started = time.monotonic()
+    gateway.unwanted.add("what-if")
+    gateway.give("what-if", "w", background=True)
+    gateway.do("urgent", keep="w")
+    gateway.unwanted.clear()
+    gateway.give("what-if", "w", background=True)
+    gateway.finished.get(timeout=PATIENCE_S)
+    assert time.monotonic() - started >= 2 * FLOOR_S
+
+
+def test_a_background_solver_is_paused_while_others_take_half_the_machine(
+    rig: Rig, tmp_path: Path
+) -> None:
+    others = [ActivityFiles(tmp_path / "beacons") for _ in os.sched_getaffinity(0)]
+    rig.gateway.give("first", background=True)
+    rig.gateway.finished.get(timeout=PATIENCE_S)
+    solver = rig.solver("background")
+
+    def paused_by_the_others() -> bool:
+        for other in others:
+            other.mark_busy()
+        if rig.gateway.jobs.empty():
+            rig.gateway.give("later", background=True)
+        return processes.is_paused(solver)
+
+    eventually(paused_by_the_others)
+    eventually(lambda: not processes.is_paused(solver))
+
+
+def test_each_busy_worker_takes_a_processor_from_the_half_that_is_left(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(8)))
+    monkeypatch.setattr("tieline.area.worker.activity._BUSY_S", 30)
+    rooms = []
+    for worker in [ActivityFiles(tmp_path / "beacons") for _ in range(6)]:
+        rooms.append(len(worker.room()))
+        worker.mark_busy()
+    assert rooms == [8, 3, 2, 1, 0, 0]

@@ -1,0 +1,65 @@
+import json
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+from tieline.reference.audit import Audit, audit
+from tieline.study import InputError, Result, Study, load_study
+
+from tests.catalogue import TINY
+
+WITNESS = TINY["pair"].study.witness()
+
+
+@pytest.fixture
+def study(tmp_path: Path) -> Study:
+    TINY["pair"].study.write(tmp_path)
+    return load_study(tmp_path)
+
+
+def importing(mw: float) -> Result:
+    """In period 1 the south imports what the north never sends."""
+    south = json.loads(WITNESS.plan_json["south"])
+    south["flows"]["north-south"][1] += mw
+    south["thermal"]["unit-1"]["mw"][1] -= mw
+    return replace(WITNESS, plan_json={**WITNESS.plan_json, "south": json.dumps(south).encode()})
+
+
+def rules(found: Audit) -> set[str]:
+    return {violation.rule for violation in found.violations}
+
+
+def test_a_mismatch_within_the_tolerance_is_phantom_energy(study: Study) -> None:
+    found = audit(study, importing(0.5))
+    assert (found.valid, found.mismatch_mw, found.phantom_mwh) == (True, 0.5, 0.5)
+    assert found.cost == pytest.approx(200 * 10 + 319.5 * 30)
+    assert rules(audit(study, importing(0.51))) == {"agreement"}
+
+
+def test_the_schedule_is_checked_too(study: Study) -> None:
+    def scheduled(flows: dict[str, list[float]]) -> set[str]:
+        return rules(audit(study, replace(WITNESS, flows_mw={**WITNESS.flows_mw, **flows})))
+
+    assert scheduled({"north-south": [0, 61, 0, 0]}) == {"agreement", "tie_limit"}
+    assert scheduled({"north-south": [0]}) == {"format"}
+    assert scheduled({"other": [0, 0, 0, 0]}) == {"unknown"}
+    assert rules(audit(study, replace(WITNESS, flows_mw={}))) == {"missing"}
+
+
+def test_a_missing_or_broken_plan_leaves_the_cost_unknown(study: Study) -> None:
+    found = audit(study, replace(WITNESS, plan_json={"north": b"{", "east": b"{}"}))
+    assert (rules(found), found.cost) == ({"format", "missing", "unknown"}, None)
+
+
+def test_an_intraday_result_keeps_the_past(study: Study) -> None:
+    moved = replace(WITNESS, flows_mw={"north-south": [0, 0.1, 0, 0]})
+    for result in (moved, importing(0.1)):
+        assert audit(study, result, 1, WITNESS).valid
+        assert rules(audit(study, result, 2, WITNESS)) == {"past"}
+
+
+def test_a_base_may_lack_an_area_only_if_no_past_is_kept(study: Study) -> None:
+    before_the_south = replace(WITNESS, plan_json={"north": WITNESS.plan_json["north"]})
+    assert audit(study, WITNESS, 0, before_the_south).valid
+    with pytest.raises(InputError, match=r"dispatch/south\.json: is missing from the base"):
+        audit(study, WITNESS, 1, before_the_south)
