@@ -1,4 +1,4 @@
-"""Scheduling and admission on real processes. internal/testonly/sim has the stories that depend on time."""
+"""Scheduling and admission on real processes. The simulator has the stories that depend on time."""
 
 import json
 from collections.abc import Iterator
