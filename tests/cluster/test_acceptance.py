@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from tieline.client import Access, accepting
 
 from tests.cluster.rig import BASIN, DEADLINE_S, NORTH, PERIODS, Done, Rig, tieline, write_json
 
@@ -95,3 +96,16 @@ def test_a_local_load_replaces_the_public_files_of_a_dispatcher(rig: Rig, tmp_pa
 
     assert rig("load").status == 0
     assert what_if(rig, "--scenario", "calm").json()["outcome"] == "evaluated"
+
+
+def test_up_accepts_the_ties_of_a_cluster_from_before_areas_accepted_any(rig: Rig) -> None:
+    assert rig("load").status == 0
+    without_ties = accepting.public_grids(rig.study)[""]
+    del without_ties.ties[:], without_ties.stated_reverse_limits[:]
+    accepting.accept(Access.open(rig.folder), {"": without_ties})
+    loaded = json.loads((rig.folder / "loaded.json").read_bytes())
+    write_json(rig.folder / "loaded.json", {k: loaded[k] for k in ("study", "scenarios", "ties")})
+    assert what_if(rig).json(status=3)["refusal"] == "declined"
+
+    rig.up()
+    assert what_if(rig).json()["outcome"] == "evaluated"

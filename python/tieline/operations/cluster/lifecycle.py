@@ -51,6 +51,7 @@ def up(folder: Path, settings: Settings) -> Cluster:
             launch.wait_out(Survey.leaderless)
             loading.load_checked(cluster, checked)
         if launch.wait_out(Survey.obstacles):
+            loading.accept_after_upgrade(cluster)
             loading.load_scenarios(cluster)
     return cluster
 

@@ -31,6 +31,8 @@ class _Loaded:
     # Every scenario that came from the study's folder. An empty digest means that it is due again.
     scenarios: dict[str, str] = field(default_factory=dict)
     ties: list[str] = field(default_factory=list)
+    # False if the study was loaded by a release whose areas did not yet have to accept their ties.
+    accepted: bool = False
 
     @classmethod
     def read(cls, cluster: Cluster) -> _Loaded:
@@ -89,7 +91,8 @@ def load_checked(cluster: Cluster, checked: CheckedStudy) -> None:
         if not areas_first:
             _load_areas(cluster, checked.study.area_json)
         accept_study(cluster)
-        _Loaded(checked.digest, dict.fromkeys(loaded.scenarios, ""), ties).write(cluster)
+        scenarios = dict.fromkeys(loaded.scenarios, "")
+        _Loaded(checked.digest, scenarios, ties, accepted=True).write(cluster)
 
 
 def accept_study(cluster: Cluster) -> None:
@@ -97,6 +100,14 @@ def accept_study(cluster: Cluster) -> None:
     folder = Path(cluster.settings.study)
     if (folder / "grid.json").exists():
         accepting.accept(cluster.access(), accepting.public_grids(folder))
+
+
+def accept_after_upgrade(cluster: Cluster) -> None:
+    """Accepts the ties of an unchanged study that an earlier release has loaded."""
+    with files.locked(cluster.folder / ".load.lock"):
+        if not (loaded := _Loaded.read(cluster)).accepted:
+            accept_study(cluster)
+            replace(loaded, accepted=True).write(cluster)
 
 
 def reload_public_files(cluster: Cluster) -> None:
