@@ -96,22 +96,22 @@ type Periodic struct {
 }
 
 // Hasten makes the effect due, even if it is under way.
-func (c *Periodic) Hasten() { c.due = time.Time{} }
+func (p *Periodic) Hasten() { p.due = time.Time{} }
 
 // Due reports whether Start would start the effect.
-func (c *Periodic) Due(now time.Time) bool { return !c.busy && !now.Before(c.due) }
+func (p *Periodic) Due(now time.Time) bool { return !p.busy && !now.Before(p.due) }
 
 // Start starts the effect if it is due, and makes it due again after the interval.
-func (c *Periodic) Start(host Host, interval time.Duration, effect Effect) {
+func (p *Periodic) Start(host Host, interval time.Duration, effect Effect) {
 	now := host.Now()
-	if !c.Due(now) {
+	if !p.Due(now) {
 		return
 	}
-	c.busy, c.due = true, now.Add(interval)
+	p.busy, p.due = true, now.Add(interval)
 	host.Go(func(ctx context.Context) func() {
 		then := effect(ctx)
 		return func() {
-			c.busy = false
+			p.busy = false
 			then()
 		}
 	})

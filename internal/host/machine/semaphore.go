@@ -12,23 +12,23 @@ type Semaphore[T comparable] struct {
 }
 
 // Enter reports whether an effect may start. If not, the one that asked is put in the queue.
-func (t *Semaphore[T]) Enter(who T) bool {
-	if t.inside < t.Limit {
-		t.inside++
+func (s *Semaphore[T]) Enter(who T) bool {
+	if s.inside < s.Limit {
+		s.inside++
 		return true
 	}
-	if !slices.Contains(t.waiting, who) {
-		t.waiting = append(t.waiting, who)
+	if !slices.Contains(s.waiting, who) {
+		s.waiting = append(s.waiting, who)
 	}
 	return false
 }
 
 // Leave says that an effect has ended, and tells those in the queue to try again while there is room.
-func (t *Semaphore[T]) Leave(retry func(T)) {
-	t.inside--
-	for t.inside < t.Limit && len(t.waiting) > 0 {
-		next := t.waiting[0]
-		t.waiting = slices.Delete(t.waiting, 0, 1)
+func (s *Semaphore[T]) Leave(retry func(T)) {
+	s.inside--
+	for s.inside < s.Limit && len(s.waiting) > 0 {
+		next := s.waiting[0]
+		s.waiting = slices.Delete(s.waiting, 0, 1)
 		retry(next)
 	}
 }

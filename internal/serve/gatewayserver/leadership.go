@@ -48,18 +48,18 @@ type session struct {
 }
 
 // lead serves one term.
-func (o *leadership) lead(ctx context.Context, term *replica.Term) error {
-	loop, uplink := machine.NewLoop(ctx), o.coordinator.newUplink()
+func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
+	loop, uplink := machine.NewLoop(ctx), ls.coordinator.newUplink()
 	leader, err := gateway.NewLeader(ctx, gateway.Term{
-		Name: o.node.Area, Host: loop, Area: publish.Area{Store: archive.Behind(term, o.node), Inquire: o.coordinator.inquire},
-		Send: func(report *pb.Report) { uplink.send(o.explained(report)) }, Random: rand.Uint64, Log: o.log,
+		Name: ls.node.Area, Host: loop, Area: publish.Area{Store: archive.Behind(term, ls.node), Inquire: ls.coordinator.inquire},
+		Send: func(report *pb.Report) { uplink.send(ls.explained(report)) }, Random: rand.Uint64, Log: ls.log,
 	})
 	if err != nil {
 		return err
 	}
-	o.current.Store(&session{loop, leader, uplink})
-	defer o.current.Store(nil)
-	go archive.Keep(ctx, term, o.node, o.log)
+	ls.current.Store(&session{loop, leader, uplink})
+	defer ls.current.Store(nil)
+	go archive.Keep(ctx, term, ls.node, ls.log)
 	wait := uplink.attend(ctx, func(instruction *pb.Instruction) { loop.Do(func() { leader.Receive(instruction) }) })
 	defer wait()
 	present := presence.Register{Host: loop, Store: term, Epoch: term.Epoch}
@@ -110,8 +110,8 @@ func hold[Reply any](ctx context.Context, s *session, wait time.Duration, open f
 	}
 }
 
-func (o *leadership) TakeJob(ctx context.Context, request *pb.TakeJobRequest) (*pb.TakeJobResponse, error) {
-	reply, err := hold(ctx, o.current.Load(), longestHold, func(l *gateway.Leader, replies chan<- *pb.TakeJobResponse) pool.Call {
+func (ls *leadership) TakeJob(ctx context.Context, request *pb.TakeJobRequest) (*pb.TakeJobResponse, error) {
+	reply, err := hold(ctx, ls.current.Load(), longestHold, func(l *gateway.Leader, replies chan<- *pb.TakeJobResponse) pool.Call {
 		return l.Await(identity.FromContext(ctx).Name, request, func(reply *pb.TakeJobResponse) { replies <- reply })
 	})
 	if reply == nil && err == nil {
@@ -120,9 +120,9 @@ func (o *leadership) TakeJob(ctx context.Context, request *pb.TakeJobRequest) (*
 	return reply, err
 }
 
-func (o *leadership) GetInputs(ctx context.Context, request *pb.GetInputsRequest) (*pb.GetInputsResponse, error) {
+func (ls *leadership) GetInputs(ctx context.Context, request *pb.GetInputsRequest) (*pb.GetInputsResponse, error) {
 	var inputs func(context.Context) (*pb.GetInputsResponse, error)
-	err := o.current.Load().do(func(l *gateway.Leader) (err error) {
+	err := ls.current.Load().do(func(l *gateway.Leader) (err error) {
 		inputs, err = l.Inputs(request)
 		return err
 	})
@@ -132,16 +132,16 @@ func (o *leadership) GetInputs(ctx context.Context, request *pb.GetInputsRequest
 	return inputs(ctx)
 }
 
-func (o *leadership) KeepJob(ctx context.Context, request *pb.KeepJobRequest) (*pb.KeepJobResponse, error) {
+func (ls *leadership) KeepJob(ctx context.Context, request *pb.KeepJobRequest) (*pb.KeepJobResponse, error) {
 	wait := min(rpc.Wait(request), longestHold)
-	recalled, err := hold(ctx, o.current.Load(), wait, func(l *gateway.Leader, recalls chan<- *struct{}) pool.Call {
+	recalled, err := hold(ctx, ls.current.Load(), wait, func(l *gateway.Leader, recalls chan<- *struct{}) pool.Call {
 		return l.Renew(identity.FromContext(ctx).Name, request.Job, func() { recalls <- &struct{}{} })
 	})
 	return &pb.KeepJobResponse{Wanted: recalled == nil}, err
 }
 
-func (o *leadership) FinishJob(ctx context.Context, request *pb.FinishJobRequest) (*pb.FinishJobResponse, error) {
-	return &pb.FinishJobResponse{}, o.current.Load().do(func(l *gateway.Leader) error {
+func (ls *leadership) FinishJob(ctx context.Context, request *pb.FinishJobRequest) (*pb.FinishJobResponse, error) {
+	return &pb.FinishJobResponse{}, ls.current.Load().do(func(l *gateway.Leader) error {
 		return l.Finish(identity.FromContext(ctx).Name, request)
 	})
 }

@@ -27,21 +27,21 @@ func (g *coordinatorGroup) noteMismatch(replica int, err error) {
 }
 
 // mismatchTexts says who must upgrade, if this replica cannot work with the coordinator or with a worker.
-func (o *leadership) mismatchTexts() (texts []string) {
-	for _, err := range o.coordinator.mismatches.Range {
+func (ls *leadership) mismatchTexts() (texts []string) {
+	for _, err := range ls.coordinator.mismatches.Range {
 		texts = append(texts, err.(error).Error())
 		break // Its replicas say the same.
 	}
-	if err := o.mismatches.Latest(o.node.Area, identity.Worker); err != nil {
+	if err := ls.mismatches.Latest(ls.node.Area, identity.Worker); err != nil {
 		texts = append(texts, err.Error())
 	}
 	return texts
 }
 
 // explained adds who must upgrade to a receipt that reports no worker, if workers are being turned away.
-func (o *leadership) explained(report *pb.Report) *pb.Report {
+func (ls *leadership) explained(report *pb.Report) *pb.Report {
 	if receipt := report.GetReceipt(); receipt.GetNoWorker() {
-		switch mismatch, found := errors.AsType[release.Mismatch](o.mismatches.Latest(o.node.Area, identity.Worker)); {
+		switch mismatch, found := errors.AsType[release.Mismatch](ls.mismatches.Latest(ls.node.Area, identity.Worker)); {
 		case !found:
 		case mismatch.Caller.Protocol < mismatch.Called.Protocol:
 			receipt.Upgrade = pb.Receipt_UPGRADE_WORKERS

@@ -44,7 +44,7 @@ def conform(
         checks = [asdict(finding) for finding in findings]
         print(json.dumps({"conforms": conforms, "checks": checks, "seconds": seconds}))
     elif conforms:
-        pace = "A call takes {relaxed:.2g} s, or {whole:.2g} s with whole decisions."
+        pace = "A call takes {relaxed:.2g} s, or {whole:.2g} s with integral decisions."
         print(f"{solver} can take part in a run as {area}. {pace.format(**seconds)}")
     else:
         print(f"{solver} is not ready to take part in a run.")

@@ -81,7 +81,7 @@ class Solution:
 
 @dataclass(frozen=True)
 class Dispatch:
-    """A whole solution, as it would be published."""
+    """An integral solution, as it would be published."""
 
     exports_mw: Mapping[str, Floats]
     plan: Mapping[str, Floats]

@@ -70,10 +70,10 @@ class Conformance:
             "answers": ("answers every request, within the ties' limits and ramps", self._answers),
             "prices": ("exports when that pays, and imports when that pays", self._prices),
             "penalty": ("follows the penalty on each tie and on their sum", self._penalty),
-            "decisions": ("keeps fixed decisions, and makes the others whole", self._decisions),
+            "decisions": ("keeps fixed decisions, and makes the others integral", self._decisions),
         }
         others = {
-            "convexity": ("is convex when nothing need be whole", self._convexity),
+            "convexity": ("is convex when nothing need be integral", self._convexity),
             "memory": ("answers the same whatever it was asked before", self._memory),
             "gap": ("is as near the optimum as it says", self._gap),
             "plans": ("returns plans that pass its own check", self._plans),
@@ -189,7 +189,7 @@ class Conformance:
     def _plans(self) -> Iterator[str]:
         for answer in self._integral_answers():
             for violation in validate(self._inputs, self._model.plan(answer)).violations:
-                yield f"`solve` and `violations` disagree on a whole solution: {violation}."
+                yield f"`solve` and `violations` disagree on an integral solution: {violation}."
 
     def _cost(self) -> Iterator[str]:
         for answer in self._integral_answers():
