@@ -9,14 +9,13 @@ from collections.abc import Iterable
 from dataclasses import replace
 from typing import Any
 
-from tieline.area.engines.search_settings import Scope, SearchSettings
+from tieline.area.engines.search_settings import SearchSettings
 
 NEVER = 10**6
 ABLATIONS: dict[str, dict[str, Any]] = {
     "over-relaxation": {"Price.Step": 0.5},
     "secants": {"Penalty.Trust": 0},
     "fading": {"Penalty.FadingAnswers": NEVER},
-    "pooling": {"Penalty.PooledPeriods": 0},
     "stuck-stiffening": {"Penalty.StuckShare": NEVER},
     "patient-rounds": {"Price.PatientRounds": NEVER},
     "halving": {"Price.Softening": 1},
@@ -28,18 +27,11 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "soft-rungs": {"Fix.Stiffness": [1, 4, 0.6, 0.2]},
     "varied-attempts": {"Fix.Stiffness": [0.6]},
     "rung-stiffening": {"Fix.RungStiffening": 1},
-    "polish-stiffening": {"Fix.PolishStiffening": 1},
-    "polishing": {"Fix.PolishRounds": 0, "Fix.FollowingRounds": 0},
-    "following": {"Fix.FollowingRounds": 0},
+    "polishing": {"Fix.PolishRounds": 0},
     "tempering": {"Fix.TemperedPrices": NEVER},
-    "shortfall-growth": {"Fix.ShortfallGrowth": 1},
-    "follow-base": {"Fix.FollowBase": False},
-    "settle-softening": {"Settle.Softening": 1},
-    "settle-growth": {"Settle.Growth": 1},
     "settling-again": {"Improve.SettleAgain": False},
     "own-price-premium": {"Confirm.OwnPriceShare": 0},
     "negligible-premium": {"Confirm.NegligibleShare": 0},
-    "late-growth": {"Confirm.LateGrowth": 3},
     "tilt": {"Confirm.Tilt": 0},
     "jumps": {"Confirm.RoundsBeforeJumps": NEVER},
     "growing-margins": {"Confirm.MarginPeriods": [2]},
@@ -55,9 +47,8 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "rest-share": {"SlowAreas.RestShare": 0},
     "slow-premium": {"SlowAreas.Premium": 1},
     "held-flows": {"SlowAreas.HeldRounds": 0},
-    "size-classes": {"search.class_share": -1, "search.guided_share": -1},
+    "size-classes": {"search.class_share": -1},
     "rounding-up": {"search.least_rounded_up": 0.5},
-    "wide-scopes": {"search.polish_scopes": (Scope(1, wide=False),)},
     "window-search": {"search.good_dive_share": NEVER, "search.window_solves": 0},
 }
 

@@ -99,7 +99,7 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	least := math.Pow(r.Settings.SlowAreas.Premium, float64(c.PinnedCalls[a.Index]))
 	least = max(least, s.NegligibleShare*r.Budget.haste()*r.Equilibrium.ValueTraded/(b.Market.TypicalPrice*max(c.MismatchMW, toleratedMW)))
 	beyond := func(i, t int) float64 {
-		premium := max(s.premium(c.Pump.Misses[t]), least)
+		premium := max(math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t])), least)
 		if other, _ := b.Market.neighbour(a, i); other.Pinned && !a.Pinned {
 			// To call that area again would be dear. But if the others cannot close a gap, it must take it.
 			if premium *= r.Settings.SlowAreas.Premium; b.StageRounds > c.Pump.HeldUntil {
@@ -114,12 +114,6 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	})
 	premiums = latest.Map(func(i, t int) float64 { return math.Abs(converged[i][t]-latest[i][t])/2 + beyond(i, t) })
 	return multipliers, premiums
-}
-
-// premium is in typical prices, for a period that has been open for so many rounds.
-func (s ConfirmSettings) premium(misses int) float64 {
-	steepAt := math.Log(s.SteepPremium) / math.Log(s.PremiumGrowth)
-	return min(math.Pow(s.PremiumGrowth, float64(misses)), s.SteepPremium*math.Pow(s.LateGrowth, max(float64(misses)-steepAt, 0)))
 }
 
 func (*confirming) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {

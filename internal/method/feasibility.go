@@ -1,6 +1,11 @@
 package method
 
-import pb "tieline/internal/gen/tieline/v1"
+import (
+	"math"
+	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
 
 // A feasibilityCheck brings the relaxations together under growing weights, until they agree exactly
 // or their prices run away. Pricing stops on money, so a lack of a few MW in a large system can pass
@@ -46,7 +51,14 @@ func (f *feasibilityCheck) step(b *branch) event {
 func (f *feasibilityCheck) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	if task.GetCertify() != nil {
 		f.Certificate.ExcessMW += answer.GetExcessMw()
-	} else {
-		b.Market.tighten(a, task.GetPrice().GetTerms(), answer)
+		return
 	}
+	b.Market.tighten(a, task.GetPrice().GetTerms(), answer)
+	// The weights double wherever the area is still off its targets (Tosserams et al. 2006).
+	b.Market.rescale(a, func(t int) float64 {
+		if slices.ContainsFunc(a.OffMW, func(row []float64) bool { return math.Abs(row[t]) > toleratedMW/2 }) {
+			return 2
+		}
+		return 1
+	})
 }

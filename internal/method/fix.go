@@ -4,7 +4,6 @@ import (
 	"math"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/method/table"
 )
 
 // fixing has the areas fix their units on or off in rungs, the largest first. After each rung they price
@@ -54,7 +53,6 @@ func (f *fixing) step(b *branch) event {
 	case f.worthPolishing(b):
 		f.Polished++
 	default:
-		b.Market.stiffen(s.RungStiffening * s.PolishStiffening / before)
 		return finished
 	}
 	b.Market.stiffen(f.stiffness(s) / before)
@@ -90,24 +88,19 @@ func (f *fixing) takeAgainInTurn(b *branch) {
 
 func (f *fixing) worthPolishing(b *branch) bool {
 	r, s := b.run, b.run.Settings.Fix
-	return f.Polished < s.PolishRounds+s.FollowingRounds && !r.Budget.late() && r.Budget.affords(3*s.PolishRounds) &&
+	return f.Polished < s.PolishRounds && !r.Budget.late() && r.Budget.affords(3*s.PolishRounds) &&
 		!r.within(b.Market.optimalityResidual(), r.Settings.Improve.NarrowGap)
 }
 
 // stiffness is the factor by which the penalties have grown in this stage.
 func (f *fixing) stiffness(s FixSettings) float64 {
 	climbed := float64(f.Rung) / float64(len(s.RungsMW)+1)
-	polished := table.Clamp(float64(f.Polished-1)/float64(max(s.PolishRounds-1, 1)), 0, 1)
-	return math.Pow(s.RungStiffening, climbed) * math.Pow(s.PolishStiffening, polished)
+	return math.Pow(s.RungStiffening, climbed)
 }
 
 func (f *fixing) task(b *branch, a *area) *pb.Task {
-	s, number := b.run.Settings.Fix, b.Attempt.Number
-	deciding := f.Repriced == 0 && f.Polished == 0
-	task := &pb.FixTask{
-		Terms: a.terms(), Release: deciding && f.RungBelow == 0 && f.Turn <= 1, Seed: uint32(number),
-		FollowBase: s.FollowBase && number == 0, ShortfallFactor: min(math.Pow(s.ShortfallGrowth, float64(number)), largestNumber),
-	}
+	s, deciding := b.run.Settings.Fix, f.Repriced == 0 && f.Polished == 0
+	task := &pb.FixTask{Terms: a.terms(), Release: deciding && f.RungBelow == 0 && f.Turn <= 1, Seed: uint32(b.Attempt.Number)}
 	switch {
 	case f.Rung > len(s.RungsMW):
 		task.Share = 1
@@ -119,7 +112,7 @@ func (f *fixing) task(b *branch, a *area) *pb.Task {
 		}
 	}
 	// The areas take turns, or they would all answer the same price with the same correction.
-	task.Polish = f.Polished > 0 && f.Polished <= s.PolishRounds && (f.Polished+a.Index)%2 == 1
+	task.Polish = f.Polished > 0 && (f.Polished+a.Index)%2 == 1
 	return &pb.Task{Kind: &pb.Task_Fix{Fix: task}}
 }
 

@@ -85,25 +85,15 @@ func (m *market) followSecants(a *area, earlier point, answers uint32) {
 	if len(a.Ends) == 0 {
 		return
 	}
-	s, moves := m.settings.Penalty, make([]movement, m.coupling.Periods)
-	for t := range moves {
-		moves[t] = movementBetween(earlier, a.Latest, t)
-	}
-	noiseMW := a.noiseMW()
+	s, noiseMW := m.settings.Penalty, a.noiseMW()
 	moved := func(weight, squaredPrice, squaredMW float64) float64 {
 		ratio := (math.Sqrt(squaredPrice)/weight + noiseMW) / (math.Sqrt(squaredMW) + noiseMW)
 		ratio = table.Clamp(ratio, 1/s.StuckGrowth, s.StuckGrowth)
 		return weight * math.Pow(ratio, s.Trust/(1+float64(answers)/s.FadingAnswers))
 	}
 	m.setPenalty(a, func(t int) (net, split float64) {
-		var pooled movement
-		for _, move := range moves[max(t-s.PooledPeriods, 0):min(t+s.PooledPeriods+1, len(moves))] {
-			pooled.netMW += move.netMW
-			pooled.meanPrice += move.meanPrice
-			pooled.splitMW += move.splitMW
-			pooled.splitPrice += move.splitPrice
-		}
-		return moved(a.Penalty.Net[t], pooled.meanPrice, pooled.netMW), moved(a.Penalty.Split[t], pooled.splitPrice, pooled.splitMW)
+		move := movementBetween(earlier, a.Latest, t)
+		return moved(a.Penalty.Net[t], move.meanPrice, move.netMW), moved(a.Penalty.Split[t], move.splitPrice, move.splitMW)
 	})
 }
 

@@ -30,8 +30,6 @@ type PenaltySettings struct {
 	// is raised to the power Trust, which has halved after FadingAnswers. The moves must fade for
 	// ADMM's convergence proof to apply (He et al. 2000).
 	Trust, FadingAnswers float64
-	// One period's cost is piecewise linear, so its slope is pooled with so many periods either side.
-	PooledPeriods int
 	// An area is stuck where it is still this share as far off its targets as it was. The weight then
 	// grows by StuckGrowth, and no secant moves a weight by more than that either.
 	StuckShare, StuckGrowth float64
@@ -71,29 +69,22 @@ type FixSettings struct {
 	// first share of the value traded. If it is still over the second, their roundings clash.
 	MostRepricing                 int
 	CalmTolerance, ClashTolerance float64
-	// Then, unless their residuals are small, areas reconsider their decisions, and the flows follow.
-	PolishRounds, FollowingRounds int
+	// Then, unless their residuals are small, the areas take turns to reconsider their decisions.
+	PolishRounds int
 	// Successive attempts start from these multiples of pricing's penalties, so that they end in
 	// different unit commitments.
 	Stiffness []float64
 	// As units are fixed the system responds less to prices, and an area that rounds should count on
-	// it less. The penalties grow by the first factor over the rungs, and by the second over the
-	// polishing. To be stiff sooner makes an area start a unit for what its neighbours could spare.
-	RungStiffening, PolishStiffening float64
+	// it less. So the penalties grow by this factor over the rungs. To be stiff sooner makes an area
+	// start a unit for what its neighbours could spare.
+	RungStiffening float64
 	// An area that a rounding has left short quotes the price of shortfall, which would have the others
 	// fix the wrong units. So no multiplier counts for more than so many usual prices.
 	TemperedPrices float64
-	// Each attempt makes the areas this many times less willing to leave a shortfall for later.
-	ShortfallGrowth float64
-	// In the first attempt an area may fall back on its unit commitment of the base version.
-	FollowBase bool
 }
 
 // SettleSettings are those of the settle stage.
 type SettleSettings struct {
-	// The penalties are softened first, so that flows can still move to where they are cheaper. Then
-	// they grow in each round wherever an area is off its targets (Tosserams et al. 2006).
-	Softening, Growth float64
 	// The stage ends when the estimated gap is within this share of the value traded, when a round
 	// leaves over the second share of the primal residual, or after MostRounds.
 	Tolerance, StalledShare float64
@@ -103,9 +94,8 @@ type SettleSettings struct {
 // ConfirmSettings are those of the confirm stage. See journal/pump.md.
 type ConfirmSettings struct {
 	// A period's premium starts at the typical price plus a share of its own. It grows with each round
-	// that the period stays open, up to SteepPremium times that, and then slowly, since a fleet's last
-	// MW can cost almost anything.
-	OwnPriceShare, PremiumGrowth, SteepPremium, LateGrowth float64
+	// that the period stays open, since a fleet's last MW can cost almost anything.
+	OwnPriceShare, PremiumGrowth float64
 	// It is never so low that all the remaining mismatch would be worth less than this share of the
 	// value traded. The last few MW are not worth a round each.
 	NegligibleShare float64
@@ -211,7 +201,7 @@ func DefaultSettings() *Settings {
 	return &Settings{
 		Penalty: PenaltySettings{
 			OpeningSlope: 0.5, OpeningSplitShare: 0.3, LeastSplitShare: 0.01, Softest: 1e-3, Stiffest: 1e6,
-			Trust: 0.5, FadingAnswers: 20, PooledPeriods: 1, StuckShare: 0.7, StuckGrowth: 4,
+			Trust: 0.5, FadingAnswers: 20, StuckShare: 0.7, StuckGrowth: 4,
 		},
 		Price: PriceSettings{
 			Step: 0.75, MismatchTolerance: 2e-2, ResidualTolerance: 1e-3, EstimateTolerance: 1e-4, LeisurelyEstimateTolerance: 2e-5,
@@ -219,12 +209,11 @@ func DefaultSettings() *Settings {
 		},
 		Fix: FixSettings{
 			RungsMW: []float64{1000, 600, 400, 250, 150, 100, 50, 25}, MostRepricing: 6, CalmTolerance: 1e-4, ClashTolerance: 0.01,
-			PolishRounds: 8, FollowingRounds: 2, Stiffness: []float64{0.6, 4, 1, 0.2}, RungStiffening: 3, PolishStiffening: 6,
-			TemperedPrices: 4, ShortfallGrowth: 4, FollowBase: true,
+			PolishRounds: 8, Stiffness: []float64{0.6, 4, 1, 0.2}, RungStiffening: 3, TemperedPrices: 4,
 		},
-		Settle: SettleSettings{Softening: 0.3, Growth: 2, Tolerance: 1e-5, StalledShare: 0.8, MostRounds: 10},
+		Settle: SettleSettings{Tolerance: 1e-5, StalledShare: 0.8, MostRounds: 10},
 		Confirm: ConfirmSettings{
-			OwnPriceShare: 0.3, PremiumGrowth: 3, SteepPremium: 300, LateGrowth: 1.5, NegligibleShare: 1e-4, Tilt: 0.5,
+			OwnPriceShare: 0.3, PremiumGrowth: 3, NegligibleShare: 1e-4, Tilt: 0.5,
 			RoundsBeforeJumps: 9, RoundsPerTry: 3, MarginPeriods: []uint32{2, 2, 4, 8, 16, 32},
 			ThoroughRound: 12, RoundsPerExactSearch: 12, ExactRounds: 5, StrictRounds: 12, Patience: 24,
 		},

@@ -6,7 +6,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 )
 
-// settling is ADMM with every unit fixed, which makes the problem convex again. The weights grow until
+// settling is ADMM with every unit fixed, which makes the problem convex again. It goes on until
 // the areas are near their targets, or until it is plain that these unit commitments cannot agree.
 // Confirming closes what is left.
 type settling struct {
@@ -14,7 +14,6 @@ type settling struct {
 }
 
 func startSettling(b *branch) stage {
-	b.Market.stiffen(b.run.Settings.Settle.Softening)
 	b.Attempt.Fixed = b.Market.copy().Areas
 	return &settling{}
 }
@@ -58,19 +57,10 @@ func (*settling) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	b.Market.tighten(a, task.GetSettle().GetTerms(), answer)
 }
 
-// tighten takes in an answer by target cascading's rule: the weights grow wherever the area is still off
-// its targets, and faster where it is stuck.
+// tighten takes in an answer as plain ADMM does, but the weights grow wherever the area is stuck.
 func (m *market) tighten(a *area, terms *pb.Terms, answer *pb.Answer) {
 	earlier, asked := a.Latest, m.asked(a, terms)
 	m.record(a, answer)
 	a.Curve = asked.toward(a.Latest, admmStep)
 	m.stiffenWhereStuck(a, earlier, asked)
-	m.rescale(a, func(t int) float64 {
-		for _, row := range a.OffMW {
-			if math.Abs(row[t]) > toleratedMW/2 {
-				return m.settings.Settle.Growth
-			}
-		}
-		return 1
-	})
 }

@@ -84,7 +84,7 @@ def _search(inputs: AreaInputs) -> Alone:
             return Alone(Finding.IMPOSSIBLE, least_shortfall_mw=least_mw, short_periods=short)
     least_cost = solver.bound(no_prices, shortfall_price)
 
-    best = polish(diver, polish(diver, diver.advance(root), turn=0), turn=1).solution
+    best = polish(diver, polish(diver, diver.advance(root))).solution
     if _short_periods(inputs, best):
         on = recommit_exactly(diver, best, np.ones(problem.periods, bool), seed=0)
         best = diver.solve(on.astype(np.int8)).solution

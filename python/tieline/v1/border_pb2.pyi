@@ -450,8 +450,6 @@ class FixTask(_message.Message):
     LEAST_UNIT_MW_FIELD_NUMBER: _builtins.int
     ROUNDING_FIELD_NUMBER: _builtins.int
     SEED_FIELD_NUMBER: _builtins.int
-    FOLLOW_BASE_FIELD_NUMBER: _builtins.int
-    SHORTFALL_FACTOR_FIELD_NUMBER: _builtins.int
     POLISH_FIELD_NUMBER: _builtins.int
     release: _builtins.bool
     """Release every earlier fixing first."""
@@ -463,10 +461,6 @@ class FixTask(_message.Message):
     rounding: Global___FixTask.Rounding.ValueType
     seed: _builtins.int
     """With 0 the area makes its usual choices. Any other seed varies them at random."""
-    follow_base: _builtins.bool
-    """Where no rounding is cheap, the area may fix its units as the base version has them."""
-    shortfall_factor: _builtins.float
-    """Multiplies the price at which the area leaves a shortfall for later rounds to cover."""
     polish: _builtins.bool
     """Spend a round of local search on reconsidering the fixings."""
     @_builtins.property
@@ -480,13 +474,11 @@ class FixTask(_message.Message):
         least_unit_mw: _builtins.float = ...,
         rounding: Global___FixTask.Rounding.ValueType = ...,
         seed: _builtins.int = ...,
-        follow_base: _builtins.bool = ...,
-        shortfall_factor: _builtins.float = ...,
         polish: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["follow_base", b"follow_base", "least_unit_mw", b"least_unit_mw", "polish", b"polish", "release", b"release", "rounding", b"rounding", "seed", b"seed", "share", b"share", "shortfall_factor", b"shortfall_factor", "terms", b"terms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["least_unit_mw", b"least_unit_mw", "polish", b"polish", "release", b"release", "rounding", b"rounding", "seed", b"seed", "share", b"share", "terms", b"terms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

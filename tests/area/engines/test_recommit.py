@@ -3,7 +3,6 @@
 from itertools import product
 
 import numpy as np
-import pytest
 from tieline.area.engines import recommit
 from tieline.area.engines.dive import Diver
 from tieline.area.engines.search_settings import SearchSettings
@@ -44,13 +43,12 @@ def test_an_area_that_is_out_of_time_still_commits_but_does_not_polish() -> None
         )
         free = np.full((len(problem.units), problem.periods), FREE, np.int8)
         node, before = diver.advance(diver.solve(free)), diver.solves
-        assert recommit.polish(diver, node, turn=0).integral
+        assert recommit.polish(diver, node).integral
         solves[search_s] = max(solves[search_s], diver.solves - before)
     assert solves[0] <= 1 < solves[np.inf]
 
 
-@pytest.mark.parametrize("turn", range(len(SearchSettings().polish_scopes)))
-def test_every_turn_at_polishing_gains_and_never_loses(turn: int) -> None:
+def test_polishing_gains_and_never_loses() -> None:
     gains = []
     for seed in range(20):
         rng = np.random.default_rng(seed)
@@ -60,7 +58,7 @@ def test_every_turn_at_polishing_gains_and_never_loses(turn: int) -> None:
         free = np.full((len(problem.units), problem.periods), FREE, np.int8)
         stale = other.advance(other.solve(free)).solution.on > 0.5
         before = diver.solve(stale.astype(np.int8))
-        after = recommit.polish(diver, before, turn)
+        after = recommit.polish(diver, before)
         assert after.integral
         gains.append((before.objective - after.objective) / (1 + abs(before.objective)))
     assert min(gains) >= 0

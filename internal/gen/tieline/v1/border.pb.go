@@ -1160,10 +1160,6 @@ type FixTask struct {
 	Rounding    FixTask_Rounding `protobuf:"varint,9,opt,name=rounding,proto3,enum=tieline.v1.FixTask_Rounding" json:"rounding,omitempty"`
 	// With 0 the area makes its usual choices. Any other seed varies them at random.
 	Seed uint32 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
-	// Where no rounding is cheap, the area may fix its units as the base version has them.
-	FollowBase bool `protobuf:"varint,5,opt,name=follow_base,json=followBase,proto3" json:"follow_base,omitempty"`
-	// Multiplies the price at which the area leaves a shortfall for later rounds to cover.
-	ShortfallFactor float64 `protobuf:"fixed64,6,opt,name=shortfall_factor,json=shortfallFactor,proto3" json:"shortfall_factor,omitempty"`
 	// Spend a round of local search on reconsidering the fixings.
 	Polish        bool `protobuf:"varint,7,opt,name=polish,proto3" json:"polish,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1238,20 +1234,6 @@ func (x *FixTask) GetRounding() FixTask_Rounding {
 func (x *FixTask) GetSeed() uint32 {
 	if x != nil {
 		return x.Seed
-	}
-	return 0
-}
-
-func (x *FixTask) GetFollowBase() bool {
-	if x != nil {
-		return x.FollowBase
-	}
-	return false
-}
-
-func (x *FixTask) GetShortfallFactor() float64 {
-	if x != nil {
-		return x.ShortfallFactor
 	}
 	return 0
 }
@@ -3100,22 +3082,19 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vCertifyTask\x12\x1c\n" +
 	"\tdirection\x18\x01 \x03(\x01R\tdirection\x12\x1d\n" +
 	"\n" +
-	"targets_mw\x18\x02 \x03(\x01R\ttargetsMw\"\x82\x03\n" +
+	"targets_mw\x18\x02 \x03(\x01R\ttargetsMw\"\xc2\x02\n" +
 	"\aFixTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\bR\arelease\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\"\n" +
 	"\rleast_unit_mw\x18\b \x01(\x01R\vleastUnitMw\x128\n" +
 	"\brounding\x18\t \x01(\x0e2\x1c.tieline.v1.FixTask.RoundingR\brounding\x12\x12\n" +
-	"\x04seed\x18\x04 \x01(\rR\x04seed\x12\x1f\n" +
-	"\vfollow_base\x18\x05 \x01(\bR\n" +
-	"followBase\x12)\n" +
-	"\x10shortfall_factor\x18\x06 \x01(\x01R\x0fshortfallFactor\x12\x16\n" +
+	"\x04seed\x18\x04 \x01(\rR\x04seed\x12\x16\n" +
 	"\x06polish\x18\a \x01(\bR\x06polish\"H\n" +
 	"\bRounding\x12\x18\n" +
 	"\x14ROUNDING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rROUNDING_DOWN\x10\x01\x12\x0f\n" +
-	"\vROUNDING_UP\x10\x02\"5\n" +
+	"\vROUNDING_UP\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"5\n" +
 	"\n" +
 	"SettleTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\xd7\x01\n" +

@@ -60,18 +60,17 @@ class BuiltinEngine:
         return solver.bound(direction, _SHORTFALL_WITHOUT_COSTS)
 
     def fix(
-        self, terms: Terms, fixings: Fixings, task: FixTask, polish_turns: range, search_s: float
+        self, terms: Terms, fixings: Fixings, task: FixTask, search_s: float
     ) -> tuple[Fixings, Optimum]:
-        guide = self.base_commitment() if task.follow_base else None
-        diver = self._diver(terms, task.seed, search_s, guide)
+        diver = self._diver(terms, task.seed, search_s)
         node = diver.solve(fixings)
         if task.rounding:
             state = ON if task.rounding == task.ROUNDING_UP else OFF
             node = diver.lean(node, task.least_unit_mw, state)
         if task.share:
             node = diver.advance(node, task.least_unit_mw)
-        for turn in () if diver.large else polish_turns:
-            node = polish(diver, node, turn)
+        if task.polish and not diver.large:
+            node = polish(diver, node)
         return node.fixings, self._optimum(terms, node.solution)
 
     def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:
@@ -105,8 +104,8 @@ class BuiltinEngine:
             on[row] = (on[row] | unit.must_be_on) & ~unit.must_be_off
         return on
 
-    def _diver(self, terms: Terms, seed: int, search_s: float, guide: Bools | None = None) -> Diver:
-        return Diver(self._solver, self._problem, terms, seed, guide, search_s, self._settings)
+    def _diver(self, terms: Terms, seed: int, search_s: float) -> Diver:
+        return Diver(self._solver, self._problem, terms, seed, search_s, self._settings)
 
     def _optimum(self, terms: Terms, solution: Solution) -> Optimum:
         return Optimum(

@@ -47,8 +47,7 @@ class Node:
 
 
 class Diver:
-    """Searches an area's commitments under one set of terms. A seed but 0 varies its choices, and
-    a guide is a commitment that an earlier search found for nearly the same problem."""
+    """Searches an area's commitments under one set of terms. A seed but 0 varies its choices."""
 
     def __init__(
         self,
@@ -56,12 +55,11 @@ class Diver:
         problem: AreaProblem,
         terms: Terms,
         seed: int,
-        guide: Bools | None = None,
         search_s: float = np.inf,
         settings: SearchSettings = DEFAULT_SETTINGS,
     ) -> None:
         self.problem, self.terms, self.settings = problem, terms, settings
-        self._solver, self._guide = solver, guide
+        self._solver = solver
         self.sizes_mw = np.array([unit.maximum_mw for unit in problem.units])
         self._random, self._spread = np.random.default_rng(seed), 0.5 * bool(seed)
         self._priorities = self.sizes_mw * self._random.lognormal(
@@ -178,9 +176,6 @@ class Diver:
             and node.is_near(rounded := fix(upward), self.settings.class_share)
         ):
             return rounded
-        if self._guide is not None and self.large:
-            rounded = fix(np.where(fractional(on), self._guide, nearest))
-            return rounded if node.is_near(rounded, self.settings.guided_share) else None
         return None
 
     def _step(self, node: Node, units: Bools, batch: int) -> tuple[Node, Node | None, int]:

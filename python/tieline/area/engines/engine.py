@@ -68,7 +68,7 @@ class Engine(Protocol):
         ...
 
     def fix(
-        self, terms: Terms, fixings: Fixings, task: FixTask, polish_turns: range, search_s: float
+        self, terms: Terms, fixings: Fixings, task: FixTask, search_s: float
     ) -> tuple[Fixings, Optimum]:
         """Add to the fixings, and solve under them. Then take these turns of polishing."""
         ...

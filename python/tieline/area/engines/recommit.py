@@ -6,7 +6,6 @@ from itertools import compress
 import numpy as np
 
 from tieline.area.engines.dive import Diver, Node
-from tieline.area.engines.search_settings import Scope
 from tieline.area.model.stretch import NOISE, Stretch, stretches, windows
 from tieline.common.arrays import Bools
 from tieline.solvers.plain import PlainRelaxation
@@ -14,10 +13,9 @@ from tieline.solvers.problem import AreaProblem, Renewable
 from tieline.solvers.relaxation import FREE, OFF, ON, Fixings, Solution
 
 
-def polish(diver: Diver, best: Node, turn: int) -> Node:
+def polish(diver: Diver, best: Node) -> Node:
     """Reverse the decisions that the prices now regret, and decide afresh around each."""
-    started, scopes = diver.solves, diver.settings.polish_scopes
-    scope = scopes[turn % len(scopes)]
+    started = diver.solves
     free = diver.solve(np.full_like(best.fixings, FREE))
     for regret in _regrets(diver, best, free):
         if diver.solves - started >= _worthwhile_solves(diver, best, free) or not diver.left_s:
@@ -25,19 +23,17 @@ def polish(diver: Diver, best: Node, turn: int) -> Node:
         wanted = ON if regret.fraction > 0 else OFF
         if (best.solution.on[regret.unit, regret.periods].round() == wanted).all():
             continue  # an earlier reversal has seen to it
-        if root := diver.fix(_released_around(regret, scope, best, free), [(regret, wanted)]):
+        if root := diver.fix(_released_around(regret, best, free), [(regret, wanted)]):
             best = diver.search(root, best.objective - diver.negligible(best), solves=0) or best
     return best
 
 
-def _released_around(regret: Stretch, scope: Scope, best: Node, free: Node) -> Fixings:
-    """A narrow scope keeps what the relaxation agrees with, as in RINS (Danna et al. 2005)."""
-    window = slice(max(regret.start - scope.margin_periods, 0), regret.stop + scope.margin_periods)
+def _released_around(regret: Stretch, best: Node, free: Node) -> Fixings:
+    """What the relaxation agrees with stays fixed, as in RINS (Danna et al. 2005)."""
+    window = slice(max(regret.start - 1, 0), regret.stop + 1)
     disputed = (np.abs(free.solution.on - best.solution.on)[:, window] > NOISE).any(axis=1)
     fixings = best.fixings.copy()
-    fixings[disputed | scope.wide, window] = FREE
-    if scope.wide:
-        fixings[regret.unit] = FREE
+    fixings[disputed, window] = FREE
     return fixings
 
 

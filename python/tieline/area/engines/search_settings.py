@@ -5,14 +5,6 @@ what is lost without each.
 """
 
 from dataclasses import dataclass
-from typing import NamedTuple
-
-
-class Scope(NamedTuple):
-    """What a turn of polishing decides again around a fixing that it reverses."""
-
-    margin_periods: int
-    wide: bool  # all units there and the reversed one throughout, or only the disputed ones there
 
 
 @dataclass(frozen=True)
@@ -36,22 +28,12 @@ class SearchSettings:
     least_rounded_up: float = 0.02
     # In a fleet of so many units, searching gains little and takes long.
     large_fleet_units: int = 200
-    # Where no rounding is cheap, a large fleet takes the base version's for up to this much.
-    guided_share: float = 3e-3
 
     # Branch and bound goes on only while it could gain this much.
     search_gap_share: float = 2e-4
     # An area polishes for as many solves as its distance from its own relaxation is worth. Nearer
     # than the last share, it has nothing to gain.
     polish_solves: tuple[tuple[float, int], ...] = ((0.015, 80), (1.5e-3, 40))
-    # Turns of polishing take these in order. The narrowest finds most of the gain in half the
-    # solves, and to repeat a scope would mostly repeat its failures. See journal/polishing.md.
-    polish_scopes: tuple[Scope, ...] = (
-        Scope(1, wide=False),
-        Scope(2, wide=True),
-        Scope(3, wide=False),
-        Scope(2, wide=True),
-    )
 
     # While confirming, a dive that ends this near to its relaxation needs no further search.
     good_dive_share: float = 1e-3

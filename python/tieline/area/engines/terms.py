@@ -64,9 +64,9 @@ class TermsReader:
         settings = self._settings
         usual = settings.shortfall_in_typical_prices * self._price(task)
         usual = max(usual, self._least_shortfall_price)
-        highest = max(usual, settings.shortfall_in_dearest_prices * self._dearest_price)
         if task.HasField("fix"):
-            return min(usual * max(task.fix.shortfall_factor, 1), highest)
+            return usual
+        highest = max(usual, settings.shortfall_in_dearest_prices * self._dearest_price)
         return max(highest, settings.shortfall_in_premiums * max(task.confirm.premiums, default=0))
 
     def quadratic(self, task: Task, terms: border_pb2.Terms) -> Terms:

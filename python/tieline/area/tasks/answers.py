@@ -74,11 +74,9 @@ class Tasks:
             self._terms.quadratic(task, task.fix.terms),
             _nothing_fixed(state) if task.fix.release else state.fixings,
             task.fix,
-            range(state.polish_turns, state.polish_turns + task.fix.polish),
             task.search_seconds or np.inf,
         )
-        turns = state.polish_turns + task.fix.polish
-        state = _after(replace(state, fixings=fixings, polish_turns=turns), optimum)
+        state = _after(replace(state, fixings=fixings), optimum)
         answer = _offer(optimum)
         answer.residual = round_up(state.residual())
         return _solved(state, answer)

@@ -25,7 +25,6 @@ class State:
     exports_mw: Floats  # of the latest answer
     bound: float  # proven, on cost + sum(bound_multipliers * exports)
     bound_multipliers: Floats
-    polish_turns: int = 0  # so far
 
     @classmethod
     def blank(cls, units: int, ties: int, periods: int) -> Self:

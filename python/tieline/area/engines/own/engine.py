@@ -58,10 +58,9 @@ class OwnEngine:
         terms: Terms,
         fixings: Fixings,
         task: FixTask,
-        polish_turns: range,
         search_s: float,
     ) -> tuple[Fixings, Optimum]:
-        if polish_turns:
+        if task.polish:
             fixings, answer = self._polish(terms, fixings)
         else:
             fixings, answer = self._dive(terms, fixings.copy(), task.share)
