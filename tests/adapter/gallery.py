@@ -127,6 +127,14 @@ class FalseGap(Misreading):
         return replace(request, fixed=[("gas_on", t, 1) for t in range(len(self.demand_mw))])
 
 
+class StopsEarly(FalseGap):
+    """Finds the same dear solution, and says honestly how far it may be from the best."""
+
+    def solve(self, request: Request) -> Solution | None:
+        solution = super().solve(request)
+        return solution and replace(solution, gap=1e5 * request.whole)
+
+
 class BreaksItsOwnRules(Valley):
     def solve(self, request: Request) -> Solution | None:
         gas, self.gas = self.gas, self.gas | {"min_mw": 0}

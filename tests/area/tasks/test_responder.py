@@ -1,10 +1,12 @@
 """An area's answers, on one unit of 20 to 100 MW at 10 a MW and one tie."""
 
 import json
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import pytest
+from tieline.area.engines.builtin_engine import BuiltinEngine
 from tieline.area.tasks.answers import round_up
 from tieline.area.tasks.responder import Responder
 from tieline.v1.border_pb2 import (
@@ -93,6 +95,16 @@ def test_the_residual_is_the_distance_from_the_best_answer_to_the_prices() -> No
     # At 12 it would fill the tie and earn 2 on each MW: 33 MW more, twice, is 132.
     assert confirmed.answer.residual == 140
     assert json.loads(confirmed.plan_json)["flows"] == {"ab": [47, 47]}
+
+
+def test_the_residual_is_at_the_validators_cost_even_if_the_solver_claims_less(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    bounded = ask(ask(price=PriceTask(terms=terms(50))), bound=BoundTask(multipliers=[-12, -12]))
+    honest = BuiltinEngine.nearest_plan
+    monkeypatch.setattr(BuiltinEngine, "nearest_plan", lambda *a: replace(honest(*a), cost=0))
+    confirmed = ask(fix(50, bounded), confirm=confirming(47, price=10, premiums=[10, 10]))
+    assert confirmed.answer.residual == 140
 
 
 def test_a_certificate_says_how_far_the_area_falls_short_of_a_target() -> None:

@@ -97,9 +97,9 @@ class Tasks:
         relaxed = self._engine.solve(terms, _nothing_fixed(state))
         multipliers, bound = self._engine.tangent() or (relaxed.multipliers, -np.inf)
         search_s = task.search_seconds or np.inf
-        # The area gets no other turn to polish, so it takes a narrow and a wide one now.
+        # The area gets no other turn to polish, so it takes one now.
         fixings, optimum = self._engine.fix(
-            terms, _nothing_fixed(state), FixTask(share=1), range(2), search_s
+            terms, _nothing_fixed(state), FixTask(share=1, polish=True), search_s
         )
         state = replace(state, fixings=fixings, bound=bound, bound_multipliers=multipliers)
         reply = self._validated(state, replace(optimum, multipliers=multipliers))
