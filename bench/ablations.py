@@ -19,7 +19,6 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "stuck-stiffening": {"Penalty.StuckShare": NEVER},
     "patient-rounds": {"Price.PatientRounds": NEVER},
     "halving": {"Price.Softening": 1},
-    "leisurely-estimate": {"Price.LeisurelyEstimateTolerance": 1e-4},
     "zones": {"Price.ZoneSpread": 0},
     "feasibility-stage": {"Price.FeasibilityRounds": 0},
     "repricing": {"Fix.CalmTolerance": NEVER, "Fix.ClashTolerance": NEVER},

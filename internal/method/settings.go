@@ -44,8 +44,8 @@ type PriceSettings struct {
 	// The stopping test: on the primal residual, and on the sum of the areas' optimality residuals.
 	MismatchTolerance, ResidualTolerance float64
 	// The optimality residuals take a call, so they are asked for only when an estimate of them is this
-	// small. Where rounds are cheap it must be smaller still, which narrows the gap bound.
-	EstimateTolerance, LeisurelyEstimateTolerance float64
+	// small.
+	EstimateTolerance float64
 	// After so many rounds the estimate no longer holds up the test. In every so many in which the flows
 	// have not met, the penalties double.
 	PatientRounds int
@@ -204,7 +204,7 @@ func DefaultSettings() *Settings {
 			Trust: 0.5, FadingAnswers: 20, StuckShare: 0.7, StuckGrowth: 4,
 		},
 		Price: PriceSettings{
-			Step: 0.75, MismatchTolerance: 2e-2, ResidualTolerance: 1e-3, EstimateTolerance: 1e-4, LeisurelyEstimateTolerance: 2e-5,
+			Step: 0.75, MismatchTolerance: 2e-2, ResidualTolerance: 1e-3, EstimateTolerance: 1e-4,
 			PatientRounds: 20, Softening: 0.5, MostLeniency: 4, ZoneSpread: 0.01, RunawayPrices: 20, FeasibilityRounds: 40,
 		},
 		Fix: FixSettings{

@@ -57,19 +57,16 @@ func (p *pricing) worthTesting(b *branch) bool {
 		return false
 	}
 	tolerance := s.EstimateTolerance * leniency * leniency * m.valueTraded()
-	switch {
-	case p.Rounds >= s.PatientRounds:
+	if p.Rounds >= s.PatientRounds {
 		return true
-	case leniency > 1:
-	case b.run.Base.Warm:
+	}
+	if b.run.Base.Warm && leniency == 1 {
 		gaps := m.sumByTie((*area).estimatedGap)
 		for t := range m.coupling.Periods {
 			if gaps.Net(t) > b.run.Settings.Warm.Unevenness*tolerance/float64(m.coupling.Periods) {
 				return false
 			}
 		}
-	default:
-		tolerance = s.LeisurelyEstimateTolerance * m.valueTraded()
 	}
 	return m.estimatedGap(called) <= tolerance
 }
