@@ -295,6 +295,99 @@ The second validator passed all 709 results of run 20 and pool 4 as they were. T
 | The ten of finding 8, with ramps lifted in the kept periods | Sound beside *feasible*, which compares the past, and the step into the first open period is still judged. It lifts more than it must, so each excess was traced to the `tie-outage` version that had planned it. With only those lifted, all ten pass. |
 | Stopping a cluster (e9cf076) | The fix is right. Its test fails on the old code, but passed without the handling of `OSError`, which is what a real thread causes. A second test now uses one. |
 
+## The check of outages, revisions, clocks and partitions
+
+Another reader, who had written none of the system, listed the promises that were added after eb95a54, reviewed the changes to the
+tests up to b5fec38, and tried each new feature from the command line on real clusters. The machine's load average was 50 to 400.
+
+**A fourth kind of run, and an option.** The older kinds keep their loads, limits, timing and seeds. `make faults-events` adds to a day of
+operation what no load had sent: overlapping outages of units and ties, runs that name no period, and scenarios that are deleted under
+their runs. `make faults-slow` gives one area a slow solver. Each new check has doctored records and a planted bug.
+
+These are all the runs, but for the planted bugs. The method changed at e1686b6, and "new" marks a draft of that commit.
+
+| Run | Commit | Seed | Faults | Versions | Verdict |
+|---|---|---|---|---|---|
+| events, first trial | ec33ed1 | 41 | 45 | 40 | Two of the new checks were wrong: see below. |
+| events | bbebce9 | 42 | over 300 | 165 | Two more were. *Prompt* broken once. |
+| partitions | bbebce9 | 1 | 55 | 242 | **All kept.** The second validator passed all 261 results. |
+| clocks, with events | bbebce9 | 43 | 150 | 136 | *Revoked* broken by one login, and *prompt* five times. |
+| day | 28ff207 | 1 | 324 | 140 | *Prompt* broken four times. |
+| events, laid out by `spread.py` on one machine | d4ecf00 | 5 | 0 | 13 | All kept. |
+| pool | a6e956a | 1 | 346 | 120 | **All kept.** |
+| clocks, with events, after the fix | 9887f4b | 43 | 150 | 139 | **All kept.** |
+| a short day, as a control | eb95a54 | 1 | over 40 | 26 | All kept. |
+| the same | new | 1 | over 40 | 17 | *Resumes* broken 13 times. |
+| the same, after the fix | a539e1f | 1 | 46 | 23 | **All kept.** |
+| events | new | 42 | 317 | 147 | *Resumes* broken 31 times, and *survives* once. |
+| slow, seven stories | a539e1f | 1 | 54 | 45 | **All kept.** |
+
+Four more were stopped for lack of time, before anything was read back: the first kind on the old method (476 faults) and on the new (277), and the pool (140)
+and the slow area (218) on the new. They prove nothing about what needs the final reads. None broke *linearizable*, *monotonic*, *durable* or *deadline*. The three
+on the new method broke *resumes*, and the slow one *survives* three times. **No full run has yet been made on the new method with its fixes.**
+
+The new checks were themselves wrong four times, and each was put right without touching what the older kinds of run must meet. A deleted
+scenario's run is refused as *cancelled*, and not as bad input. Ending an outage could bring back an earlier file, which the checker took
+for an older revision. The detail of "version 0" is the grid in force, which an outage changes. A plain run for the first version is refused
+if another run gives it a past, which the documents now say.
+
+### What was found
+
+No run lost, mixed or took back a version, published an invalid one, or ignored an outage.
+
+| Finding | How | Now |
+|---|---|---|
+| The new method reported *confirm* and then *price* when it tried the base version's flows first, or when an area turned slow. No work was lost, but a client could not tell that from starting over. | *Resumes* | The report was changed, and the check was not (a539e1f). Every trial in `internal/method` now asserts it. |
+| The new method refused three runs as "the solver keeps failing". After `keep`, an area's `bound` had a residual that was not finite, three times in a row. | *Survives* | **Open.** |
+| A what-if missed a deadline of ten minutes, beside a slow area and back-to-back runs, at a load average of 200 to 500. | *Survives* | **Open.** What-ifs get only idle time, so it needs a quiet machine to judge. |
+| A replica whose clock had just jumped back made a login that had already expired. | *Revoked*, with wrong clocks | It asks the other replicas first. |
+| After a dispatcher had loaded another grid, `tieline load` on a local cluster said "Up to date" and loaded nothing. Runs were declined with the advice to run `tieline load`. | By hand | It always loads the public files. |
+| A patch named `grid.jsn` or `areas/a.JSON` validated, and ran as an empty scenario. | By hand | It is an error. |
+| A run that was submitted as its scenario was deleted could be stored afterwards, and commit. | Reading, and then the simulator | The write that accepts a run compares its scenario. |
+| An archive that hangs held four reads for ever, and with them that caller's reads of the latest version. | By hand, with a pipe in place of a file | A read gives up after 3 s. |
+| Two planted bugs no longer compiled, which stopped `make planted`, and `spread.py` sent unsigned cards. | Running them | Mended. `make test` still notices neither. |
+| A leader with 25% loss handed over after 2.6, 5.3, 5.8, 6.8, 7.3 and 16.9 s, the last in a stall of the machine. With 200 ms of delay it took 2.2 to 3.7 s. | `make faults-partitions` | **Open.** The aim is 5 s, which [quiet machines met](partial-partitions.md). |
+
+Three smaller traps are left. A second `outage --over` cancels the maintenance that the first one spared. An outage that was recorded after a backup
+is lost in a restore, and only the refusal, not `tieline load`, reminds a person of that. A script that calls `LoadArea` itself must carry `recorded_outages` over.
+
+### Runs that broke *prompt*
+
+Three of the runs above did, and so had an earlier one at a load average near 300, with a read of 5.7 s and a refusal 2.2 s late. In those three the late calls
+fall into two moments, and in each a second cluster on the same machine stalled in the same second: its reads went from under 0.1 s to over 3 s. The code counts its
+4 s from a call's arrival, and the overruns varied from 0.03 to 2 s. So the machine was at fault, although a probe that only slept and synced noticed
+nothing in the second stall. The earlier run has no such witness. Its other groups' reads were taking 0.3 to 1.2 s with no fault in force, which
+points the same way. The limits were left as they are, and these runs count as failed.
+
+Another earlier day had 125 of 322 runs refused at their deadlines, and kept every promise. *Survives* shows that all of those had deadlines of seconds: slots
+of 4 s and the hurried dispatcher's. Side by side on the busy machine, eb95a54 refused 11 of 31 slots, and the new code 17 of 34.
+
+### Changes to the tests since eb95a54
+
+No limit or seed had changed, and no load of the harness. Two stories had new timing.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| A first slot no longer races a run by hand (9a4639a) | Yes. It relied on who won by 20 ms. | Stricter on the reason, but the race was gone. `TestAFirstSlotRacesARunByHand` brings it back, for either winner. |
+| The area stays away until its slot is refused (075b662) | Partly. Once it is back, the reason may name another area. | No. Nothing tried an area that returns 100 ms before the deadline. `TestASlotIsRefusedWhenAnAreaReturnsTooLate` does. |
+| The simulator's and the harness's runs set `rewrite_past` | No. The default changed, and this keeps their old workload. | Yes. But no fault met a plain run, and now `make faults-events` has them. |
+| The simulator holds a run to one revision for each base version | Yes, since an overtaken run must take newer files. | Yes. What-ifs keep the old rule, and a new audit forbids older files. |
+| *Revisions* excuses an overtaken run | Yes, likewise. | As strict as a client can be. It also excuses a run whose base no client had seen yet. Its planted bug is still caught. |
+| A simulated operator reloads and confirms after each restore | Yes. Publishing now waits for that. | Yes. The wait is bounded, and a refusal for it without a restore breaks the test. |
+| A round's name includes its branch; the leader's clock is two clocks | The protocol changed. | Yes. Each has a planted bug. |
+| The rogue area's test confirms the files at its end | Yes, for the tests that share its cluster. | Yes. It comes after the last assertion. |
+| Two followers crash, where they had stopped in order, before one must wait | Yes. An orderly stop now lets a member rejoin. | Yes. |
+| Unread damage is to a record's framing, where it had been to its value | No. | No. It now has both. |
+| The short run with partial partitions is new | | It did not judge its record, and now does. |
+| The privacy tests know new calls, tasks and metrics | The protocol changed. | Yes. Every caller is still named, and more tables are measured. |
+| The planted bugs were ported | | Yes, but for the two that did not compile. All sixteen were then caught. `no-fsync` needs a power cut, and was not tried. |
+
+Two of the three new bugs were **missed** as first planted, because a second guard in the system stopped each. They were planted again as the original
+mistakes. So under this load hardly any run is in a position to commit after its scenario's deletion: another version overtakes it first.
+
+This reader changed one test, which nobody else has reviewed yet. `test_a_run_that_is_overtaken_takes_an_outage_that_was_loaded_meanwhile` failed once, because its
+slow run needed one call on unchanged data, and so was not overtaken. That run now has a scenario, and the order is asserted.
+
 ## Planted bugs
 
 `make planted` builds each of the first six into the daemon, and caught them all again at efa45fd, 5a286fb and 3f80413. The
