@@ -38,6 +38,7 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "exact-search": {"Confirm.RoundsPerExactSearch": NEVER},
     "further-attempts": {"Improve.MostAttempts": 0},
     "holding": {"Warm.HoldingRounds": 0},
+    "repair": {"Warm.Repair": False},
     "weight-range": {"Warm.WeightRange": NEVER},
     "warm-round-limit": {"Warm.MostRounds": NEVER},
     "unevenness": {"Warm.Unevenness": NEVER},

@@ -15,7 +15,7 @@ type keeping struct {
 	Asked []bool
 }
 
-func baseMayStand(b *branch) bool { return b.run.Base.FlowsMW != nil }
+func baseMayStand(b *branch) bool { return b.run.Base.FlowsMW != nil && !b.run.Base.Fell }
 
 func startKeeping(b *branch) stage {
 	r, m := b.run, b.Market
@@ -40,7 +40,9 @@ func (k *keeping) step(b *branch) event {
 	standing := plans.every(confirmed)
 	switch everyoneAsked := plans.every(func(a *area) bool { return k.Asked[a.Index] }); {
 	case b.StageRounds == 0:
-		k.ask(b, func(a *area) bool { return !r.Budget.wasSlow(a.Index) })
+		k.ask(b, func(a *area) bool { return b.Attempt.Repairing || !r.Budget.wasSlow(a.Index) })
+	case b.Attempt.Repairing:
+		return planFell
 	case standing && everyoneAsked:
 		r.consider(b, plans)
 		return finished
@@ -76,8 +78,10 @@ func (k *keeping) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
 // startHolding has the areas whose plans have fallen confirm new ones at the base version's flows,
 // starting from its unit commitments. After a small update that is enough.
 func startHolding(b *branch) stage {
+	before := b.Market.Areas
 	b.Market = b.Market.with(b.Stage.(*keeping).Plans)
-	for _, a := range b.Market.Areas {
+	for i, a := range b.Market.Areas {
+		a.StandIn, a.Pinned = before[i].StandIn, before[i].StandIn // A slow area confirms last.
 		a.Latest.Multipliers = a.Curve.Multipliers
 	}
 	b.Market.setFlows(b.run.Base.FlowsMW)
@@ -101,7 +105,7 @@ func keptCheaply(b *branch) bool {
 // negotiate goes on to look for new flows. If the base's could not be held, they are not tried again.
 func negotiate(b *branch) stage {
 	if b.run.Best == nil {
-		b.run.Base.FlowsMW = nil
+		b.run.Base.Fell = true
 	}
 	if pricesHaveConverged(b) {
 		return startAttempt(b)

@@ -141,6 +141,8 @@ type WarmSettings struct {
 	GoodEnoughGap float64
 	// Areas whose plans have fallen get so many rounds to confirm new ones at those flows.
 	HoldingRounds int
+	// A run whose first attempt finds no agreement then starts from the base version's plans.
+	Repair bool
 	// Inherited weights lie within this factor of the opening weight, so that a chain of runs cannot
 	// carry them off, and an hour that was scarce does not stay stiff.
 	WeightRange float64
@@ -221,7 +223,7 @@ func DefaultSettings() *Settings {
 			NarrowGap: 3e-3, SettleAgain: true, WideGap: 0.01, MostAttempts: 7, SideAttempts: 2,
 			UnnoticedWait: 3 * time.Second, WaitFactor: 1.5, MismatchPrices: 100,
 		},
-		Warm: WarmSettings{GoodEnoughGap: 2e-3, HoldingRounds: 4, WeightRange: 10, MisleadingFactor: 4, MostRounds: 30, Unevenness: 2.5},
+		Warm: WarmSettings{GoodEnoughGap: 2e-3, HoldingRounds: 4, Repair: true, WeightRange: 10, MisleadingFactor: 4, MostRounds: 30, Unevenness: 2.5},
 		Time: TimeSettings{Reserve: 0.1, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, BriefCallsInRun: 150, RestTolerance: 4e-4, RestShare: 0.1, MostStaleness: 20,

@@ -86,6 +86,7 @@ var transitions = []transition{
 	{confirmStage, finished, worthAnotherAttempt, startMoreAttempts},
 	{confirmStage, finished, always, endBranch},
 	{confirmStage, stuck, holding, negotiate},
+	{confirmStage, stuck, mayRepairBase, startRepairing},
 	{confirmStage, stuck, feasibilityInDoubt, startFeasibilityCheck},
 	{confirmStage, stuck, worthAnotherAttempt, startMoreAttempts},
 	{confirmStage, stuck, always, endBranch},

@@ -49,6 +49,8 @@ type trader struct {
 	// luckySeed, if set, gives a commitment that wastes nothing. lucky lists the states that have one.
 	luckySeed *uint32
 	lucky     map[uint64]bool
+	// needsBase says that no commitment is valid but that of the base version, which counts as lucky.
+	needsBase bool
 	// recommitted says that a premium has moved it to commit all that it has.
 	recommitted bool
 	// lacksMW is a shortfall that no import mends.
@@ -179,7 +181,7 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 	case "keep":
 		a.prices, a.exportsMW = task.GetKeep().GetMultipliers(), task.GetKeep().GetTargetsMw()
 		answer.ExportsMw, answer.Multipliers, answer.Residual = a.exportsMW, a.prices, a.residual()
-		if !a.stands {
+		if a.lucky[answer.State] = a.needsBase; !a.stands {
 			answer.Status = pb.Answer_STATUS_NOT_CONFIRMED
 		}
 	case "certify":
@@ -204,6 +206,9 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 	case "confirm":
 		a.meet(task.GetConfirm(), answer)
 		answer.Residual = a.residual() + lumpLoss
+		if a.needsBase && !a.lucky[answer.State] {
+			answer.Status = pb.Answer_STATUS_NOT_CONFIRMED
+		}
 	default:
 		a.trade(cmp.Or(task.GetFix().GetTerms(), task.GetSettle().GetTerms()), a.committedMW, answer)
 		answer.Residual = lumpLoss

@@ -43,8 +43,10 @@ type inheritance struct {
 	// AttainedGap is the base's gap bound over so many periods, or zero if it could not look for a better one.
 	AttainedGap     float64
 	AttainedPeriods int
-	// FlowsMW are the base's flows, or nil once it is known that its plans cannot stand.
+	// FlowsMW are the base's flows, or nil if they break today's limits.
 	FlowsMW table.Table
+	// Fell says that those flows could not be kept, and Repaired that the run has since gone back to them.
+	Fell, Repaired bool
 }
 
 func (r *Run) warmStart() []byte {

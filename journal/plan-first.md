@@ -1,0 +1,41 @@
+# Slow areas plan first
+
+## The problem
+
+At eb95a54 a slow area took part in pricing, and then committed and confirmed in separate calls ([the earlier decision](slow-areas.md)).
+With one area at 40 s a call that took about 350 s on an ordinary day, and a warm start saved almost nothing. On scarce days
+half of the runs were refused at the deadline.
+
+## The choice
+
+Earlier trials suggested making every slow call a whole mixed-integer solve against one curve for all other areas, so that any call
+can be the last. [docs/method.md](../docs/method.md#slow-areas) describes it. We kept the old way in history (48ecbbe) and compared the two in rehearsal.
+These are eight tuning seeds at full size, with one area at 40 s and the others at 2 s. Each pair is the median and the worst wait in seconds.
+
+| Day | Before | Plan first, at e1686b6 |
+|---|---|---|
+| Ordinary | 345, 658 | 144, 180 |
+| Ordinary, intraday | 293, 405 | 64, 68 |
+| Scarce | 4 of 8 refused | 194, 316 |
+| Solar | 466, 833 | 162, 319 |
+
+It costs a little money. The slow area decides at prices that have not fully converged, and intraday runs were about 0.01 to 0.03% dearer than before.
+[docs/performance.md](../docs/performance.md#the-suite) has the figures on other seeds.
+
+## What failed
+
+- **A first stand-in that trades nothing and borrows the others' weights** drove the prices to ten million on a scarce day, because the others
+  needed the slow area's exports. No stand-in is now steeper than a set limit, and the first one guesses its price from its neighbours'.
+- **The slow area's own duals as the only bound.** They prove a bound without another call, but at a kink in its cost they can be far from
+  the market's prices, and the stopping test failed for ever. A second test at the market's prices follows such a failure.
+- **Waiting for the slow area in every round,** as a fallback. At 40 s a round it nearly always runs into the deadline, so it now comes only after four setbacks.
+- **Taking a withdrawn call's time as its length.** The area then looked barely slow. It counts as twice that.
+
+We did not build limits that tell the slow area what each neighbour can take. Without them its plan can split its exports badly among its ties,
+by 2,000 MW in one case, which costs one more slow call.
+
+## Repairing the base version
+
+On full-size solar days 2 of 7 intraday runs with a slow area were refused. After a given morning, few commitments fit the noon, and no
+attempt from the relaxation found one. The base version has one. So a run whose first attempt finds no agreement now returns to the base
+version's flows and commitments, and confirms from there.
