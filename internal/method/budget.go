@@ -112,16 +112,8 @@ func (b *budget) late() bool { return b.elapsed() > b.Span/2 }
 // hurried reports whether pricing must end now, for the later stages to fit before the deadline.
 func (b *budget) hurried() bool {
 	s := b.settings.Time
-	return b.spare() < time.Duration(s.LaterCalls)*b.slowest()+min(time.Duration(s.LaterRounds)*b.roundTime(), b.Span/2)
-}
-
-// affordsWaitingForAll reports whether the rest of a run would fit if every round waited for the slowest area.
-func (b *budget) affordsWaitingForAll() bool {
-	return b.spare() >= time.Duration(b.settings.Time.LaterRounds)*b.slowest()
-}
-
-func (b *budget) slowest() time.Duration {
-	return slices.MaxFunc(b.Paces, func(p, q pace) int { return cmp.Compare(p.usual(), q.usual()) }).usual()
+	slowest := slices.MaxFunc(b.Paces, func(p, q pace) int { return cmp.Compare(p.usual(), q.usual()) }).usual()
+	return b.spare() < time.Duration(s.LaterCalls)*slowest+min(time.Duration(s.LaterRounds)*b.roundTime(), b.Span/2)
 }
 
 // searchSeconds limits a search so that an orderly end still fits after it. It is 0 if any would do.

@@ -12,10 +12,7 @@ import (
 // terms that describe all the other areas as one supply curve, and ends in a validated plan. Between its
 // calls the others price against a stand-in for it. Once the prices have converged, the flows at its
 // ties are pinned to its latest plan, and the others fix their units and close around that.
-type planning struct {
-	// Last says that the run will make do with these plans, however far the market then moves from them.
-	Last bool
-}
+type planning struct{}
 
 // A plan is what a slow area's latest call gave, besides a point on its supply curve.
 type plan struct {
@@ -26,7 +23,6 @@ type plan struct {
 	Confirmed bool
 	// Bounded says that the call also proved a bound, at the area's own multipliers.
 	Bounded bool
-	Last    bool
 	// Stiffness has the factor on its next terms in each period, and MovedMW how far its net export
 	// moved from the targets of its last.
 	Stiffness, MovedMW []float64
@@ -46,13 +42,7 @@ func startPlanning(b *branch) stage {
 		calls.LeastDistance, calls.Setbacks = distance, 0
 	}
 	calls.Count++
-	// When the plans come no nearer, ADMM with every area in every round would still converge. But there
-	// may be no time for that, and a dearer schedule is better than none.
-	last := b.run.Budget.hurried() || !b.run.standInsAllowed() && !b.run.Budget.affordsWaitingForAll()
-	if last {
-		calls.Setbacks = 0
-	}
-	return &planning{Last: last}
+	return &planning{}
 }
 
 func (*planning) name() stageName { return planStage }
@@ -78,12 +68,12 @@ func (*planning) step(b *branch) event {
 	return pending
 }
 
-func (stage *planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
+func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	m := b.Market
 	m.record(a, answer)
 	p := &plan{
 		ExportsMW: a.Latest.ExportsMW, Shortfall: a.Shortfall, Residual: a.Residual, State: a.State,
-		Confirmed: answer.GetStatus() == pb.Answer_STATUS_SOLVED, Bounded: answer.GetBounded(), Last: stage.Last,
+		Confirmed: answer.GetStatus() == pb.Answer_STATUS_SOLVED, Bounded: answer.GetBounded(),
 	}
 	a.Latest = m.readPoint(a, answer.GetRelaxedExportsMw(), answer.GetMultipliers())
 	asked := m.asked(a, task.GetPlan().GetTerms())

@@ -12,6 +12,8 @@ import (
 // answer. Its few answers cannot show its slopes, so it borrows those of the others: an hour that is
 // scarce for them is likely to be scarce for it too.
 
+func standIn(a *area) bool { return a.StandIn }
+
 func called(a *area) bool { return !a.StandIn }
 
 func hasTangent(a *area) bool { return a.StandIn && a.Plan != nil && a.Plan.Bounded }
@@ -84,10 +86,8 @@ func mean(areas []*area, term func(*area) float64) float64 {
 }
 
 // distance is the estimated gap of the stand-ins: how far their targets and multipliers have moved from
-// the slow areas' latest real answers. A plan that the run will make do with does not count.
-func (m *market) distance() float64 {
-	return m.estimatedGap(func(a *area) bool { return a.StandIn && (a.Plan == nil || !a.Plan.Last) })
-}
+// the slow areas' latest real answers.
+func (m *market) distance() float64 { return m.estimatedGap(standIn) }
 
 // plansAreNear reports whether every slow area has made a plan that the market has not left behind.
 func (m *market) plansAreNear() bool {
