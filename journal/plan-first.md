@@ -39,3 +39,6 @@ by 2,000 MW in one case, which costs one more slow call.
 On full-size solar days 2 of 7 intraday runs with a slow area were refused. After a given morning, few commitments fit the noon, and no
 attempt from the relaxation found one. The base version has one. So a run whose first attempt finds no agreement now returns to the base
 version's flows and commitments, and confirms from there.
+
+On 48 solar days with a slow area, eight intraday runs came to that. Five of them took 516, 639, 307, 874 and 819 s without the repair, and 334, 356, 352, 623 and 572 s with it,
+for up to 0.13% more cost. One took 119 and 92 s. Two had not finished without it when we stopped the trial, and took 416 and 394 s with it.
