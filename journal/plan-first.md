@@ -42,3 +42,21 @@ version's flows and commitments, and confirms from there.
 
 On 48 solar days with a slow area, eight intraday runs came to that. Five of them took 516, 639, 307, 874 and 819 s without the repair, and 334, 356, 352, 623 and 572 s with it,
 for up to 0.13% more cost. One took 119 and 92 s. Two had not finished without it when we stopped the trial, and took 416 and 394 s with it.
+
+## A refusal that is left
+
+One scarce day in about forty is still refused at full size (tuning seed 10030). The slow area's price leaps by thousands at the end of its
+capacity, its plans swing across that point, and pricing does not converge in its 21 calls. We tried three things on 40 full-size and 60 quick scarce or solar days.
+
+| Tried | Result |
+|---|---|
+| Never waiting for the slow area in every round | That day was still refused. |
+| A stand-in as steep as the slope between the area's last two plans, or half-way to it | That day was still refused, and there were 2 to 4 more misses. |
+| Making do with the last plan once there is no time to wait (COMMIT) | It committed in 453 s, with a `gap_bound` of 2%. But that publishes on prices that have not converged, which the design forbids, so we took it out. |
+
+## A bug that the fault runs found
+
+On a busy machine an area can count as slow when its call is withdrawn, and as quick a moment later. It was then asked for a bound or a confirmation
+although it had never priced, its residual was infinite, and the run was refused with "the solver keeps failing". No rehearsal showed it, because their paces are steady.
+The stopping test now waits until every called area has answered the last round, and flows are held only when every area has checked its plan.
+`TestAreasThatChangeTheirPaceAreOnlyAskedWhatTheyCanAnswer` plays 4,000 runs at random paces, and fails without either change.

@@ -49,7 +49,7 @@ func (k *keeping) step(b *branch) event {
 	case standing && plans.optimalityResidual() <= r.goodEnoughToKeep():
 		// A slow area's call is dear, so it is asked only once the others' plans stand, at little cost.
 		k.ask(b, func(a *area) bool { return !k.Asked[a.Index] })
-	case !standing && !r.Budget.anySlow() && r.Settings.Warm.HoldingRounds > 0:
+	case !standing && everyoneAsked && !r.Budget.anySlow() && r.Settings.Warm.HoldingRounds > 0:
 		return planFell
 	default:
 		return stuck

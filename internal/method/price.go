@@ -12,6 +12,8 @@ import (
 type pricing struct {
 	// Rounds counts those that asked for prices.
 	Rounds int
+	// Heard has the areas that answered the last of those. A call may have been withdrawn as overdue.
+	Heard map[int]bool
 	// The earliest rounds for the next stopping test and for the next certificate.
 	NextTest, NextCertificate int
 	FailedTests               int
@@ -47,7 +49,7 @@ func (p *pricing) step(b *branch) event {
 
 	chooseStandIns(b)
 	m.clear()
-	priced := p.Rounds > 0 && test == nil && certificate == nil
+	priced := p.Rounds > 0 && test == nil && certificate == nil && m.every(func(a *area) bool { return a.StandIn || p.Heard[a.Index] })
 	testable := priced && p.Rounds >= p.NextTest && p.worthTesting(b)
 	// Prices can converge on a shortfall, since it is only a cost. Short of that, a slow call is too dear.
 	suspect := testable && m.anywhere((*area).shortIn) || !testable && m.every(called) && m.mayBeInfeasible()
@@ -63,6 +65,7 @@ func (p *pricing) step(b *branch) event {
 			m.stiffen(2) // The answers move too little for a secant to be read from them.
 			m.clear()
 		}
+		p.Heard = map[int]bool{}
 		b.ask(ofCalled(priceTask))
 	}
 	return pending
@@ -83,6 +86,7 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	case task.GetPrice() != nil:
 		earlier, asked := a.Latest, m.asked(a, task.GetPrice().GetTerms())
 		m.record(a, answer)
+		p.Heard[a.Index] = true
 		a.Curve, a.Known, a.Plan = asked.toward(a.Latest, m.settings.Price.Step), true, nil
 		m.followSecants(a, earlier, b.run.Solves[a.Index])
 		m.stiffenWhereStuck(a, earlier, asked)

@@ -2,6 +2,7 @@ package method
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -60,13 +61,14 @@ type trader struct {
 	// provesNoTangent says that its plans come without a bound.
 	provesNoTangent bool
 
+	memories  map[uint64]memory
 	tasks     []*pb.Task
 	exportsMW []float64
 	prices    []float64 // at which it proved its bound
 }
 
 func newTrader(price float64) *trader {
-	return &trader{price: price, slope: price / 400, relaxedMW: trialLimitMW, committedMW: trialLimitMW, takes: each(2 * time.Second), lucky: map[uint64]bool{}}
+	return &trader{price: price, slope: price / 400, relaxedMW: trialLimitMW, committedMW: trialLimitMW, takes: each(2 * time.Second), lucky: map[uint64]bool{}, memories: map[uint64]memory{}}
 }
 
 func each(took time.Duration) func(*pb.Task) time.Duration {
@@ -133,7 +135,9 @@ func (m *trial) serve(request Call) {
 		return
 	}
 	delete(m.due, request.CallName)
-	if err := m.run.Receive(request.CallName, area.answer(request.Task), trialDeadline-m.now); err != nil {
+	answer := area.answer(request.Task)
+	area.remember(request.Task, answer)
+	if err := m.run.Receive(request.CallName, answer, trialDeadline-m.now); err != nil {
 		m.t.Fatal(err)
 	}
 }
@@ -214,6 +218,21 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 		answer.Residual = lumpLoss
 	}
 	return answer
+}
+
+// A memory is what a real area's state would hold.
+type memory struct{ cost, bound, plan bool }
+
+// remember makes a residual infinite, as a real area's is, if the state lacks a cost or a bound for it.
+func (a *trader) remember(task *pb.Task, answer *pb.Answer) {
+	now, kind := a.memories[task.FromState], KindOf(task)
+	now.cost = now.cost || !slices.Contains([]string{"bound", "certify", "keep"}, kind)
+	now.bound = now.bound && kind != "plan" || kind == "bound" || kind == "keep" || answer.Bounded
+	now.plan = now.plan && kind == "bound" || slices.Contains([]string{"confirm", "keep", "plan"}, kind) && answer.Status == pb.Answer_STATUS_SOLVED
+	if slices.Contains([]string{"bound", "fix", "confirm"}, kind) && !(now.cost && now.bound) {
+		answer.Residual = math.Inf(1)
+	}
+	a.memories[answer.State] = now
 }
 
 // trade minimises the cost, the multipliers' charge and the penalty.
