@@ -52,7 +52,7 @@ capacity, its plans swing across that point, and pricing does not converge in it
 |---|---|
 | Never waiting for the slow area in every round | That day was still refused. |
 | A stand-in as steep as the slope between the area's last two plans, or half-way to it | That day was still refused, and there were 2 to 4 more misses. |
-| Making do with the last plan once there is no time to wait (COMMIT) | It committed in 453 s, with a `gap_bound` of 2%. But that publishes on prices that have not converged, which the design forbids, so we took it out. |
+| Making do with the last plan once there is no time to wait (02200d2) | It committed in 453 s, with a `gap_bound` of 2%. But that publishes on prices that have not converged, which the design forbids, so we took it out. |
 
 ## A bug that the fault runs found
 
