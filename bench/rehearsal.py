@@ -19,6 +19,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
+import highspy
 from tieline.api.trace_round import Round
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.engines.solver_choice import load_solver
@@ -80,6 +81,8 @@ def build_negotiator(folder: Path) -> Path:
 
 def rehearse(study: Study, setting: Setting) -> Rehearsal:
     solvers, (method, search) = study.own_solvers, settings_without(setting.without)
+    # The workers are forked. One that inherits HiGHS's thread pool without its threads crashes.
+    highspy.Highs.resetGlobalScheduler(True)
     with ExitStack() as stack:
         negotiator = stack.enter_context(
             subprocess.Popen(

@@ -2,10 +2,12 @@
 
 from pathlib import Path
 
+import highspy
 import pytest
 from tieline.generate import GeneratedStudy, Settings
 from tieline.reference.audit import audit
 from tieline.reference.central import solve_central
+from tieline.solvers.program import load_highs
 from tieline.study import Study, load_study
 
 from bench.rehearsal import Rehearsal, Setting, rehearse
@@ -79,3 +81,12 @@ def test_a_study_whose_commitments_cannot_agree_is_never_published(
     study = written(INFEASIBLE_WITH_INTEGERS[kind](QUICK), tmp_path)
     run = rehearse(study, Setting(negotiator, deadline_s=8))
     assert (run.result, run.reason) == (None, "deadline")
+
+
+def test_a_rehearsal_survives_an_earlier_solve_on_several_threads(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    highspy.Highs.resetGlobalScheduler(True)
+    load_highs(highspy.HighsLp(), threads=4).run()
+    study = written(TINY["pair"].study, tmp_path)
+    checked_cost(study, rehearse(study, Setting(negotiator, "plain")))
