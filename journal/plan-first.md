@@ -60,3 +60,6 @@ On a busy machine an area can count as slow when its call is withdrawn, and as q
 although it had never priced, its residual was infinite, and the run was refused with "the solver keeps failing". No rehearsal showed it, because their paces are steady.
 The stopping test now waits until every called area has answered the last round, and flows are held only when every area has checked its plan.
 `TestAreasThatChangeTheirPaceAreOnlyAskedWhatTheyCanAnswer` plays 4,000 runs at random paces, and fails without either change.
+
+The simulator found a sibling. An area on the verge of slow counted as slow while it fixed its units and as quick while it priced, so the run gave up
+ten attempts in a row and missed its deadline. An attempt is now given up only for an area that is twice as slow as the last time.

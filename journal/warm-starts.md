@@ -85,3 +85,9 @@ On the replicated cluster, one run each, on a machine with more work than cores:
 of the open periods' cost, except with 120 buses: 0.08%, where the cold run's was 0.10%.
 In the run at 0.99 the short way was given up. The two runs under a second lost a unit
 that the plan did not use. Small, lumpy studies have wide gaps, so they dive as a cold run does and gain little.
+
+## A wide gap is no excuse once the data have changed
+
+Flows are kept if their gap is no wider than the base version's was. In a small study that gap can be 5% of the cost. After one area's costs rose by half,
+a what-if kept the old flows on that ground, 2.7% above the optimum. The excuse now holds only at the inherited prices, where it shows that little has changed,
+or when calls are dear. That study now ends within 0.01% of the optimum.

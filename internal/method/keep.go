@@ -98,8 +98,14 @@ func (r *Run) goodEnoughToKeep() float64 {
 	return max(r.Settings.Warm.GoodEnoughGap*r.Equilibrium.ValueTraded, min(roundingFactor, share)*r.Base.AttainedGap)
 }
 
+// keptCheaply reports whether the run may end on the base version's flows. If it had to find new prices
+// for that, the data have changed too much for the base's own gap to show that nothing can be gained.
 func keptCheaply(b *branch) bool {
-	return holding(b) && b.run.Best != nil && b.run.Best.GapBound <= b.run.goodEnoughToKeep()
+	r, enough := b.run, b.run.goodEnoughToKeep()
+	if pricesHaveConverged(b) && !r.Budget.dear() {
+		enough = r.Settings.Warm.GoodEnoughGap * r.Equilibrium.ValueTraded
+	}
+	return holding(b) && r.Best != nil && r.Best.GapBound <= enough
 }
 
 // negotiate goes on to look for new flows. If the base's could not be held, they are not tried again.

@@ -2,6 +2,7 @@ package method
 
 import (
 	"math"
+	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
@@ -34,6 +35,8 @@ type slowCalls struct {
 	// Setbacks counts those since the one that left the areas at their LeastDistance.
 	Setbacks      int
 	LeastDistance float64
+	// InterruptedAt is the pace of the area for which an attempt was last given up.
+	InterruptedAt time.Duration
 }
 
 func startPlanning(b *branch) stage {

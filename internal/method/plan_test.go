@@ -83,6 +83,22 @@ func TestAnAreaMayTurnSlowInAnyRound(t *testing.T) {
 	}
 }
 
+func TestAnAreaThatIsSlowOnlyWhileFixingDoesNotUndoEveryAttempt(t *testing.T) {
+	m := newTrial(t, 1)
+	for _, area := range m.traders {
+		area.takes = each(0)
+	}
+	m.traders["east"].takes = func(task *pb.Task) time.Duration {
+		if task.GetFix() != nil {
+			return 4 * time.Second
+		}
+		return 0
+	}
+	if m.agree(200, 100, nearMW); m.run.Attempts > 2 {
+		t.Errorf("it made %d attempts", m.run.Attempts)
+	}
+}
+
 func TestAnAreaThatRecoversTakesPartInEveryRoundAgain(t *testing.T) {
 	m := newTrial(t, 1)
 	east := m.traders["east"]

@@ -112,7 +112,21 @@ func (a *area) pin() {
 func pinned(a *area) bool { return a.Pinned }
 
 // turnedSlow reports whether an area that is called in every round has been slow twice running, and
-// should rather be asked for a plan.
+// should rather be asked for a plan. That throws an attempt away, and an area on the verge of slow would
+// have it done again and again. So each time the area must be twice as slow as the last.
 func turnedSlow(b *branch) bool {
-	return b.run.standInsAllowed() && !b.Market.every(func(a *area) bool { return a.StandIn || !b.run.Budget.slow(a.Index) })
+	r := b.run
+	return r.standInsAllowed() && slices.ContainsFunc(b.Market.Areas, func(a *area) bool {
+		return called(a) && r.Budget.slow(a.Index) && r.Budget.Paces[a.Index].usual() > 2*r.SlowCalls.InterruptedAt
+	})
+}
+
+func interruptAttempt(b *branch) stage {
+	calls := &b.run.SlowCalls
+	for _, a := range b.Market.Areas {
+		if called(a) {
+			calls.InterruptedAt = max(calls.InterruptedAt, b.run.Budget.Paces[a.Index].usual())
+		}
+	}
+	return returnToPricing(b)
 }

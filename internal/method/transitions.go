@@ -73,7 +73,7 @@ var transitions = []transition{
 
 	{planStage, finished, always, startPricing},
 
-	{fixStage, slowed, (*branch).isMain, returnToPricing},
+	{fixStage, slowed, (*branch).isMain, interruptAttempt},
 	{fixStage, slowed, always, endBranch},
 	{fixStage, finished, always, startSettling},
 
