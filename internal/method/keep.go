@@ -46,9 +46,12 @@ func (k *keeping) step(b *branch) event {
 	case standing && everyoneAsked:
 		r.consider(b, plans)
 		return finished
-	case standing && plans.optimalityResidual() <= r.goodEnoughToKeep():
-		// A slow area's call is dear, so it is asked only once the others' plans stand, at little cost.
+	case standing && (pricesHaveConverged(b) || plans.optimalityResidual() <= r.goodEnoughToKeep()):
+		// A slow area's call is dear, so it is asked only once the others' plans stand, and either the run
+		// may end on them or a new schedule is about to be compared with them.
 		k.ask(b, func(a *area) bool { return !k.Asked[a.Index] })
+	case standing:
+		return undecided
 	case !standing && everyoneAsked && !r.Budget.anySlow() && r.Settings.Warm.HoldingRounds > 0:
 		return planFell
 	default:

@@ -47,6 +47,17 @@ func TestASlowAreaKeepsItsPlanIfNothingHasChanged(t *testing.T) {
 	}
 }
 
+// The quick areas' residuals are too large to end on the base version, but any new commitment wastes more.
+func TestASlowAreasPlanIsCheckedBeforeTheFlowsMoveToADearerSchedule(t *testing.T) {
+	base := slowTrial(t, "east").version()
+	base.Flows[1].Mw[0] -= 40
+	m := slowTrial(t, "east").withStandingPlans().follow(base)
+	m.traders["west"].lumpLoss = 5000
+	if again := m.version(); !sameFlows(base, again) || m.traders["east"].calls("keep") != 1 {
+		t.Errorf("flows %v became %v, after %d checks of the slow area's plan", base.Flows, again.Flows, m.traders["east"].calls("keep"))
+	}
+}
+
 func TestWhenMostAreasAreSlowAllAreWaitedFor(t *testing.T) {
 	for _, names := range [][]string{{"hub", "east"}, {"hub", "east", "west"}} {
 		m := slowTrial(t, names...)

@@ -37,6 +37,7 @@ const (
 	started                 // the run is new
 	finished                // the stage has done what it is for
 	planFell                // the base version's flows need new plans
+	undecided               // they may stand, but only new prices can show whether they are worth keeping
 	misled                  // the prices of the warm start are no use today
 	needsPlans              // the slow areas must be heard
 	slowed                  // an area has turned slow
@@ -64,6 +65,7 @@ var transitions = []transition{
 	{keepStage, finished, keptCheaply, endRun},
 	{keepStage, finished, always, negotiate},
 	{keepStage, planFell, always, startHolding},
+	{keepStage, undecided, always, returnToPricing},
 	{keepStage, stuck, always, negotiate},
 
 	{priceStage, misled, always, startCold},
