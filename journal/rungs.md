@@ -30,13 +30,22 @@ studies of 5 to 40 units an area took 125 rounds in the median, against 70, and 
 - **Ramps in the clearing.** We guessed that pricing was slow because the clearing ignores the ties' ramps. A study with its ramps
   removed priced no faster, so we did not build that.
 
+## When taking turns does no better
+
+The forced rounding can be the wrong one. In a study of two units it left an area short, and the run then took turns again at every later rung, for
+hundreds of rounds. The clash is now kept, and restored if the turns end further from calm. The attempt then takes no more turns. On 40 small
+tuning studies the misses were the same, and the longest run fell from 492 rounds to 293.
+
 ## Borders with no practical limit
 
 These were up to 26% too dear, for a reason that had nothing to do with integers. The opening weights were scaled by the ties' capacity,
 which was 1e9 MW, and the bound exploited the smallest difference between two ties' prices. The capacity that scales the weights
-is now capped, and ties at nearly one price get one price for the bound. None of eight studies misses at either size, where all did.
+is now capped, and ties at nearly one price get one price for the bound. None of eight tuning studies misses at either size, where all did.
+
+One reporting study, with a network in every area, [never passes the stopping test](../docs/performance.md#the-suite). Wider zones did not cure it, and neither did
+joining the ties on which an area itself quotes one price. We kept neither change.
 
 ## What is left
 
-A study of a few units an area can still end 3% above the best known schedule, in about one case in twelve, and its `gap_bound` is then wide.
+A study of a few units an area can still end several per cent above the best known schedule, in about one case in ten, and its `gap_bound` is then wide.
 With rival stations the bound stays loose even where the schedule is good, because the relaxation itself is.

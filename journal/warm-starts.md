@@ -89,5 +89,8 @@ that the plan did not use. Small, lumpy studies have wide gaps, so they dive as 
 ## A wide gap is no excuse once the data have changed
 
 Flows are kept if their gap is no wider than the base version's was. In a small study that gap can be 5% of the cost. After one area's costs rose by half,
-a what-if kept the old flows on that ground, 2.7% above the optimum. The excuse now holds only at the inherited prices, where it shows that little has changed,
+a what-if kept the old flows on that ground, 2.7% above the optimum. The excuse now holds only if every plan stands at the inherited prices, which shows that little has changed,
 or when calls are dear. That study now ends within 0.01% of the optimum.
+
+Holding the flows has a price after a large update. Large areas take about a second to confirm new plans, and the run did that twice, before and after pricing.
+A full-size run on a new wind forecast took 3.4 to 4.8 s, against 2.0 to 2.5 s at eb95a54. Flows that were held with three times the acceptable gap are no longer tried again.

@@ -23,6 +23,11 @@ type fixing struct {
 	// It then counts the areas that have had their turn, in which they all round the same way.
 	Turn     int
 	Rounding pb.FixTask_Rounding
+	// Clashed has the areas as that clash left them, and ClashUnrest its estimated gap.
+	Clashed     []*area
+	ClashUnrest float64
+	// TurnsFailed says that taking turns once did no better. The attempt then does without them.
+	TurnsFailed bool
 }
 
 func startFixing(*branch) stage { return &fixing{Stride: 1} }
@@ -46,7 +51,12 @@ func (f *fixing) step(b *branch) event {
 		f.Repriced++
 	case f.Turn > 0 && f.Turn < len(r.Names):
 		f.Turn, f.Repriced = f.Turn+1, 0
-	case f.Turn == 0 && f.Repriced == s.MostRepricing && unrest > s.ClashTolerance && r.Budget.affords(20*len(r.Names)):
+	case f.Turn > 0 && unrest > f.ClashUnrest:
+		b.Market, f.TurnsFailed = b.Market.with(f.Clashed), true
+		f.Turn, f.Repriced = 0, s.MostRepricing
+		return f.step(b)
+	case f.Turn == 0 && !f.TurnsFailed && f.Repriced == s.MostRepricing && unrest > s.ClashTolerance && r.Budget.affords(20*len(r.Names)):
+		f.Clashed, f.ClashUnrest = b.Market.copy().Areas, unrest
 		f.takeAgainInTurn(b)
 	case unitsAreFree:
 		f.climb(b)

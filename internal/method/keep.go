@@ -101,19 +101,22 @@ func (r *Run) goodEnoughToKeep() float64 {
 	return max(r.Settings.Warm.GoodEnoughGap*r.Equilibrium.ValueTraded, min(roundingFactor, share)*r.Base.AttainedGap)
 }
 
-// keptCheaply reports whether the run may end on the base version's flows. If it had to find new prices
-// for that, the data have changed too much for the base's own gap to show that nothing can be gained.
+func (r *Run) hopelessToKeep(gap float64) bool { return gap > 3*r.goodEnoughToKeep() }
+
+// keptCheaply reports whether the run may end on the base version's flows. If it needed new plans or new
+// prices for that, the data have changed, and the base's own gap no longer shows that nothing can be gained.
 func keptCheaply(b *branch) bool {
 	r, enough := b.run, b.run.goodEnoughToKeep()
-	if pricesHaveConverged(b) && !r.Budget.dear() {
+	if (b.Stage.name() != keepStage || pricesHaveConverged(b)) && !r.Budget.dear() {
 		enough = r.Settings.Warm.GoodEnoughGap * r.Equilibrium.ValueTraded
 	}
 	return holding(b) && r.Best != nil && r.Best.GapBound <= enough
 }
 
-// negotiate goes on to look for new flows. If the base's could not be held, they are not tried again.
+// negotiate goes on to look for new flows. If the base's could not be held, or only with new plans that are
+// far too dear, they are not tried again.
 func negotiate(b *branch) stage {
-	if b.run.Best == nil {
+	if best := b.run.Best; best == nil || b.Stage.name() == confirmStage && b.run.hopelessToKeep(best.GapBound) {
 		b.run.Base.Fell = true
 	}
 	if pricesHaveConverged(b) {

@@ -73,7 +73,7 @@ func (p *pump) countMisses(b *branch, mismatchesMW table.Table) {
 func (p *pump) inVain(b *branch) bool {
 	s := b.run.Settings.Confirm
 	if holding(b) {
-		return b.StageRounds >= b.run.Settings.Warm.HoldingRounds || b.Market.optimalityResidual() > 3*b.run.goodEnoughToKeep()
+		return b.StageRounds >= b.run.Settings.Warm.HoldingRounds || b.run.hopelessToKeep(b.Market.optimalityResidual())
 	}
 	return b.StageRounds > s.Patience+s.RoundsPerTry*p.NarrowedAt || b.run.Best != nil && b.StageRounds > s.StrictRounds
 }

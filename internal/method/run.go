@@ -119,6 +119,11 @@ func (r *Run) StatesInUse(name string) (states []uint64) {
 	if r.Equilibrium != nil && r.Equilibrium.Market.Areas[i].Plan != nil {
 		states = append(states, r.Equilibrium.Market.Areas[i].Plan.State)
 	}
+	for _, b := range r.Branches {
+		if f, ok := b.Stage.(*fixing); ok && f.Turn > 0 {
+			states = append(states, f.Clashed[i].State)
+		}
+	}
 	return states
 }
 
