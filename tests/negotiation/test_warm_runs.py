@@ -80,7 +80,10 @@ def test_unchanged_data_leave_flows_and_plans_as_they_were(control: Control, sta
     again = control.run(control.day_ahead, start=start)
     assert again.result == control.day_ahead.result
     # The last period alone may hold more than its share of the day's gap, which earns a search.
-    assert again.rounds == 1 or start == SETTINGS.periods - 1
+    if start == SETTINGS.periods - 1:
+        again = control.run(again, start=start)  # It earns only one.
+        assert again.result == control.day_ahead.result
+    assert again.rounds == 1
 
 
 def test_an_intraday_version_is_kept_by_a_run_from_an_earlier_period(control: Control) -> None:
