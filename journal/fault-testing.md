@@ -324,7 +324,7 @@ These are all the runs, but for the planted bugs. The method changed at e1686b6,
 
 Four more were stopped for lack of time, before anything was read back: the first kind on the old method (476 faults) and on the new (277), and the pool (140)
 and the slow area (218) on the new. They prove nothing about what needs the final reads. None broke *linearizable*, *monotonic*, *durable* or *deadline*. The three
-on the new method broke *resumes*, and the slow one *survives* three times. **No full run has yet been made on the new method with its fixes.**
+on the new method broke *resumes*, and the slow one *survives* three times. Full runs on the new method [came afterwards](#the-check-of-the-new-method).
 
 The new checks were themselves wrong four times, and each was put right without touching what the older kinds of run must meet. A deleted
 scenario's run is refused as *cancelled*, and not as bad input. Ending an outage could bring back an earlier file, which the checker took
@@ -338,7 +338,7 @@ No run lost, mixed or took back a version, published an invalid one, or ignored 
 | Finding | How | Now |
 |---|---|---|
 | The new method reported *confirm* and then *price* when it tried the base version's flows first, or when an area turned slow. No work was lost, but a client could not tell that from starting over. | *Resumes* | The report was changed, and the check was not (a539e1f). Every trial in `internal/method` now asserts it. |
-| The new method refused three runs as "the solver keeps failing". After `keep`, an area's `bound` had a residual that was not finite, three times in a row. | *Survives* | **Open.** |
+| The new method refused three runs as "the solver keeps failing". After `keep`, an area's `bound` had a residual that was not finite, three times in a row. | *Survives* | Fixed in 2297ee3, and not seen since. |
 | A what-if missed a deadline of ten minutes, beside a slow area and back-to-back runs, at a load average of 200 to 500. | *Survives* | **Open.** What-ifs get only idle time, so it needs a quiet machine to judge. |
 | A replica whose clock had just jumped back made a login that had already expired. | *Revoked*, with wrong clocks | It asks the other replicas first. |
 | After a dispatcher had loaded another grid, `tieline load` on a local cluster said "Up to date" and loaded nothing. Runs were declined with the advice to run `tieline load`. | By hand | It always loads the public files. |
@@ -385,13 +385,65 @@ No limit or seed had changed, and no load of the harness. Two stories had new ti
 Two of the three new bugs were **missed** as first planted, because a second guard in the system stopped each. They were planted again as the original
 mistakes. So under this load hardly any run is in a position to commit after its scenario's deletion: another version overtakes it first.
 
-This reader changed one test, which nobody else has reviewed yet. `test_a_run_that_is_overtaken_takes_an_outage_that_was_loaded_meanwhile` failed once, because its
+This reader changed one test, which the next reader reviewed. `test_a_run_that_is_overtaken_takes_an_outage_that_was_loaded_meanwhile` failed once, because its
 slow run needed one call on unchanged data, and so was not overtaken. That run now has a scenario, and the order is asserted.
+
+## The check of the new method
+
+Another reader, who had written none of the system or the harness, repeated the check after the fixes above. The single machine had a load average of 20 to 120.
+These are all the runs, but for a day of operation that was stopped after a minute to make room.
+
+| Run | Commit | Seed | Faults | Versions | Verdict |
+|---|---|---|---|---|---|
+| first kind | fba68d1 | 1 | 535 | 290 | **All kept.** |
+| events | fba68d1 | 42 | 325 | 185 | **All kept.** |
+| partitions | fba68d1 | 1 | 55 | 225 | **All kept.** |
+| slow | fba68d1 | 1 | 274 | 66 | *Steady*, *available* and *survives* broken once each. |
+| first kind, separate machines | fba68d1 | 8 | 25 | 381 | **All kept.** |
+| events, separate machines | fba68d1 | 9 | 25 | 393 | **All kept.** |
+| `no-fsync` as a control, separate machines | fba68d1 | 10 | 15 | 366 | Caught as *durable*: the first power cut of all machines took version 74 back to 67. |
+
+The second validator, which knows no times, passed all 987 results of the four runs without them, the control aside.
+
+Each run on separate machines had six servers of two cores and a client. Four power cuts took a replica of every group, and four took every server, one of them 7 s after a restart.
+There were seven partitions, of which two were one-way and three partial. One machine at a time lost 25% of its packets, six times, or delayed them by 200 ms, three times. One machine
+was destroyed, and the replicas of its empty successor caught up about a second after they started. New runs committed during every partition that left each area in touch with the coordinator.
+
+### What the slow area showed
+
+| Finding | Cause | Now |
+|---|---|---|
+| *Steady*: on unchanged data a run moved the flows to a schedule that was 7% dearer. | The slow area was asked whether its old plan still stood only if the other areas' residuals were small. Otherwise the base version dropped out of the comparison. | Once the prices have converged, the slow area is asked whenever the others' plans stand (dcbac31). That can cost one more slow call, which was not measured at full size. |
+| *Available*: no new run committed for two minutes. | An intraday run was overtaken more than twenty times, mostly by runs with deadlines of seconds, which wait their turn for only half of their time. Later runs with long deadlines then waited behind it. Each attempt took about 55 rounds of up to a second. | **Open.** It costs time, and gave no wrong answer. |
+| *Survives*: a what-if missed its deadline of ten minutes, after 30 rounds. | What-ifs get only idle time, and the slow area's two workers probably had almost none. | **Open.** |
+
+The harness stopped at the second of these, so it read nothing back, and *atomic* and *one outcome* could not be judged. It also reported *resumes*, wrongly:
+the coordinator's log shows that the run had been overtaken, but the checker excuses that only in a run whose end it knows.
+
+### The time that a hand-over takes
+
+| Machines | 25% loss | 200 ms of delay |
+|---|---|---|
+| Separate, the coordinator's leader | 2.3 to 5.5 s, and over 5 s in one trial of eight | 2.2 to 2.5 s in four trials |
+| Separate, a gateway's leader | 2.3 to 5.4 s, and over 5 s in one trial of nine | 3.8 to 4.1 s in three trials |
+| One busy machine | 3.7 to 9.2 s, and over 5 s in five trials of six | 2.2 to 5.0 s in six trials |
+
+So the aim of 5 s is usually met under loss, but not always.
+
+### The review of changed tests
+
+| Change | As strict? |
+|---|---|
+| The exemptions for a day with events | Yes. Each needs a plain run, an outage or a scenario that is deleted, and the older kinds of run have none. After an outage command, *revisions* accepts any higher revision, and not only the next. |
+| The overtaken run that must take an outage has a scenario | Yes. It checks both plans as before, and now their order too. |
+| The ported bugs `no-catch-up` and `turned-away-starts` | Yes, by reading. They were not run again. |
+| The trials in `internal/method` remember what each state holds | Stricter. No assertion was removed, and an answer without a cost or a bound is now infinite, as a real area's is. |
+| Unchanged data need not end in one round if only the last period is open (e1686b6) | No. That case took 12 rounds and had no limit left. The search is intended, so the test now requires that a second such run takes one round. This reader wrote that, and nobody else has reviewed it. |
 
 ## Planted bugs
 
 `make planted` builds each of the first six into the daemon, and caught them all again at efa45fd, 5a286fb and 3f80413. The
-last needs a real power cut, and was tried only with run 4.
+last needs a real power cut, and was tried only with run 4 and at fba68d1.
 
 | Bug | Story | Caught as |
 |---|---|---|
