@@ -402,8 +402,11 @@ These are all the runs, but for a day of operation that was stopped after a minu
 | first kind, separate machines | fba68d1 | 8 | 25 | 381 | **All kept.** |
 | events, separate machines | fba68d1 | 9 | 25 | 393 | **All kept.** |
 | `no-fsync` as a control, separate machines | fba68d1 | 10 | 15 | 366 | Caught as *durable*: the first power cut of all machines took version 74 back to 67. |
+| slow, after the fix below | dcbac31 | 1 | 235 | 76 | *Stays up* broken once, and *available* with it. *Steady* was kept. |
+| pool, stopped for lack of time | 50e8850 | 1 | 308 | 100 | Nothing was read back. The checks that do not need that were kept. |
+| day, stopped for lack of time | dcbac31 | 1 | 242 | 82 | Nothing was read back. Every complaint was about a read, run or call that the stop had cut short. |
 
-The second validator, which knows no times, passed all 987 results of the four runs without them, the control aside.
+The second validator, which knows no times, passed all 987 results of the four runs without them at fba68d1, the control aside. No run has the changes to the method after dcbac31.
 
 Each run on separate machines had six servers of two cores and a client. Four power cuts took a replica of every group, and four took every server, one of them 7 s after a restart.
 There were seven partitions, of which two were one-way and three partial. One machine at a time lost 25% of its packets, six times, or delayed them by 200 ms, three times. One machine
@@ -419,6 +422,10 @@ was destroyed, and the replicas of its empty successor caught up about a second 
 
 The harness stopped at the second of these, so it read nothing back, and *atomic* and *one outcome* could not be judged. It also reported *resumes*, wrongly:
 the coordinator's log shows that the run had been overtaken, but the checker excuses that only in a run whose end it knows.
+
+The repeat found something else, which is **open**. A tenth of a second after a bit was flipped in the filing of the record `replica/claim`, the coordinator's leader
+exited with status 1 and logged nothing. It should have repaired itself. Started again, it copied the group's state and caught up within 4 s.
+We suspect a fatal error inside etcd, but have not shown that. This run too ended before anything was read back.
 
 ### The time that a hand-over takes
 
