@@ -423,9 +423,11 @@ was destroyed, and the replicas of its empty successor caught up about a second 
 The harness stopped at the second of these, so it read nothing back, and *atomic* and *one outcome* could not be judged. It also reported *resumes*, wrongly:
 the coordinator's log shows that the run had been overtaken, but the checker excuses that only in a run whose end it knows.
 
-The repeat found something else, which is **open**. A tenth of a second after a bit was flipped in the filing of the record `replica/claim`, the coordinator's leader
+The repeat found something else. A tenth of a second after a bit was flipped in the filing of the record `replica/claim`, the coordinator's leader
 exited with status 1 and logged nothing. It should have repaired itself. Started again, it copied the group's state and caught up within 4 s.
-We suspect a fatal error inside etcd, but have not shown that. This run too ended before anything was read back.
+We then found one way in which that can happen. etcd's messages were sampled, fatal ones included, and its logging library ends the process silently, with status 1,
+for a fatal message that it drops. Three readers of one damaged record are enough. `TestEveryFatalErrorOfEtcdReachesTheReplica` ended in the same way, and
+fatal messages are no longer sampled. That fits what was seen, but we have not shown that it was the cause. This run too ended before anything was read back.
 
 ### The time that a hand-over takes
 
@@ -445,7 +447,7 @@ So the aim of 5 s is usually met under loss, but not always.
 | The overtaken run that must take an outage has a scenario | Yes. It checks both plans as before, and now their order too. |
 | The ported bugs `no-catch-up` and `turned-away-starts` | Yes, by reading. They were not run again. |
 | The trials in `internal/method` remember what each state holds | Stricter. No assertion was removed, and an answer without a cost or a bound is now infinite, as a real area's is. |
-| Unchanged data need not end in one round if only the last period is open (e1686b6) | No. That case took 12 rounds and had no limit left. The search is intended, so the test now requires that a second such run takes one round. This reader wrote that, and nobody else has reviewed it. |
+| Unchanged data need not end in one round if only the last period is open (e1686b6) | No. That case took 12 rounds and had no limit left. The search is intended, so the test now requires that a second such run takes one round. This reader wrote that, and the author of the first change reviewed it. |
 
 ## Planted bugs
 

@@ -36,5 +36,5 @@ Each term has a case in which the bound would be false without it.
 
 ## What did not come true
 
-We expected fewer tuned numbers, and there are about as many as before. The ablation deleted some, and the new treatments of slow areas,
+We expected far fewer tuned numbers. The review counted 104, and the two types of settings now have 92. The ablation deleted some, and the new treatments of slow areas,
 rungs and warm runs brought others. They are now in two places, each with its reason.

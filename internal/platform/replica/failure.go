@@ -40,10 +40,13 @@ func (r *Replica) fail(cause error) {
 
 // etcdLogger passes etcd's warnings to log, and its last words to fail.
 func etcdLogger(log *slog.Logger, fail func(error)) *zap.Logger {
-	core := etcdCore{LevelEnabler: zap.WarnLevel, log: log, fail: fail}
-	// An absent peer causes the same warning many times a second. The first of
-	// each message always passes, and a fatal one has no second.
-	return zap.New(zapcore.NewSamplerWithOptions(core, time.Minute, 2, 0))
+	warnings := zap.LevelEnablerFunc(func(level zapcore.Level) bool { return zap.WarnLevel <= level && level < zap.PanicLevel })
+	// An absent peer causes the same warning many times a second, so those are
+	// sampled. Fatal messages must not be: zap ends the process for one it drops.
+	return zap.New(zapcore.NewTee(
+		zapcore.NewSamplerWithOptions(etcdCore{LevelEnabler: warnings, log: log}, time.Minute, 2, 0),
+		etcdCore{LevelEnabler: zap.PanicLevel, fail: fail},
+	))
 }
 
 type etcdCore struct {
