@@ -406,7 +406,7 @@ These are all the runs, but for a day of operation that was stopped after a minu
 | pool, stopped for lack of time | 50e8850 | 1 | 308 | 100 | Nothing was read back. The checks that do not need that were kept. |
 | day, stopped for lack of time | dcbac31 | 1 | 242 | 82 | Nothing was read back. Every complaint was about a read, run or call that the stop had cut short. |
 
-The second validator, which knows no times, passed all 987 results of the four runs without them at fba68d1, the control aside. No run has the changes to the method after dcbac31.
+The second validator, which knows no times, passed all 987 results of the four runs without them at fba68d1, the control aside. None of these has the changes to the method after dcbac31.
 
 Each run on separate machines had six servers of two cores and a client. Four power cuts took a replica of every group, and four took every server, one of them 7 s after a restart.
 There were seven partitions, of which two were one-way and three partial. One machine at a time lost 25% of its packets, six times, or delayed them by 200 ms, three times. One machine
@@ -428,6 +428,9 @@ exited with status 1 and logged nothing. It should have repaired itself. Started
 We then found one way in which that can happen. etcd's messages were sampled, fatal ones included, and its logging library ends the process silently, with status 1,
 for a fatal message that it drops. Three readers of one damaged record are enough. `TestEveryFatalErrorOfEtcdReachesTheReplica` ended in the same way, and
 fatal messages are no longer sampled. That fits what was seen, but we have not shown that it was the cause. This run too ended before anything was read back.
+
+Two more runs were made at cd202cb. The one with a slow area kept 19 promises and broke *survives* again, by a what-if that missed its deadline. The one of the first kind
+was stopped before anything was read back, after 535 faults. The second validator passed all 322 of their results. **No complete run has been made since.**
 
 ### The time that a hand-over takes
 

@@ -32,17 +32,26 @@ func TestAFullStoreRefusesWritesAndRecoversWhenEmptied(t *testing.T) {
 	g.put("after", plan)
 }
 
-// fillWithVersions writes what committed runs would, until the store refuses one.
-func fillWithVersions(t *testing.T, s store.Store, newWork bool) {
-	var err error
-	for number := uint64(1); !errors.Is(err, store.ErrFull); number++ {
-		_, err = s.Write(t.Context(), store.Change{NewWork: newWork, Put: []store.Entry{
+// fillWithVersions writes what committed runs would, until the store refuses one. Pages that a burst of
+// writes has not yet freed can bring that about early, and a restart would then find room. So it first
+// writes plans that alone fill the quota.
+func fillWithVersions(t *testing.T, s store.Store, quotaBytes uint64, newWork bool) {
+	const planBytes = 128 << 10
+	write := func(number uint64, newWork bool) error {
+		_, err := s.Write(t.Context(), store.Change{NewWork: newWork, Put: []store.Entry{
 			store.Record(fmt.Sprintf("version/%012d", number), &pb.Version{Number: number, Key: &pb.PlanKey{}}),
-			{Key: fmt.Sprintf("plan/%012d", number), Value: make([]byte, 128<<10)},
+			{Key: fmt.Sprintf("plan/%012d", number), Value: make([]byte, planBytes)},
 			store.Counter("latest", number),
 		}})
-		if err != nil && !errors.Is(err, store.ErrFull) {
-			number--
+		return err
+	}
+	number := uint64(1)
+	for ; number <= quotaBytes/planBytes; number++ {
+		eventually(t, func() error { return write(number, false) })
+	}
+	for err := error(nil); !errors.Is(err, store.ErrFull); {
+		if err = write(number, newWork); err == nil {
+			number++
 		}
 	}
 }
@@ -52,7 +61,7 @@ func TestArchivingIsAWayOutOfAFullStore(t *testing.T) {
 	for name, atQuota := range map[string]bool{"at its quota": true, "refusing every write": false} {
 		t.Run(name, func(t *testing.T) {
 			g := startGroup(t, 3, replica.Cramped(4<<20))
-			fillWithVersions(t, g.members[0], atQuota)
+			fillWithVersions(t, g.members[0], 4<<20, atQuota)
 			g.stop(g.members...) // as to add an archive to their files
 			g.start(g.members...)
 			_, term, _ := g.roles()
