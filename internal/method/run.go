@@ -64,6 +64,9 @@ func New(problem Problem) *Run {
 	r.link()
 	r.inherit(problem, main.Market)
 	main.follow(started)
+	if slices.ContainsFunc(grid.GetTies(), func(tie *pb.Tie) bool { return tie.Reactance != nil }) {
+		r.Failure = &Failure{Refusal: pb.Run_REFUSAL_BAD_INPUT, Reason: "grid.json: ties with a reactance cannot be scheduled yet"}
+	}
 	r.advance()
 	return r
 }

@@ -60,15 +60,16 @@ def test_a_patch_cannot_remove_what_is_not_there(
 
 
 @pytest.mark.parametrize(
-    ("file", "field", "value"),
+    ("tie", "field"),
     [
-        (GRID, "ties.ab.reactance", 0.1),
-        (AREA, "share_market_flows", True),
+        ({"kind": "ac", "reactance": 0.1}, "share_market_flows"),
+        ({"kind": "ac", "reactance": 0}, "ties.ab.reactance"),
+        ({"kind": "hvdc", "reactance": 0.1}, "ties.ab.reactance"),
     ],
 )
-def test_a_reserved_field_is_refused(tmp_path: Path, file: str, field: str, value: Any) -> None:
-    error = rejection(tmp_path, documents() | {f"scenarios/s/{file}": patch_at(field, value)}, "s")
-    assert (error.field, error.reason) == (field, "is not supported yet")
+def test_a_reactance_needs_an_ac_tie_and_consent(tmp_path: Path, tie: Any, field: str) -> None:
+    patch = {f"scenarios/s/{GRID}": patch_at("ties.ab", tie)}
+    assert rejection(tmp_path, documents() | patch, "s").field == field
 
 
 def test_notes_names_and_absent_optional_fields_are_allowed(tmp_path: Path) -> None:

@@ -83,7 +83,7 @@ func wellFormed(tie *pb.Tie, periods int) bool {
 			return false
 		}
 	}
-	numbers := slices.Concat(tie.LimitMw, tie.ReverseLimitMw, tie.RampMw, []float64{tie.GetFlowT0Mw()})
+	numbers := slices.Concat(tie.LimitMw, tie.ReverseLimitMw, tie.RampMw, []float64{tie.GetFlowT0Mw(), tie.GetReactance()})
 	return !slices.ContainsFunc(numbers, func(mw float64) bool { return !(math.Abs(mw) <= largestMW) }) // Written so that a NaN fails.
 }
 

@@ -22,6 +22,8 @@ const (
 	maxTies = 1000
 	// largestNumber is the study files' limit too. Sums and squares of such numbers stay finite.
 	largestNumber = 1e15
+	// smallestReactance is the study files' limit too.
+	smallestReactance = 1e-12
 )
 
 // checkGrid returns an error that names the first field at fault, as grid.json calls it.
@@ -67,6 +69,10 @@ func checkTie(tie *pb.Tie, grid *pb.Grid) error {
 		return errors.New("kind: must be AC or HVDC")
 	case !finite(tie.GetFlowT0Mw()):
 		return fmt.Errorf("flow_t0_mw: must be a finite number no larger than %g", largestNumber)
+	case tie.Reactance != nil && tie.Kind != pb.Tie_KIND_AC:
+		return errors.New("reactance: is only for AC ties")
+	case tie.Reactance != nil && !(finite(*tie.Reactance) && math.Abs(*tie.Reactance) >= smallestReactance):
+		return errors.New("reactance: must be a finite number, and not zero")
 	}
 	if err := checkSeries("limit_mw", tie.LimitMw, grid.Periods); err != nil {
 		return err

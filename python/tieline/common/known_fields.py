@@ -42,7 +42,7 @@ def unknown_fields(model: type[BaseModel], document: object, path: Steps = ()) -
     fields = _fields(model)
     for key, value in document.items():
         if key not in fields:
-            if reason := _objection(model, key, value):
+            if reason := _objection(model, key):
                 yield Fault(reason, (*path, key))
         elif (part := fields[key]) and not part.by_name:
             yield from unknown_fields(part.model, value, (*path, key))
@@ -65,7 +65,7 @@ def mistaken_removals(
     for key, value in patch.items():
         here = (*path, key)
         if value is None and key not in old and key not in fields:
-            if reason := _objection(model, key, value) if model else _absence(key, old):
+            if reason := _objection(model, key) if model else _absence(key, old):
                 yield Fault(reason, here)
         elif not model:
             yield from mistaken_removals(None, old.get(key), value, here)
@@ -99,12 +99,10 @@ def dotted(path: Steps) -> str:
     return "".join(steps).removeprefix(".").encode(errors="backslashreplace").decode()
 
 
-def _objection(model: type[BaseModel], key: str, value: object) -> str:
+def _objection(model: type[BaseModel], key: str) -> str:
     """Why a key that is not one of the model's fields is refused, or nothing if it is allowed."""
     if key.startswith(COMMENT_PREFIX) or key in getattr(model, "ignored_fields", ()):
         return ""
-    if key in getattr(model, "unsupported_fields", ()):
-        return "" if value is None or value is False else "is not supported yet"
     hint = suggestion(key, _fields(model)) or f"; the fields here are {', '.join(_fields(model))}"
     return f"is an unknown field{hint}"
 

@@ -108,8 +108,6 @@ Outages = Annotated[list[Outage], BeforeValidator(_as_list)]
 class AreaFile(Model):
     """Everything that one operator keeps to itself."""
 
-    unsupported_fields = ("share_market_flows",)
-
     start: Time | None = None  # when its series begin; they may then have any length
     time_periods: Count
     demand: Series
@@ -117,6 +115,7 @@ class AreaFile(Model):
     thermal_generators: dict[Name, ThermalGenerator]
     renewable_generators: dict[Name, RenewableGenerator] = Field(default_factory=dict)
     network: Network | None = None
+    share_market_flows: bool = False  # its consent to ties that have a reactance
     # For each MW and period. Without its price, neither kind of shortage is allowed.
     shedding_price: Amount | None = None
     reserve_shortfall_price: Amount | None = None
@@ -180,6 +179,7 @@ def parse_area_sources(
     tie_names, closed = [tie.name for tie in brief.ties], closed_ties(brief)
 
     def validate(document: dict[str, Any]) -> AreaFile | OwnFile:
+        _check_consent(brief, document)
         if "solver" in document:
             own = OwnFile(document)
             if only_solver is not None:
@@ -204,6 +204,14 @@ def parse_area_sources(
     area = parse(validate, source, patch)
     check_removals(AreaFile if isinstance(area, AreaFile) else None, source, patch)
     return area
+
+
+def _check_consent(brief: border_pb2.Brief, document: dict[str, Any]) -> None:
+    """A tie with a reactance makes more than tie flows and multipliers cross the border."""
+    for tie in brief.ties:
+        if tie.HasField("reactance") and document.get("share_market_flows") is not True:
+            reason = f"must be true, because tie {tie.name!r} has a reactance in grid.json"
+            raise FieldError(reason, "share_market_flows")
 
 
 def check_same_start(source: Source, patch: Source) -> None:

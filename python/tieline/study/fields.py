@@ -31,8 +31,6 @@ class Model(BaseModel):
 
     # pglib-uc repeats each generator's name inside its entry.
     ignored_fields: ClassVar[tuple[str, ...]] = ("name",)
-    # Fields that the format defines, but that this release would not honour.
-    unsupported_fields: ClassVar[tuple[str, ...]] = ()
 
     @classmethod
     def from_document(cls, document: dict[str, Any], **context: Any) -> Self:

@@ -21,14 +21,13 @@ from tieline.study.fields import (
     Time,
     forbid,
 )
+from tieline.study.network import SMALLEST_REACTANCE
 from tieline.study.times import unix_ms
 from tieline.v1 import border_pb2, coordinator_pb2
 
 
 class Tie(Model):
     """A tie-line. Its flow is positive from `from_area` to `to_area`."""
-
-    unsupported_fields = ("reactance",)
 
     from_area: str = Field(alias="from")
     to_area: str = Field(alias="to")
@@ -37,6 +36,7 @@ class Tie(Model):
     reverse_limit_mw: Series
     ramp_mw: AmountSeries | None = None
     flow_t0_mw: Number | None = None
+    reactance: Number | None = None  # with one, the flow obeys Kirchhoff's laws
 
     _states_reverse_limit: bool = PrivateAttr(default=True)
 
@@ -58,6 +58,10 @@ class Tie(Model):
     def _check(self) -> Self:
         if self.from_area == self.to_area:
             raise FieldError("is the same area as `from`", "to")
+        if self.reactance is not None and self.kind != "ac":
+            raise FieldError("is only for AC ties", "reactance")
+        if self.reactance is not None and abs(self.reactance) < SMALLEST_REACTANCE:
+            raise FieldError("must not be zero", "reactance")
         # One limit may be negative: it forces a flow the other way.
         empty = self.limit_mw < -self.reverse_limit_mw
         forbid(empty, "and reverse_limit_mw leave no possible flow", "limit_mw")
@@ -73,6 +77,7 @@ class Tie(Model):
             reverse_limit_mw=self.reverse_limit_mw.tolist(),
             ramp_mw=None if self.ramp_mw is None else self.ramp_mw.tolist(),
             flow_t0_mw=self.flow_t0_mw,
+            reactance=self.reactance,
         )
 
     def patch_message(self, name: str, change: dict[str, Any]) -> coordinator_pb2.TiePatch:

@@ -87,11 +87,14 @@ class Tie(_message.Message):
     REVERSE_LIMIT_MW_FIELD_NUMBER: _builtins.int
     RAMP_MW_FIELD_NUMBER: _builtins.int
     FLOW_T0_MW_FIELD_NUMBER: _builtins.int
+    REACTANCE_FIELD_NUMBER: _builtins.int
     name: _builtins.str
     from_area: _builtins.str
     to_area: _builtins.str
     kind: Global___Tie.Kind.ValueType
     flow_t0_mw: _builtins.float
+    reactance: _builtins.float
+    """If set, the tie obeys Kirchhoff's laws, and is open in a period where both of its limits are 0."""
     @_builtins.property
     def limit_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """One number a period. The flow lies in [-reverse_limit_mw, limit_mw]."""
@@ -113,14 +116,20 @@ class Tie(_message.Message):
         reverse_limit_mw: _abc.Iterable[_builtins.float] | None = ...,
         ramp_mw: _abc.Iterable[_builtins.float] | None = ...,
         flow_t0_mw: _builtins.float | None = ...,
+        reactance: _builtins.float | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_flow_t0_mw", b"_flow_t0_mw", "flow_t0_mw", b"flow_t0_mw"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_flow_t0_mw", b"_flow_t0_mw", "_reactance", b"_reactance", "flow_t0_mw", b"flow_t0_mw", "reactance", b"reactance"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_flow_t0_mw", b"_flow_t0_mw", "flow_t0_mw", b"flow_t0_mw", "from_area", b"from_area", "kind", b"kind", "limit_mw", b"limit_mw", "name", b"name", "ramp_mw", b"ramp_mw", "reverse_limit_mw", b"reverse_limit_mw", "to_area", b"to_area"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_flow_t0_mw", b"_flow_t0_mw", "_reactance", b"_reactance", "flow_t0_mw", b"flow_t0_mw", "from_area", b"from_area", "kind", b"kind", "limit_mw", b"limit_mw", "name", b"name", "ramp_mw", b"ramp_mw", "reactance", b"reactance", "reverse_limit_mw", b"reverse_limit_mw", "to_area", b"to_area"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__flow_t0_mw: _TypeAlias = _typing.Literal["flow_t0_mw"]  # noqa: Y015
     _WhichOneofArgType__flow_t0_mw: _TypeAlias = _typing.Literal["_flow_t0_mw", b"_flow_t0_mw"]  # noqa: Y015
+    _WhichOneofReturnType__reactance: _TypeAlias = _typing.Literal["reactance"]  # noqa: Y015
+    _WhichOneofArgType__reactance: _TypeAlias = _typing.Literal["_reactance", b"_reactance"]  # noqa: Y015
+    @_typing.overload
     def WhichOneof(self, oneof_group: _WhichOneofArgType__flow_t0_mw) -> _WhichOneofReturnType__flow_t0_mw | None: ...
+    @_typing.overload
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__reactance) -> _WhichOneofReturnType__reactance | None: ...
 
 Global___Tie: _TypeAlias = Tie  # noqa: Y015
 

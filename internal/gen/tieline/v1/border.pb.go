@@ -389,8 +389,10 @@ type Tie struct {
 	LimitMw        []float64 `protobuf:"fixed64,5,rep,packed,name=limit_mw,json=limitMw,proto3" json:"limit_mw,omitempty"`
 	ReverseLimitMw []float64 `protobuf:"fixed64,6,rep,packed,name=reverse_limit_mw,json=reverseLimitMw,proto3" json:"reverse_limit_mw,omitempty"`
 	// One number a period, or none if the flow may change freely.
-	RampMw        []float64 `protobuf:"fixed64,7,rep,packed,name=ramp_mw,json=rampMw,proto3" json:"ramp_mw,omitempty"`
-	FlowT0Mw      *float64  `protobuf:"fixed64,8,opt,name=flow_t0_mw,json=flowT0Mw,proto3,oneof" json:"flow_t0_mw,omitempty"`
+	RampMw   []float64 `protobuf:"fixed64,7,rep,packed,name=ramp_mw,json=rampMw,proto3" json:"ramp_mw,omitempty"`
+	FlowT0Mw *float64  `protobuf:"fixed64,8,opt,name=flow_t0_mw,json=flowT0Mw,proto3,oneof" json:"flow_t0_mw,omitempty"`
+	// If set, the tie obeys Kirchhoff's laws, and is open in a period where both of its limits are 0.
+	Reactance     *float64 `protobuf:"fixed64,9,opt,name=reactance,proto3,oneof" json:"reactance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,6 +479,13 @@ func (x *Tie) GetRampMw() []float64 {
 func (x *Tie) GetFlowT0Mw() float64 {
 	if x != nil && x.FlowT0Mw != nil {
 		return *x.FlowT0Mw
+	}
+	return 0
+}
+
+func (x *Tie) GetReactance() float64 {
+	if x != nil && x.Reactance != nil {
+		return *x.Reactance
 	}
 	return 0
 }
@@ -3018,7 +3027,7 @@ var File_tieline_v1_border_proto protoreflect.FileDescriptor
 const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"\x17tieline/v1/border.proto\x12\n" +
-	"tieline.v1\"\xc3\x02\n" +
+	"tieline.v1\"\xf4\x02\n" +
 	"\x03Tie\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tfrom_area\x18\x02 \x01(\tR\bfromArea\x12\x17\n" +
@@ -3028,12 +3037,15 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x10reverse_limit_mw\x18\x06 \x03(\x01R\x0ereverseLimitMw\x12\x17\n" +
 	"\aramp_mw\x18\a \x03(\x01R\x06rampMw\x12!\n" +
 	"\n" +
-	"flow_t0_mw\x18\b \x01(\x01H\x00R\bflowT0Mw\x88\x01\x01\"8\n" +
+	"flow_t0_mw\x18\b \x01(\x01H\x00R\bflowT0Mw\x88\x01\x01\x12!\n" +
+	"\treactance\x18\t \x01(\x01H\x01R\treactance\x88\x01\x01\"8\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aKIND_AC\x10\x01\x12\r\n" +
 	"\tKIND_HVDC\x10\x02B\r\n" +
-	"\v_flow_t0_mw\"(\n" +
+	"\v_flow_t0_mwB\f\n" +
+	"\n" +
+	"_reactance\"(\n" +
 	"\x04Flow\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x0e\n" +
 	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\xba\x02\n" +
