@@ -1,5 +1,29 @@
-"""What an operator writes its own solver against. docs/solvers.md is the guide."""
+"""What an operator writes its own engine against. docs/solvers.md is the guide."""
 
-from tieline.common.solver_interface import Area, Charge, Dispatch, Request, Solution, Solver
+from tieline.common.solver_interface import (
+    Area,
+    Bid,
+    Call,
+    Charge,
+    Dispatch,
+    Engine,
+    Request,
+    Result,
+    Solution,
+    Solver,
+    Step,
+)
 
-__all__ = ["Area", "Charge", "Dispatch", "Request", "Solution", "Solver"]
+__all__ = [
+    "Area",
+    "Bid",
+    "Call",
+    "Charge",
+    "Dispatch",
+    "Engine",
+    "Request",
+    "Result",
+    "Solution",
+    "Solver",
+    "Step",
+]

@@ -1,4 +1,6 @@
-"""All that an operator's own solver sees of Tieline, and all that Tieline sees of it.
+"""All that an operator's own engine sees of Tieline, and all that Tieline sees of it.
+
+An `Engine` takes bids and returns a whole plan. A `Solver` is an engine that can also be relaxed.
 
 Every series covers the open periods only, those that the run may change, numbered from 0.
 """
@@ -17,7 +19,7 @@ from tieline.common.arrays import Floats
 
 @dataclass(frozen=True)
 class Area:
-    """What a solver is built from. It does not change during a run."""
+    """What an engine is built from. It does not change during a run."""
 
     file: dict[str, Any]  # the area's file, with the scenario's patch applied
     ties: Sequence[str]  # the names of the area's ties
@@ -40,6 +42,54 @@ class Area:
         if values.ndim > 1 or len(values) < end or (len(values) > end and "start" not in self.file):
             raise ValueError(f"a series must have {end} periods for this run, not {len(values)}")
         return values[self.from_period : end]
+
+
+class Step(NamedTuple):
+    """Any amount from 0 to `mw` may be taken, at this price for each MW in one period."""
+
+    mw: float
+    price: float
+
+
+class Bid(NamedTuple):
+    """What the neighbour at one tie offers in one period:
+
+        export = base_mw + (MW taken from the steps `above`) - (MW taken from the steps `below`)
+
+    The area is paid for the steps above, whose prices fall, and pays for the steps below, whose
+    prices rise from the first price above. So the cheapest plan takes them in their order.
+    """
+
+    base_mw: float
+    above: Sequence[Step]
+    below: Sequence[Step]
+
+    @property
+    def min_mw(self) -> float:
+        return self.base_mw - sum(step.mw for step in self.below)
+
+    @property
+    def max_mw(self) -> float:
+        return self.base_mw + sum(step.mw for step in self.above)
+
+
+@dataclass(frozen=True)
+class Call:
+    """Minimise the area's own cost, plus what it pays for steps, less what it is paid for them."""
+
+    bids: Mapping[str, Sequence[Bid]]  # by tie, one for each open period
+    time_limit_s: float  # return the best plan found by then
+
+
+@dataclass(frozen=True)
+class Result:
+    """The answer to a Call: a whole plan, which the area could follow as it is."""
+
+    exports_mw: Mapping[str, ArrayLike]  # by tie; an import is negative
+    plan: Mapping[str, ArrayLike]  # any named series
+    # By tie: what one more MW for one period would cost at its bus, with the commitment fixed.
+    prices: Mapping[str, ArrayLike] | None = None
+    bound: float | None = None  # proven: no plan gives less of what the call minimises
 
 
 class Charge(NamedTuple):
@@ -81,28 +131,31 @@ class Solution:
 
 @dataclass(frozen=True)
 class Dispatch:
-    """An integral solution, as it would be published."""
+    """A whole plan, as it would be published."""
 
     exports_mw: Mapping[str, Floats]
     plan: Mapping[str, Floats]
 
 
-class Solver(ABC):
-    """An area's own model. `violations` and `cost` should share no code with `solve`."""
+class Engine(ABC):
+    """An area's own model. `violations` and `cost` should share no code with what makes plans."""
 
     typical_price: float
     """About what a MW costs for one period. A factor of ten either way is near enough."""
 
+    has_network: bool = True
+    """False if all ties land on one bus, so that only the sum of the exports matters."""
+
     decisions: Sequence[str] = ()
-    """The series of the plan that must be 0 or 1. With these fixed or relaxed, all is convex."""
+    """The series of the plan that must be 0 or 1. Only a Solver has to name them."""
 
     @abstractmethod
     def __init__(self, area: Area) -> None:
         """Read the file, or raise ValueError or KeyError. Validating a study calls this too."""
 
     @abstractmethod
-    def solve(self, request: Request) -> Solution | None:
-        """Return the cheapest solution that can be found, or None if there is none."""
+    def plan(self, call: Call) -> Result | None:
+        """Return the cheapest plan found, or None if there is none within the bids' limits."""
 
     @abstractmethod
     def violations(self, dispatch: Dispatch) -> Iterable[str]:
@@ -115,3 +168,42 @@ class Solver(ABC):
     @classmethod  # noqa: B027
     def warm_up(cls) -> None:
         """Optional: import or license what is slow, before the worker says that it is ready."""
+
+
+class Solver(Engine):
+    """An engine that is convex once its `decisions` are fixed or relaxed, and can do either."""
+
+    @abstractmethod
+    def solve(self, request: Request) -> Solution | None:
+        """Return the cheapest solution that can be found, or None if there is none."""
+
+    def plan(self, call: Call) -> Result | None:
+        """A bid is a charge on one tie in one period."""
+        charges = [
+            Charge([(tie, period, 1)], bid.base_mw, _blocks(bid))
+            for tie, bids in call.bids.items()
+            for period, bid in enumerate(bids)
+        ]
+        solution = self.solve(Request(charges, fixed=[], whole=bool(self.decisions)))
+        if solution is None:
+            return None
+        bound = solution.cost - earnings(call, solution.exports_mw) - solution.gap
+        return Result(solution.exports_mw, solution.plan, None, bound if bound > -np.inf else None)
+
+
+def earnings(call: Call, exports_mw: Mapping[str, ArrayLike]) -> float:
+    """What the area is paid for the steps that these exports take, less what it pays."""
+    total = 0.0
+    for tie, bids in call.bids.items():
+        for bid, export_mw in zip(bids, np.asarray(exports_mw[tie]).tolist(), strict=True):
+            sign = 1 if export_mw > bid.base_mw else -1
+            left_mw = abs(export_mw - bid.base_mw)
+            for step in bid.above if sign > 0 else bid.below:
+                total += sign * step.price * min(step.mw, left_mw)
+                left_mw = max(left_mw - step.mw, 0)
+    return total
+
+
+def _blocks(bid: Bid) -> list[tuple[float, float, float]]:
+    above = [(0.0, step.mw, -step.price) for step in bid.above]
+    return above + [(-step.mw, 0.0, -step.price) for step in bid.below]

@@ -9,7 +9,7 @@ from typing import Any
 from pydantic import ValidationError
 
 from tieline.common.arrays import Floats
-from tieline.common.solver_interface import Area, Solver
+from tieline.common.solver_interface import Area, Engine
 from tieline.study.errors import FieldError
 from tieline.study.fields import Model, Time
 from tieline.study.times import MS, start_of, time_text
@@ -41,7 +41,7 @@ class OwnFile:
         periods = brief.periods - brief.from_period if self._start else brief.periods
         self.open(border_pb2.Brief(periods=periods, period_ms=brief.period_ms, ties=brief.ties), {})
 
-    def open(self, brief: border_pb2.Brief, past: Mapping[str, Floats]) -> Solver:
+    def open(self, brief: border_pb2.Brief, past: Mapping[str, Floats]) -> Engine:
         """Have the solver read the file for one run, or raise what `validated` expects."""
         period, start, first = brief.period_ms * MS, start_of(brief), brief.from_period
         if start:
@@ -94,14 +94,14 @@ class Start(Model):
     start: Time | None = None
 
 
-def find_solver(name: str) -> type[Solver]:
+def find_solver(name: str) -> type[Engine]:
     """Import a solver's class. Nothing else that a file may name is ever called."""
     try:
         found = resolve_name(SHIPPED.get(name, name))
     except (ImportError, AttributeError, ValueError) as error:
         raise FieldError(f"{name!r} cannot be loaded: {error}", "solver") from None
-    if not (isinstance(found, type) and issubclass(found, Solver)):
-        raise FieldError(f"{name!r} is not a subclass of tieline.adapter.Solver", "solver")
+    if not (isinstance(found, type) and issubclass(found, Engine)):
+        raise FieldError(f"{name!r} is not a subclass of tieline.adapter.Engine", "solver")
     if missing := sorted(found.__abstractmethods__):
         raise FieldError(f"{name!r} lacks {', '.join(missing)}", "solver")
     return found

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from pkgutil import resolve_name
 from typing import Any
 
-from tieline.common.solver_interface import Solver
+from tieline.common.solver_interface import Engine
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import Relaxation
 from tieline.study.own_file import SHIPPED
@@ -35,9 +35,9 @@ def load_solver(name: str) -> None:
         resolve_name("tieline.solvers.columns:fill_cache")()
 
 
-def _own(name: str) -> type[Solver] | None:
+def _own(name: str) -> type[Engine] | None:
     found = _find(name)
-    return found if isinstance(found, type) and issubclass(found, Solver) else None
+    return found if isinstance(found, type) and issubclass(found, Engine) else None
 
 
 def _find(name: str) -> Any:

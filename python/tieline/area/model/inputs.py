@@ -8,7 +8,7 @@ import numpy as np
 from tieline.area.model.overhead import overhead
 from tieline.area.model.plan import Initial, Plan
 from tieline.area.model.rolling import carry_ties, carry_units, roll, stated_initial
-from tieline.common.solver_interface import Solver
+from tieline.common.solver_interface import Engine
 from tieline.study import AreaFile, InputError, OwnFile, Study, parse_area
 from tieline.study.documents import validated
 from tieline.study.placing import place
@@ -85,7 +85,7 @@ class AreaInputs:
         """Whether the area brings its own model and solver."""
         return isinstance(self.content, OwnFile)
 
-    def own_solver(self) -> Solver:
+    def own_solver(self) -> Engine:
         """Have the area's own solver read its file for this run, or raise InputError."""
         assert isinstance(self.content, OwnFile)
         file, initial = self.content, self.past.initial

@@ -13,7 +13,7 @@ from tieline.area.model.build import tie_end
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Floats
-from tieline.common.solver_interface import Request
+from tieline.common.solver_interface import Request, Solver
 from tieline.solvers.relaxation import FREE, Fixings, Terms
 from tieline.study.times import start_of
 
@@ -47,7 +47,9 @@ class OwnModel:
 
     def __init__(self, inputs: AreaInputs) -> None:
         self.inputs = inputs
-        self.solver = inputs.own_solver()
+        solver = inputs.own_solver()
+        assert isinstance(solver, Solver), "this engine cannot be relaxed"
+        self.solver = solver
         self.periods = inputs.brief.periods - inputs.brief.from_period
         self.ties = [tie_end(inputs, tie) for tie in inputs.brief.ties]
         price = self.solver.typical_price
@@ -68,9 +70,9 @@ class OwnModel:
             raise NoSolutionError("solve returned None")
         if not (np.isfinite(solution.cost) and 0 <= solution.gap < np.inf):
             raise FaultySolutionError("cost and gap must be finite, and gap not negative")
-        exports_mw = self._table("exports_mw", solution.exports_mw, ties)
-        series = self._table("plan", solution.plan, list(solution.plan))
-        on = self._table("plan", solution.plan, decisions)
+        exports_mw = table_of("exports_mw", solution.exports_mw, ties, self.periods)
+        series = table_of("plan", solution.plan, list(solution.plan), self.periods)
+        on = table_of("plan", solution.plan, decisions, self.periods)
         by_tie = dict(zip(ties, exports_mw, strict=True))
         for breach in breaches(curves, by_tie):
             raise FaultySolutionError(f"{breach}, so not every charge is obeyed")
@@ -85,18 +87,8 @@ class OwnModel:
         )
 
     def plan(self, answer: OwnAnswer) -> Plan:
-        """Join the base plan's past, bit for bit, to an answer."""
-        inputs = self.inputs
         series = answer.plan | dict(zip(self.solver.decisions, answer.on.round(), strict=True))
-        return Plan(
-            area=inputs.name,
-            flows_mw=join_flows(inputs, answer.exports_mw),
-            thermal={},
-            renewable_mw={},
-            series=join_series(inputs.brief, inputs.past.series, series),
-            start=start_of(inputs.brief),
-            initial=inputs.initial,
-        )
+        return plan_of_series(self.inputs, answer.exports_mw, series)
 
     def _check_decisions(self, on: Floats, fixings: Fixings, *, integral: bool) -> None:
         for rule, allowed in {
@@ -108,16 +100,31 @@ class OwnModel:
                 name, value = self.solver.decisions[row], on[row, period] + 0.0
                 raise FaultySolutionError(f"{name} is {value:.4g} in open period {period}, {rule}")
 
-    def _table(self, field: str, series: Mapping[str, ArrayLike], names: list[str]) -> Floats:
-        table = np.empty((len(names), self.periods))
-        for row, name in zip(table, names, strict=True):
-            if name not in series:
-                raise FaultySolutionError(f"{field} lacks {name!r}")
-            values = np.asarray(series[name], dtype=float)
-            if values.shape != row.shape or not np.isfinite(values).all():
-                raise FaultySolutionError(
-                    f"{field}[{name!r}] must have a finite number for each of the "
-                    f"{self.periods} open periods, and has {np.isfinite(values).sum()}"
-                )
-            row[:] = values
-        return table
+
+def plan_of_series(inputs: AreaInputs, exports_mw: Floats, series: Mapping[str, Floats]) -> Plan:
+    """Join the base plan's past, bit for bit, to exports and series over the open periods."""
+    return Plan(
+        area=inputs.name,
+        flows_mw=join_flows(inputs, exports_mw),
+        thermal={},
+        renewable_mw={},
+        series=join_series(inputs.brief, inputs.past.series, series),
+        start=start_of(inputs.brief),
+        initial=inputs.initial,
+    )
+
+
+def table_of(field: str, series: Mapping[str, ArrayLike], names: list[str], periods: int) -> Floats:
+    """The named series of an engine's answer as rows, or raise FaultySolutionError."""
+    table = np.empty((len(names), periods))
+    for row, name in zip(table, names, strict=True):
+        if name not in series:
+            raise FaultySolutionError(f"{field} lacks {name!r}")
+        values = np.asarray(series[name], dtype=float)
+        if values.shape != row.shape or not np.isfinite(values).all():
+            raise FaultySolutionError(
+                f"{field}[{name!r}] must have a finite number for each of the "
+                f"{periods} open periods, and has {np.isfinite(values).sum()}"
+            )
+        row[:] = values
+    return table
