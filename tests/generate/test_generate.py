@@ -30,6 +30,7 @@ def files(folder: Path) -> dict[Path, bytes]:
         {"period_minutes": 240},
         {"buses": 2},
         {"buses": 150},
+        {"buses": 600, "periods": 4},
     ],
     ids=str,
 )

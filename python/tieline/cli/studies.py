@@ -13,6 +13,10 @@ from tieline.client import BadRequestError
 
 _SHOWN_VIOLATIONS = 20
 
+Reactances = Annotated[
+    bool, Option("--reactances", help="Make the AC ties obey Kirchhoff's laws; all areas consent.")
+]
+
 
 def generate(
     out: Annotated[Path, Argument(metavar="OUT", help="The folder to write.")],
@@ -52,6 +56,7 @@ def generate(
     updates: Annotated[
         int, Option(help="Add a chain of this many small forecast updates, as scenarios.")
     ] = 0,
+    reactances: Reactances = False,
     as_json: options.Json = False,
 ) -> None:
     """Write a seeded synthetic study. It has a feasible schedule, except on the day `shortage`."""
@@ -70,6 +75,7 @@ def generate(
         fleet=generator.Fleet(fleet),
         day=generator.Day(day),
         updates=updates,
+        reactances=reactances,
     )
     study = generator.generate(out, settings)
     ties, scenarios = len(study.grid["ties"]), list(study.scenarios)

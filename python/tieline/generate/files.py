@@ -10,7 +10,8 @@ import numpy as np
 from tieline.area.model.plan import SHED, Plan
 from tieline.common.arrays import Floats
 from tieline.generate.draft import BASE, COLD_SNAP, WIND_FORECAST, Draft
-from tieline.generate.network import draw_network
+from tieline.generate.loop_flows import admit, draw_reactances, spliced, with_physical_flows
+from tieline.generate.network import Layout, draw_layout, draw_network
 from tieline.generate.ties import TieDraft
 from tieline.generate.updates import ONE_MORE_MW, draw_updates
 from tieline.study import InputError, Result
@@ -29,6 +30,7 @@ EVERY_SCENARIO = (
 )
 
 Document = dict[str, Any]
+Witnesses = dict[str, dict[str, Plan]]  # by scenario ("" for none) and area
 
 
 @dataclass(frozen=True)
@@ -38,7 +40,7 @@ class GeneratedStudy:
     grid: Document
     areas: dict[str, Document]
     scenarios: dict[str, dict[str, Document]]  # each one's patches, by the file that they patch
-    witnesses: dict[str, dict[str, Plan]]  # by scenario ("" for none) and area
+    witnesses: Witnesses
 
     def write(self, out: Path) -> None:
         """Write the study, over one generated earlier if there is one."""
@@ -72,17 +74,34 @@ def finish(draft: Draft) -> GeneratedStudy:
         scenario: {area: _plan(draft, area, scenario) for area in draft.areas}
         for scenario in (BASE, *weathers)
     }
-    areas = {
-        area: _area_document(draft, area, [plans[area] for plans in witnesses.values()])
-        for area in draft.areas
+    streams = {area: draft.settings.random(f"network {area}") for area in draft.areas}
+    layouts = {
+        name: draw_layout(
+            streams[name],
+            draft.areas[name].buses or 1,
+            [*plan.thermal, *plan.renewable_mw],
+            _own_ties(draft, name),
+        )
+        for name, plan in witnesses[BASE].items()
     }
+    tripped = _tripped_tie(draft)
+    if draft.settings.reactances:
+        witnesses = _obey_loop_law(draft, layouts, witnesses, tripped)
+    areas = {area: _area_document(draft, area) for area in draft.areas}
+    for name, area in draft.areas.items():
+        if area.buses:
+            plans = [each[name] for each in witnesses.values()]
+            network = draw_network(streams[name], layouts[name], area.tight_line_share, plans)
+            areas[name]["network"] = network
     scenarios = {
         scenario: {f"areas/{area}.json": _weather(draft, area, scenario) for area in draft.areas}
         for scenario in weathers
     }
-    for scenario, patches in ((TIE_OUTAGE, _tie_outage(draft)), (UNIT_LOSS, _unit_loss(draft))):
+    events = {TIE_OUTAGE: _tie_outage(draft, tripped), UNIT_LOSS: _unit_loss(draft)}
+    for scenario, patches in events.items():
         if patches:
-            scenarios[scenario], witnesses[scenario] = patches, witnesses[BASE]
+            scenarios[scenario] = patches
+            witnesses.setdefault(scenario, witnesses[BASE])
     scenarios |= draft.scenarios | draw_updates(draft.settings, areas, draft.tight_periods)
     if any(np.any(area.unserved_mw) and not area.shortage_prices for area in draft.areas.values()):
         witnesses = {}
@@ -93,6 +112,25 @@ def finish(draft: Draft) -> GeneratedStudy:
         "ties": {name: _tie_document(tie) for name, tie in draft.ties.items()},
     }
     return GeneratedStudy(grid, areas, scenarios, witnesses)
+
+
+def _obey_loop_law(
+    draft: Draft, layouts: dict[str, Layout], witnesses: Witnesses, tripped: str | None
+) -> Witnesses:
+    """Give the AC ties reactances, and limits that admit the flows of the witnesses returned."""
+    draw_reactances(draft.settings, draft.ties)
+    ties = {name: tie for name, tie in draft.ties.items() if tie.reactance}
+    physical = {key: with_physical_flows(plans, layouts, ties) for key, plans in witnesses.items()}
+    if tripped in ties:
+        others = {name: tie for name, tie in ties.items() if name != tripped}
+        after = with_physical_flows(witnesses[BASE], layouts, others)
+        physical[TIE_OUTAGE] = {
+            area: spliced(plan, after[area], draft.settings.event_period)
+            for area, plan in physical[BASE].items()
+        }
+    for name, tie in ties.items():
+        admit(tie, np.array([plans[tie.from_area].flows_mw[name] for plans in physical.values()]))
+    return physical
 
 
 def _own_ties(draft: Draft, area: str) -> dict[str, TieDraft]:
@@ -125,7 +163,7 @@ def _weather(draft: Draft, area: str, scenario: str) -> Document:
     }
 
 
-def _area_document(draft: Draft, name: str, witnesses: list[Plan]) -> Document:
+def _area_document(draft: Draft, name: str) -> Document:
     area = draft.areas[name]
     held_mw = np.min([operation.reserve_mw for operation in area.operations.values()], axis=0)
     reserves = np.minimum(area.operations[BASE].weather.reserve_mw, np.floor(held_mw * 95) / 100)
@@ -136,10 +174,8 @@ def _area_document(draft: Draft, name: str, witnesses: list[Plan]) -> Document:
         "thermal_generators": {key: _unit_document(key, unit) for key, unit in area.units.items()},
         **area.shortage_prices,
     }
-    if area.buses:
-        random, ties = draft.settings.random(f"network {name}"), _own_ties(draft, name)
-        network = draw_network(random, area.buses, area.tight_line_share, ties, witnesses)
-        document["network"] = network
+    if draft.settings.reactances:
+        document["share_market_flows"] = True
     return document
 
 
@@ -150,22 +186,26 @@ def _unit_document(name: str, unit: ThermalGenerator) -> Document:
 
 def _tie_document(tie: TieDraft) -> Document:
     document = {"from": tie.from_area, "to": tie.to_area, "kind": tie.kind}
-    for field in ("limit_mw", "reverse_limit_mw", "ramp_mw", "flow_t0_mw"):
+    for field in ("limit_mw", "reverse_limit_mw", "ramp_mw", "flow_t0_mw", "reactance"):
         if (value := getattr(tie, field)) is not None:
             document[field] = _plain(value)
     return document
 
 
-def _tie_outage(draft: Draft) -> dict[str, Document]:
-    """The largest tie that the witness can spare trips at the event period."""
+def _tripped_tie(draft: Draft) -> str | None:
+    """The largest tie that the witness can spare."""
     spare = {name: tie for name, tie in draft.ties.items() if not tie.flow_mw.any()}
-    if not spare:
+    return max(spare, key=lambda name: float(np.max(spare[name].limit_mw)), default=None)
+
+
+def _tie_outage(draft: Draft, name: str | None) -> dict[str, Document]:
+    """The tie trips at the event period."""
+    if name is None:
         return {}
-    name = max(spare, key=lambda name: float(np.max(spare[name].limit_mw)))
     working = np.arange(draft.settings.periods) < draft.settings.event_period
     patch = {
-        "limit_mw": _plain(np.where(working, spare[name].limit_mw, 0)),
-        "reverse_limit_mw": _plain(np.where(working, spare[name].reverse_limit_mw, 0)),
+        "limit_mw": _plain(np.where(working, draft.ties[name].limit_mw, 0)),
+        "reverse_limit_mw": _plain(np.where(working, draft.ties[name].reverse_limit_mw, 0)),
         "ramp_mw": None,  # a trip obeys no ramp
     }
     return {"grid.json": {"ties": {name: patch}}}

@@ -63,6 +63,7 @@ class Settings:
     fleet: Fleet = Fleet.SYNTHETIC
     day: Day = Day.ORDINARY
     updates: int = 0  # the length of a chain of small forecast updates, written as scenarios
+    reactances: bool = False  # whether the AC ties obey Kirchhoff's laws
 
     def __post_init__(self) -> None:
         fewest, most = self.generators

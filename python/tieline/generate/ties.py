@@ -27,6 +27,7 @@ class TieDraft:
     kind: str = "ac"
     ramp_mw: float | Floats | None = None
     flow_t0_mw: float | None = None
+    reactance: float | None = None  # with one, the witness's flow follows from the dispatch
 
 
 def draw_ties(settings: Settings, peaks_mw: Mapping[str, float]) -> dict[str, TieDraft]:

@@ -7,13 +7,14 @@ from typing import Literal, Self
 import numpy as np
 from pydantic import Field, model_validator
 
-from tieline.common.arrays import Floats
+from tieline.common.power_flow import PowerFlow
 from tieline.study.errors import FieldError
 from tieline.study.fields import AmountSeries, Model, Number
 
 # Shares written with a few digits miss 1 slightly. The first bus takes up the difference.
 SHARE_TOLERANCE = 1e-3
 SMALLEST_REACTANCE = 1e-12
+LARGEST_SHIFT_FACTOR = 1e9
 
 
 class Line(Model):
@@ -70,13 +71,11 @@ class Network(Model):
         anywhere = dict.fromkeys(set(names) - placed, next(iter(self.load_share)))
         return self.model_copy(update={"tie_bus": self.tie_bus | anywhere})
 
-    def incidence(self) -> Floats:
-        """[line, bus]: 1 where the line starts and -1 where it ends."""
-        column = {bus: index for index, bus in enumerate(self.load_share)}
-        matrix = np.zeros((len(self.lines), len(column)))
-        for row, line in zip(matrix, self.lines.values(), strict=True):
-            row[column[line.from_bus]], row[column[line.to_bus]] = 1, -1
-        return matrix
+    def power_flow(self) -> PowerFlow:
+        """Its buses and lines are in the order of the file."""
+        index = {bus: number for number, bus in enumerate(self.load_share)}
+        ends = [(index[line.from_bus], index[line.to_bus]) for line in self.lines.values()]
+        return PowerFlow(len(index), ends, [line.reactance for line in self.lines.values()])
 
     def _check_bus(self, bus: str, *path: str) -> None:
         if bus not in self.load_share:
@@ -96,7 +95,11 @@ class Network(Model):
             raise FieldError(f"are not connected: no path from {first!r} to {island!r}", "lines")
 
     def _check_solvable(self) -> None:
-        incidence = self.incidence()
-        reactances = np.array([line.reactance for line in self.lines.values()])
-        if np.linalg.matrix_rank((incidence.T / reactances) @ incidence) < len(self.load_share) - 1:
+        """Where reactances cancel but for rounding, a MW drives a vast flow round their loop."""
+        probe_mw = np.random.default_rng(0).random((len(self.load_share), 1))
+        try:
+            gain = np.abs(self.power_flow().flows_mw(probe_mw / probe_mw.sum())).max()
+        except RuntimeError:
+            gain = math.inf
+        if not gain < LARGEST_SHIFT_FACTOR:
             raise FieldError("have reactances that cancel, so no power flow exists", "lines")

@@ -96,9 +96,6 @@ def _injections_mw(inputs: AreaInputs, network: Network, plan: Plan) -> Floats:
 
 def _check_lines(findings: Findings, network: Network, injections_mw: Floats) -> None:
     """A DC power flow, in which the first bus has angle zero and takes up any imbalance."""
-    lines = network.lines.values()
-    incidence = network.incidence()[:, 1:]
-    flow_per_angle = incidence / np.array([[line.reactance] for line in lines])
-    angles = np.linalg.solve(incidence.T @ flow_per_angle, injections_mw[1:])
-    excess = np.abs(flow_per_angle @ angles) - np.array([line.limit_mw for line in lines])
+    flows_mw = network.power_flow().flows_mw(injections_mw)
+    excess = np.abs(flows_mw) - np.array([line.limit_mw for line in network.lines.values()])
     findings.limit("line_limit", [f"lines/{n}" for n in network.lines], excess, "is overloaded")
