@@ -31,6 +31,8 @@ def files(folder: Path) -> dict[Path, bytes]:
         {"buses": 2},
         {"buses": 150},
         {"buses": 600, "periods": 4},
+        {"reactances": True, "areas": 5},
+        {"reactances": True, "buses": 600, "periods": 4},
     ],
     ids=str,
 )

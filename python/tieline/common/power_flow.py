@@ -1,16 +1,23 @@
-"""DC power flow by a sparse LU factorisation."""
+"""DC power flow by a sparse LU factorisation.
+
+SciPy is imported only when a network needs it, so that reading a study stays quick.
+"""
+
+from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import ArrayLike
-from scipy.sparse import csr_array, diags_array
-from scipy.sparse.csgraph import connected_components
-from scipy.sparse.linalg import splu
 
 from tieline.common.arrays import Floats
 
+if TYPE_CHECKING:
+    from scipy.sparse import csr_array
 
-def incidence(buses: int, ends: ArrayLike) -> csr_array:
+
+def incidence(buses: int, ends: ArrayLike) -> "csr_array":
     """[branch, bus]: 1 where the branch starts and -1 where it ends, from [branch, (from, to)]."""
+    from scipy.sparse import csr_array
+
     bus = np.asarray(ends, np.int64).ravel()
     branch = np.arange(len(bus)) // 2
     return csr_array((np.resize([1.0, -1.0], len(bus)), (branch, bus)), (len(bus) // 2, buses))
@@ -23,6 +30,10 @@ class PowerFlow:
     """
 
     def __init__(self, buses: int, ends: ArrayLike, reactances: ArrayLike) -> None:
+        from scipy.sparse import diags_array
+        from scipy.sparse.csgraph import connected_components
+        from scipy.sparse.linalg import splu
+
         branches = incidence(buses, ends)
         _, self.island = connected_components(branches.T @ branches)  # [bus]
         self._free = np.delete(np.arange(buses), np.unique(self.island, return_index=True)[1])
