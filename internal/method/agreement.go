@@ -49,6 +49,7 @@ func (r *Run) consider(b *branch, m *market) {
 // publishable extends the best agreement over the past, and adds what later runs and readers need.
 func (r *Run) publishable() *Agreement {
 	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.GapBound, WarmStart: r.warmStart(), Prices: map[string]TiePrices{}}
+	result.WideGap = r.gapIsWide()
 	for i, name := range r.Names {
 		result.States[name] = r.Best.States[i]
 	}

@@ -49,7 +49,14 @@ func (r *Run) within(gap, share float64) bool {
 
 // goodEnough reports whether the run's best agreement leaves little to gain.
 func goodEnough(b *branch) bool {
-	return b.run.Best != nil && b.run.within(b.run.Best.GapBound, b.run.Settings.Improve.WideGap)
+	r := b.run
+	return r.Best != nil && (!r.gapIsWide() || r.within(r.Best.GapBound, r.Settings.Improve.WideGap))
+}
+
+// gapIsWide reports whether the best agreement's gap is above the one that is good enough.
+func (r *Run) gapIsWide() bool {
+	s := r.Settings.Improve
+	return r.Best.GapBound > max(s.GoodEnoughMoney, s.WideGap*r.Equilibrium.ValueTraded)
 }
 
 // worthAnotherAttempt weighs a wide gap against the wait. Much of it may be the relaxation's own, so the

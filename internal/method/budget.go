@@ -131,8 +131,17 @@ func (b *budget) noteAgreement() { b.FirstAgreement = cmp.Or(b.FirstAgreement, b
 // mayImprove reports whether a run that has an agreement may start to look for a better one.
 func (b *budget) mayImprove() bool {
 	s := b.settings.Improve
-	return b.elapsed() < min(max(s.UnnoticedWait, time.Duration(s.WaitFactor*float64(b.FirstAgreement))), b.Span/4) &&
-		b.affords(b.settings.Time.LaterRounds)
+	most := s.MostTime
+	if most < 0 {
+		most = min(max(s.UnnoticedWait, time.Duration(s.WaitFactor*float64(b.FirstAgreement))), b.Span/4)
+	}
+	return b.elapsed() < most && b.affords(b.settings.Time.LaterRounds)
+}
+
+// improvedLongEnough reports whether the time that the user allows for that has run out.
+func (b *budget) improvedLongEnough() bool {
+	most := b.settings.Improve.MostTime
+	return most >= 0 && b.elapsed() >= most
 }
 
 // mustPublish reports whether it must stop looking.

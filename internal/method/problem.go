@@ -37,8 +37,12 @@ type Agreement struct {
 	// Flows covers every tie and the whole horizon, the past included.
 	Flows []*pb.Flow
 	// States names, for each area, the Answer.state whose plan it confirmed.
-	States    map[string]uint64
-	GapBound  float64
+	States   map[string]uint64
+	GapBound float64
+	// NoGapBound, unless it is empty, says why GapBound proves nothing. It follows the word "because".
+	NoGapBound string
+	// WideGap says that the gap stayed above the one that is good enough.
+	WideGap   bool
 	WarmStart []byte
 	// Prices has each tie's, by name.
 	Prices map[string]TiePrices

@@ -99,12 +99,22 @@ func (r *Run) setClock(left time.Duration) {
 func (r *Run) advance() {
 	for i := 0; i < len(r.Branches); i++ { // A branch may start others.
 		b := r.Branches[i]
-		if r.Failure != nil || r.Best != nil && pricesHaveConverged(b) && r.Budget.mustPublish() {
+		if r.mustEnd(b) {
 			b.stop()
 		}
 		b.advance()
 	}
+	if len(r.Branches) > 0 && r.mustEnd(r.Branches[0]) { // One of those steps may have found an agreement.
+		endRun(r.Branches[0])
+	}
 	r.Branches = slices.DeleteFunc(r.Branches, func(b *branch) bool { return b.Stage == nil })
+}
+
+// mustEnd reports whether the run has failed, or must make do with the agreement that it has. The base
+// version's flows do not count as one that it has found.
+func (r *Run) mustEnd(b *branch) bool {
+	return r.Failure != nil || r.Best != nil && b.Stage != nil && pricesHaveConverged(b) &&
+		(r.Budget.mustPublish() || !r.Best.Held && r.Budget.improvedLongEnough())
 }
 
 func (r *Run) stopSideBranches() {

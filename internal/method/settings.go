@@ -126,6 +126,11 @@ type ImproveSettings struct {
 	// A gap this wide earns up to MostAttempts, some of them side by side on spare workers.
 	WideGap                    float64
 	MostAttempts, SideAttempts int
+	// A gap within this amount of money is good enough too.
+	GoodEnoughMoney float64
+	// A run that has an agreement publishes it once it has taken so long. If this is negative, the two
+	// settings below decide.
+	MostTime time.Duration
 	// An attempt starts while nobody would notice the wait, or while the run has taken less than this
 	// many times as long as its first agreement did.
 	UnnoticedWait time.Duration
@@ -221,7 +226,7 @@ func DefaultSettings() *Settings {
 		},
 		Improve: ImproveSettings{
 			NarrowGap: 3e-3, SettleAgain: true, WideGap: 0.01, MostAttempts: 7, SideAttempts: 2,
-			UnnoticedWait: 3 * time.Second, WaitFactor: 1.5, MismatchPrices: 100,
+			MostTime: -1, UnnoticedWait: 3 * time.Second, WaitFactor: 1.5, MismatchPrices: 100,
 		},
 		Warm: WarmSettings{GoodEnoughGap: 2e-3, HoldingRounds: 4, Repair: true, WeightRange: 10, MisleadingFactor: 4, MostRounds: 30, Unevenness: 2.5},
 		Time: TimeSettings{Reserve: 0.1, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},

@@ -53,6 +53,7 @@ def test_the_areas_accounts_add_up_to_the_whole(rig: Rig, version: int) -> None:
     assert reports[0].income == pytest.approx(-reports[1].income)
     # At the right prices trade pays each side, to within what whole units cost it.
     for report in reports:
+        assert schedule.gap_bound is not None
         assert abs(report.income) > 2 * schedule.gap_bound
         if report.gain is None:  # its past counted on imports
             assert (version, report.alone.finding) == (2, "impossible")

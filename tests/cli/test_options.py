@@ -1,6 +1,8 @@
 import pytest
 from tieline.cli import options
 from tieline.client import BadRequestError
+from tieline.client.improving import improvement
+from tieline.v1.coordinator_pb2 import Improvement
 
 
 @pytest.mark.parametrize(
@@ -19,3 +21,15 @@ def test_a_bad_length_of_time_names_its_option(text: str) -> None:
 
 def test_solve_floors_with_and_without_an_area() -> None:
     assert options.solve_floors(["north=40", "2", "a=b=3s"]) == {"north": 40, "": 2, "a=b": 3}
+
+
+def test_a_good_enough_gap_is_money_or_a_percentage() -> None:
+    assert improvement("5000") == improvement(5000) == Improvement(gap=5000)
+    assert improvement("0.5%") == Improvement(gap_share=0.005)
+    assert improvement() is None
+
+
+@pytest.mark.parametrize("text", ["", "%", "-1", "nan", "inf%", "1%%", "wide"])
+def test_a_bad_gap_names_its_option(text: str) -> None:
+    with pytest.raises(BadRequestError, match="--good-enough-gap"):
+        improvement(text)

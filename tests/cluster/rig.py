@@ -23,6 +23,7 @@ from tests.waiting import eventually
 NORTH, BASIN = "northmarch", "velden-basin"
 PERIODS = 8
 DEADLINE_S = 300
+IMPROVE_FOR_S = 3.0
 
 _serial = count()
 
@@ -82,7 +83,7 @@ class Rig:
     def __init__(self, scratch: Path, seed: int, *up_options: object) -> None:
         self.study = tiny_study(scratch / "study", seed)
         self.folder = scratch / "cluster"
-        self._up_options = up_options
+        self._up_options = ("--improve-for", IMPROVE_FOR_S, *up_options)
 
     def __call__(self, *arguments: object) -> Done:
         return tieline(*arguments, "--dir", self.folder)

@@ -77,8 +77,8 @@ def test_the_horizon_rolls_once_every_area_has_a_forecast(rig: Rig, tmp_path: Pa
     assert not moved[:2].any(axis=None)
     report = client.report(area=NORTH)
     assert report.output[unit].iloc[2] == 0
-    assert (
-        report.alone.finding == "impossible" or (report.gain or -inf) >= -report.schedule.gap_bound
+    assert report.alone.finding == "impossible" or (report.gain or -inf) >= -(
+        report.schedule.gap_bound or 0
     )
 
     file = rig.study / f"areas/{NORTH}.json"

@@ -97,7 +97,8 @@ def test_a_flood_is_queued_or_turned_away_while_workers_leave(
 ) -> None:
     config = rig.folder / "nodes/coordinator-0/node.json"
     limits = {"running_what_ifs": 3, "queued_what_ifs": 2}
-    write_json(config, json.loads(config.read_bytes()) | {"limits": limits})
+    settings = json.loads(config.read_bytes())
+    write_json(config, settings | {"limits": settings["limits"] | limits})
     rig.kill("coordinator-0")
     rig.up()
 

@@ -50,6 +50,13 @@ def test_a_run_commits_one_version_everywhere(rig: Rig) -> None:
     assert rig.schedule("--version", version - 1) == before
 
 
+def test_a_run_that_may_not_improve_says_that_its_gap_is_wide(rig: Rig) -> None:
+    options = ("--what-if", "--scenario", "cold-snap", "--improve-for", "0s", "--good-enough-gap")
+    strict, lenient = rig.run(*options, 0).json(), rig.run(*options, "1e9%").json()
+    assert (strict["wide_gap"], lenient["wide_gap"], lenient["gap_note"]) == (True, False, None)
+    assert "cheaper schedule may exist" in strict["gap_note"]
+
+
 def test_a_what_if_publishes_nothing(rig: Rig) -> None:
     before, out = rig.schedule(), rig.new_result()
     report = rig.run("--what-if", "--scenario", "tie-outage", "--out", out).json()

@@ -51,6 +51,7 @@ func configureForDay(config map[string]any) {
 	}
 	if config["role"] == "coordinator" {
 		config["limits"] = map[string]int{
+			"improve_for_s":    3, // As testbed.Start has it.
 			"running_what_ifs": shortDay.RunningWhatIfs, "queued_what_ifs": shortDay.QueuedWhatIfs,
 		}
 	}

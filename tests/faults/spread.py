@@ -30,7 +30,8 @@ def found_locally(folder: Path, seed: int) -> None:
     shape = ["--areas=3", "--ties=4", "--generators=6:10", "--periods=8", f"--seed={seed}"]
     subprocess.run(["tieline", "generate", study, *shape], check=True)
     try:
-        subprocess.run(["tieline", "up", study, "--dir", cluster, "--workers=2"], check=True)
+        options = ["--workers=2", "--improve-for=3s"]
+        subprocess.run(["tieline", "up", study, "--dir", cluster, *options], check=True)
     finally:
         subprocess.run(["tieline", "down", "--dir", cluster], check=True)
 

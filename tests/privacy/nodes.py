@@ -16,7 +16,7 @@ from tests.privacy.markers import AREAS, write_study
 @contextmanager
 def founded(folder: Path) -> Iterator[Cluster]:
     """No node is running at first, or afterwards."""
-    settings = Settings(str(write_study(folder / "study")), replicas=1)
+    settings = Settings(str(write_study(folder / "study")), replicas=1, improve_for_s=3.0)
     cluster = found(folder / "cluster", settings, AREAS, solvers={})
     try:
         yield cluster

@@ -15,11 +15,13 @@ type Limits struct {
 	RunningWhatIfs, QueuedWhatIfs int
 	// PublishingRuns are counted apart, so that no number of what-ifs can shut one out.
 	PublishingRuns int
+	// ImproveForS is the Improvement's most_time for runs that name none. If it is nil, the method chooses.
+	ImproveForS *float64
 }
 
 // OrDefaults fills in the defaults. An area keeps the plans of as many what-ifs as these let in.
 func (l Limits) OrDefaults() Limits {
-	return Limits{cmp.Or(l.RunningWhatIfs, 40), cmp.Or(l.QueuedWhatIfs, 160), cmp.Or(l.PublishingRuns, 32)}
+	return Limits{cmp.Or(l.RunningWhatIfs, 40), cmp.Or(l.QueuedWhatIfs, 160), cmp.Or(l.PublishingRuns, 32), l.ImproveForS}
 }
 
 // checkRoom turns a request away if its kind of run is at its limit. Requests that are under way at

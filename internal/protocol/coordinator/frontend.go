@@ -119,6 +119,9 @@ func (d Frontend) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb
 	if request.Key != "" && !validName(request.Key) {
 		return nil, machine.InputErrorf("key: must be printable, and at most %d bytes long", maxNameBytes)
 	}
+	if err := checkImprovement(request.Improvement); err != nil {
+		return nil, err
+	}
 	now, unconfirmed := d.Clock(ctx)
 	if request.Key != "" {
 		if run, err := d.Ledger.Submitted(ctx, request); !errors.Is(err, publish.ErrNotFound) {

@@ -23,12 +23,13 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 			StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(),
 		}
 		r.proposal = &records.Proposal{
-			Key: key, Flows: agreement.Flows, GapBound: agreement.GapBound, Progress: proto.CloneOf(r.progress),
+			Key: key, Flows: agreement.Flows, Progress: proto.CloneOf(r.progress),
 			Basis: &records.Basis{
 				Scenario: r.Request.Scenario, Grid: r.grid, WarmStart: method.Backfill(agreement.WarmStart, l.inherited(r)),
 				Prices: borderPrices(r.grid, agreement.Prices, l.pastOf(r).PricesIn(r.horizon())),
 			},
 		}
+		stateGap(r.proposal, agreement)
 		r.prepared = map[string]bool{}
 		clear(r.orders)
 	}

@@ -164,7 +164,9 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	r.earlier = &pb.Progress{Round: max(r.progress.GetRound(), r.nextRound), Solves: r.progress.GetSolves()}
 	r.grid, r.base, r.unsaved = grid, l.latest.Version.Number, true
 	clear(r.orders)
-	r.negotiation = l.Method.New(method.Problem{Grid: grid, FromPeriod: from, Base: past.FlowsIn(r.horizon()), WarmStart: warmStart})
+	r.negotiation = l.Method.New(method.Problem{
+		Grid: grid, FromPeriod: from, Base: past.FlowsIn(r.horizon()), WarmStart: warmStart, Settings: l.settingsFor(r),
+	})
 }
 
 func (l *Leader) tick(r *run) {

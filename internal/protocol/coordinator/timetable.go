@@ -45,6 +45,9 @@ func (d Frontend) SetTimetable(ctx context.Context, message *pb.Timetable) error
 		if err := timetable.From(message).Check(publish.HorizonOf(grid, nil)); err != nil {
 			return machine.InputErrorf("timetable: %w", err)
 		}
+		if err := checkImprovement(message.Improvement); err != nil {
+			return err
+		}
 	}
 	for {
 		read, err := d.Ledger.Timetable(ctx)
@@ -127,7 +130,7 @@ func (d Frontend) FollowTimetable(ctx context.Context) (followed Followed, err e
 	var work *publish.Work
 	last := slots[len(slots)-1]
 	if now.Add(publish.SkewAllowance).Before(last.Closes.AsTime()) {
-		switch work, err = d.draftSlot(ctx, timetable.From(read.Timetable), last, now); {
+		switch work, err = d.draftSlot(ctx, read.Timetable, last, now); {
 		case errors.As(err, &machine.InputError{}):
 			last.Reason = err.Error()
 		case err != nil:
@@ -153,8 +156,9 @@ type Followed struct {
 	Next  time.Time
 }
 
-func (d Frontend) draftSlot(ctx context.Context, t timetable.Timetable, slot *pb.Slot, now time.Time) (*publish.Work, error) {
-	request := &pb.SubmitRunRequest{Deadline: durationpb.New(slot.Closes.AsTime().Sub(now))}
+func (d Frontend) draftSlot(ctx context.Context, rules *pb.Timetable, slot *pb.Slot, now time.Time) (*publish.Work, error) {
+	t := timetable.From(rules)
+	request := &pb.SubmitRunRequest{Deadline: durationpb.New(slot.Closes.AsTime().Sub(now)), Improvement: rules.Improvement}
 	grid, err := d.gridFor(ctx, request)
 	if err != nil {
 		return nil, err

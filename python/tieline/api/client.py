@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Self
 from tieline.api.schedule import Schedule
 from tieline.api.trace import Trace
 from tieline.client import Access, ControlRoom, Coordinator, Gateway, results
+from tieline.client.improving import improvement
 from tieline.operations.cluster import Cluster, Settings, loading
 from tieline.v1.coordinator_pb2 import Run
 
@@ -60,8 +61,14 @@ class Client:
         what_if: bool = False,
         key: str = "",
         start: datetime | None = None,
+        good_enough_gap: float | str | None = None,
+        improve_for: timedelta | None = None,
     ) -> Schedule:
-        """Submits a run and waits for its schedule, or raises RefusedError."""
+        """Submits a run and waits for its schedule, or raises RefusedError.
+
+        `good_enough_gap` is an amount of money, or a share of the value traded such as "0.5%".
+        """
+        wanted = improvement(good_enough_gap, improve_for)
         if scenario and Cluster.is_in(self.access.folder):
             loading.load_scenario(Cluster.open(self.access.folder), scenario)
         with Coordinator(self.access.endpoint()) as coordinator:
@@ -72,6 +79,7 @@ class Client:
                 what_if=what_if,
                 key=key,
                 start=start,
+                improvement=wanted,
             )
             decided = coordinator.follow(submitted)
         if decided.outcome == Run.OUTCOME_REFUSED:

@@ -8,6 +8,7 @@ from datetime import UTC, datetime, timedelta
 from typing import TYPE_CHECKING, Self
 
 from tieline.client import BadRequestError
+from tieline.client.improving import gap_bound_of, gap_note_of
 from tieline.v1.border_pb2 import Tie
 from tieline.v1.control_room_pb2 import GetDetailResponse
 from tieline.v1.coordinator_pb2 import Run, Slot
@@ -23,7 +24,7 @@ class ScheduleData:
     version: int | None  # None for a what-if
     run: str
     decided: datetime
-    gap_bound: float  # it costs at most this much more than the central optimum
+    gap_bound: float | None  # it costs at most this much more than the central optimum
     start: datetime | None  # of period 0, if the run was given a time
     periods: int
     period_minutes: float
@@ -33,6 +34,7 @@ class ScheduleData:
     ties: Mapping[str, Tie]
     flows_mw: Mapping[str, Sequence[float]]
     prices_per_mwh: Mapping[str, Sequence[float]]  # an area gets its own ties' only
+    gap_note: str | None = None  # says so if the gap is wide, or why it has no bound
 
     @classmethod
     def from_message(cls, detail: GetDetailResponse) -> Self:
@@ -43,7 +45,8 @@ class ScheduleData:
             version=run.version or None,
             run=run.id,
             decided=run.decided.ToDatetime(UTC),
-            gap_bound=run.gap_bound,
+            gap_bound=gap_bound_of(run),
+            gap_note=gap_note_of(run),
             start=grid.start.ToDatetime(UTC) if grid.HasField("start") else None,
             periods=grid.periods,
             period_minutes=grid.period_minutes,

@@ -20,6 +20,7 @@ from tieline.operations.cluster import Settings
 
 GENERATORS = (20, 40)
 DEADLINE = timedelta(minutes=15)
+IMPROVE_FOR_S = 3.0
 
 
 def demo(
@@ -42,7 +43,7 @@ def demo(
         generate.generate(study, generate.Settings(generators=GENERATORS))
         say("Starting 13 groups of three replicas, and a worker for each area.")
         with (
-            lifecycle.running(folder, Settings(str(study))) as cluster,
+            lifecycle.running(folder, Settings(str(study), improve_for_s=IMPROVE_FOR_S)) as cluster,
             Coordinator(cluster.endpoint()) as coordinator,
         ):
             say(login.invitation(login.link_to(cluster.endpoint())))

@@ -25,6 +25,9 @@ def up(
     solver: Annotated[
         str, Option(metavar="NAME", help="default, columns, plain or MODULE:CLASS.")
     ] = "default",
+    improve_for: Annotated[
+        str | None, Option(metavar="TIME", help="The default of `run --improve-for`.")
+    ] = None,
     as_json: options.Json = False,
 ) -> None:
     """Start a whole cluster on this machine, or those of its nodes that are down."""
@@ -33,7 +36,9 @@ def up(
     if replicas not in (1, 3, 5):
         raise BadRequestError(f"--replicas: must be 1, 3 or 5, not {replicas}")
     floors_s = options.solve_floors(solve_floor or [])
-    settings = Settings(str(study.resolve()), replicas, workers, solver, floors_s)
+    most = options.time_to_improve(improve_for)
+    most_s = None if most is None else most.total_seconds()
+    settings = Settings(str(study.resolve()), replicas, workers, solver, floors_s, most_s)
     cluster = lifecycle.up(folder, settings)
     link = login.link_to(cluster.endpoint())
     tell(

@@ -10,7 +10,7 @@ from typing import Annotated
 
 from typer import Argument, Option
 
-from tieline.client import BadRequestError
+from tieline.client import BadRequestError, improving
 
 Dir = Annotated[
     Path,
@@ -25,6 +25,21 @@ StudyFolder = Annotated[Path, Argument(metavar="STUDY", help="A study's folder."
 Scenario = Annotated[str, Option(metavar="NAME", help="Apply this scenario's patches.")]
 Out = Annotated[Path | None, Option(metavar="RESULT", help="Write the result folder here.")]
 Json = Annotated[bool, Option("--json", help="Print one JSON object.")]
+GoodEnoughGap = Annotated[
+    str | None,
+    Option(
+        metavar="GAP",
+        help="Stop improving at this gap: an amount of money, or a share of the value traded "
+        "such as 0.5%.",
+    ),
+]
+ImproveFor = Annotated[
+    str | None,
+    Option(
+        metavar="TIME",
+        help="Stop improving this long after submission. 0s publishes the first agreement.",
+    ),
+]
 
 Area = Annotated[
     str | None, Option(metavar="NAME", help="By default the one whose keys are in --dir.")
@@ -46,6 +61,12 @@ def seconds(option: str, text: str) -> float:
     if not 0 <= value <= _LONGEST_S:
         raise BadRequestError(f"{option}: {text!r} is not a length of time, such as 900s or 15m")
     return value
+
+
+def time_to_improve(text: str | None) -> timedelta | None:
+    if text is None:
+        return None
+    return improving.checked_time(timedelta(seconds=seconds("--improve-for", text)))
 
 
 def time(option: str, text: str) -> datetime:

@@ -1,6 +1,7 @@
 """A run, told to a program and to a person."""
 
 from tieline.client.coordinator import seconds_taken
+from tieline.client.improving import gap_bound_of, gap_note_of
 from tieline.v1.coordinator_pb2 import Progress, Run
 
 
@@ -32,7 +33,9 @@ def report_of(run: Run) -> dict[str, object]:
         "seconds": round(seconds_taken(run), 3),
         "rounds": run.progress.round,
         "solves": dict(sorted(run.progress.solves.items())),
-        "gap_bound": run.gap_bound if has_schedule else None,
+        "gap_bound": gap_bound_of(run) if has_schedule else None,
+        "wide_gap": run.wide_gap,
+        "gap_note": gap_note_of(run),
     }
 
 
@@ -50,7 +53,8 @@ def summary_of(run: Run) -> str:
         else f"Evaluated. Nothing was published; {latest} is in force."
     )
     bound = f"The schedule costs at most {run.gap_bound:,.2f} more than the central optimum."
-    return f"{headline}\n{bound}\n{effort}"
+    lines = [headline, None if gap_bound_of(run) is None else bound, gap_note_of(run), effort]
+    return "\n".join(filter(None, lines))
 
 
 def _word(enum_name: str) -> str:

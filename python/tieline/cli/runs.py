@@ -14,6 +14,7 @@ from tieline.cli import options
 from tieline.cli.exits import Status
 from tieline.cli.outcome import outcome_of, report_of, summary_of
 from tieline.client import Access, BadRequestError, Coordinator, UnavailableError, results
+from tieline.client.improving import improvement
 from tieline.operations.cluster import Cluster, loading
 from tieline.v1.coordinator_pb2 import Run
 
@@ -52,11 +53,14 @@ def run(
             help="Continue this earlier version, to undo a horizon that was rolled by mistake.",
         ),
     ] = None,
+    good_enough_gap: options.GoodEnoughGap = None,
+    improve_for: options.ImproveFor = None,
     out: options.Out = None,
     as_json: options.Json = False,
 ) -> None:
     """Submit a run and follow it to its outcome."""
     time_allowed = timedelta(seconds=options.seconds("--deadline", deadline))
+    wanted = improvement(good_enough_gap, options.time_to_improve(improve_for))
     options.check_out(out)
     access = Access.open(folder)
     if scenario and Cluster.is_in(folder):
@@ -70,6 +74,7 @@ def run(
             key=key,
             start=options.time("--start", start) if start else None,
             back_to_version=back_to or 0,
+            improvement=wanted,
         )
         decided = _see_through(coordinator, submitted, out)
     _conclude(decided, *_collect(access, decided, out), as_json=as_json)

@@ -9,6 +9,7 @@ from typer import Option
 
 from tieline.cli import options
 from tieline.client import Access, BadRequestError, Coordinator
+from tieline.client.improving import improvement
 from tieline.v1.coordinator_pb2 import GetTimetableResponse, Slot, Timetable
 
 
@@ -23,6 +24,8 @@ def timetable(
     every: Annotated[
         str, Option(metavar="TIME", help="Set intraday runs this often, such as 15m.")
     ] = "",
+    good_enough_gap: options.GoodEnoughGap = None,
+    improve_for: options.ImproveFor = None,
     stop: Annotated[bool, Option("--stop", help="Start no more runs.")] = False,
     date: Annotated[str, Option(metavar="YYYY-MM-DD", help="List this day's slots.")] = "",
     limit: Annotated[int, Option(min=0, max=10_000, help="List this many; by default 20.")] = 0,
@@ -31,7 +34,12 @@ def timetable(
     """Show the timetable and what became of its slots, or set it with --day-ahead and --every."""
     if stop and (day_ahead or every):
         raise BadRequestError("--stop: goes with neither --day-ahead nor --every")
-    wanted = Timetable()
+    improving = improvement(good_enough_gap, options.time_to_improve(improve_for))
+    wanted = Timetable(improvement=improving)
+    if wanted.ListFields() and not (day_ahead or every):
+        raise BadRequestError(
+            "--day-ahead or --every: is needed too, because a timetable is replaced whole"
+        )
     if every:
         wanted.intraday_every.FromTimedelta(_length("--every", every))
     if day_ahead:
@@ -65,12 +73,25 @@ def _time_of_day(text: str) -> timedelta:
 
 
 def _report_of(found: GetTimetableResponse) -> dict[str, object]:
-    lengths_s = {f"{key.name}_s": _seconds(value) for key, value in found.timetable.ListFields()}
+    fields = found.timetable.ListFields()
+    lengths_s = {f"{key.name}_s": _seconds(v) for key, v in fields if isinstance(v, Duration)}
     return {
-        "timetable": lengths_s or None,
+        "timetable": (lengths_s | _run_options(found.timetable)) or None,
         "next": _slot_report(found.next) if found.HasField("next") else None,
         "slots": [_slot_report(slot) for slot in found.slots],
     }
+
+
+def _run_options(rules: Timetable) -> dict[str, object]:
+    """What the timetable sets for its runs, under the names of their options."""
+    wanted = rules.improvement
+    given: dict[str, object] = {}
+    if wanted.HasField("good_enough"):
+        share = f"{100 * wanted.gap_share:g}%"
+        given["good_enough_gap"] = wanted.gap if wanted.HasField("gap") else share
+    if wanted.HasField("most_time"):
+        given["improve_for_s"] = _seconds(wanted.most_time)
+    return given
 
 
 def _slot_report(slot: Slot) -> dict[str, object]:
@@ -94,6 +115,8 @@ def _summary_of(found: GetTimetableResponse) -> str:
         lines.append(f"The day-ahead run closes at {closes} UTC, and has {takes}.")
     if rules.HasField("intraday_every"):
         lines.append(f"An intraday run starts every {rules.intraday_every.ToTimedelta()}.")
+    if given := _run_options(rules):
+        lines.append(f"Its runs have {', '.join(f'{k} = {v}' for k, v in given.items())}.")
     return "\n".join([*lines, f"Next: {upcoming['kind']}, at {upcoming['opens']}."])
 
 

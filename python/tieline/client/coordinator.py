@@ -72,6 +72,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         key: str = "",
         start: datetime | None = None,
         back_to_version: int = 0,
+        improvement: pb.Improvement | None = None,
     ) -> pb.Run:
         """Starts a run, or returns the run that was started with the same `key`.
 
@@ -85,6 +86,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
             what_if=what_if,
             rewrite_past=from_period == 0,
             back_to_version=back_to_version,
+            improvement=improvement,
         )
         request.deadline.FromTimedelta(deadline)
         if start:

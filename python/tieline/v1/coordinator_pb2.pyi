@@ -445,6 +445,8 @@ class Run(_message.Message):
     VERSION_FIELD_NUMBER: _builtins.int
     LATEST_VERSION_FIELD_NUMBER: _builtins.int
     GAP_BOUND_FIELD_NUMBER: _builtins.int
+    NO_GAP_BOUND_FIELD_NUMBER: _builtins.int
+    WIDE_GAP_FIELD_NUMBER: _builtins.int
     FLOWS_FIELD_NUMBER: _builtins.int
     START_FIELD_NUMBER: _builtins.int
     PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
@@ -461,7 +463,12 @@ class Run(_message.Message):
     latest_version: _builtins.int
     """The latest version once the run was decided: for a refusal, the one that was kept."""
     gap_bound: _builtins.float
-    """The schedule costs at most this much more than the central optimum, in currency."""
+    """The schedule costs at most this much more than the central optimum, in currency. It is infinite if
+    there is no bound, and `no_gap_bound` then says why.
+    """
+    no_gap_bound: _builtins.str
+    wide_gap: _builtins.bool
+    """The run ended with its `gap_bound` still above the gap that would have been good enough."""
     period_minutes: _builtins.float
     from_period_chosen: _builtins.bool
     """The coordinator chose `request.from_period`, so as to keep the periods that had begun."""
@@ -509,6 +516,8 @@ class Run(_message.Message):
         version: _builtins.int = ...,
         latest_version: _builtins.int = ...,
         gap_bound: _builtins.float = ...,
+        no_gap_bound: _builtins.str = ...,
+        wide_gap: _builtins.bool = ...,
         flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
         start: _timestamp_pb2.Timestamp | None = ...,
         period_minutes: _builtins.float = ...,
@@ -518,11 +527,47 @@ class Run(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "decided", b"decided", "progress", b"progress", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas_at_fault", b"areas_at_fault", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "gap_bound", b"gap_bound", "id", b"id", "latest_version", b"latest_version", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted", "version", b"version", "warnings", b"warnings"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas_at_fault", b"areas_at_fault", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "gap_bound", b"gap_bound", "id", b"id", "latest_version", b"latest_version", "no_gap_bound", b"no_gap_bound", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Run: _TypeAlias = Run  # noqa: Y015
+
+@_typing.final
+class Improvement(_message.Message):
+    """Improvement says how long a run that has an agreement goes on looking for a cheaper one. What is
+    left unset has its default.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    GAP_FIELD_NUMBER: _builtins.int
+    GAP_SHARE_FIELD_NUMBER: _builtins.int
+    MOST_TIME_FIELD_NUMBER: _builtins.int
+    gap: _builtins.float
+    """In currency."""
+    gap_share: _builtins.float
+    """As a share of the value traded, such as 0.005."""
+    @_builtins.property
+    def most_time(self) -> _duration_pb2.Duration:
+        """It also stops this long after its submission. With 0 it publishes its first agreement."""
+
+    def __init__(
+        self,
+        *,
+        gap: _builtins.float = ...,
+        gap_share: _builtins.float = ...,
+        most_time: _duration_pb2.Duration | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["gap", b"gap", "gap_share", b"gap_share", "good_enough", b"good_enough", "most_time", b"most_time"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["gap", b"gap", "gap_share", b"gap_share", "good_enough", b"good_enough", "most_time", b"most_time"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    _WhichOneofReturnType_good_enough: _TypeAlias = _typing.Literal["gap", "gap_share"]  # noqa: Y015
+    _WhichOneofArgType_good_enough: _TypeAlias = _typing.Literal["good_enough", b"good_enough"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType_good_enough) -> _WhichOneofReturnType_good_enough | None: ...
+
+Global___Improvement: _TypeAlias = Improvement  # noqa: Y015
 
 @_typing.final
 class Timetable(_message.Message):
@@ -534,6 +579,7 @@ class Timetable(_message.Message):
     DAY_AHEAD_TAKES_FIELD_NUMBER: _builtins.int
     INTRADAY_EVERY_FIELD_NUMBER: _builtins.int
     DAY_FIELD_NUMBER: _builtins.int
+    IMPROVEMENT_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def day_ahead_closes(self) -> _duration_pb2.Duration:
         """The time of day by which the day-ahead run must be done, and how long before that it starts."""
@@ -548,6 +594,10 @@ class Timetable(_message.Message):
     def day(self) -> _duration_pb2.Duration:
         """24 hours if unset. A rehearsal on a compressed clock has shorter days, and shorter periods."""
 
+    @_builtins.property
+    def improvement(self) -> Global___Improvement:
+        """For every slot's run, as in SubmitRunRequest."""
+
     def __init__(
         self,
         *,
@@ -555,10 +605,11 @@ class Timetable(_message.Message):
         day_ahead_takes: _duration_pb2.Duration | None = ...,
         intraday_every: _duration_pb2.Duration | None = ...,
         day: _duration_pb2.Duration | None = ...,
+        improvement: Global___Improvement | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "day_ahead_closes", b"day_ahead_closes", "day_ahead_takes", b"day_ahead_takes", "intraday_every", b"intraday_every"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "day_ahead_closes", b"day_ahead_closes", "day_ahead_takes", b"day_ahead_takes", "improvement", b"improvement", "intraday_every", b"intraday_every"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "day_ahead_closes", b"day_ahead_closes", "day_ahead_takes", b"day_ahead_takes", "intraday_every", b"intraday_every"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "day_ahead_closes", b"day_ahead_closes", "day_ahead_takes", b"day_ahead_takes", "improvement", b"improvement", "intraday_every", b"intraday_every"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -938,6 +989,7 @@ class SubmitRunRequest(_message.Message):
     START_FIELD_NUMBER: _builtins.int
     REWRITE_PAST_FIELD_NUMBER: _builtins.int
     BACK_TO_VERSION_FIELD_NUMBER: _builtins.int
+    IMPROVEMENT_FIELD_NUMBER: _builtins.int
     key: _builtins.str
     scenario: _builtins.str
     from_period: _builtins.int
@@ -961,6 +1013,8 @@ class SubmitRunRequest(_message.Message):
         time rolls the horizon on.
         """
 
+    @_builtins.property
+    def improvement(self) -> Global___Improvement: ...
     def __init__(
         self,
         *,
@@ -972,10 +1026,11 @@ class SubmitRunRequest(_message.Message):
         start: _timestamp_pb2.Timestamp | None = ...,
         rewrite_past: _builtins.bool = ...,
         back_to_version: _builtins.int = ...,
+        improvement: Global___Improvement | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "start", b"start"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "improvement", b"improvement", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["back_to_version", b"back_to_version", "deadline", b"deadline", "from_period", b"from_period", "key", b"key", "rewrite_past", b"rewrite_past", "scenario", b"scenario", "start", b"start", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["back_to_version", b"back_to_version", "deadline", b"deadline", "from_period", b"from_period", "improvement", b"improvement", "key", b"key", "rewrite_past", b"rewrite_past", "scenario", b"scenario", "start", b"start", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

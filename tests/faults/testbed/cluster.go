@@ -43,7 +43,7 @@ type Options struct {
 
 // Start has `tieline up` found a cluster, stops it, and starts it again behind proxies.
 func Start(o Options) (*Cluster, error) {
-	up := Tieline(append([]string{"up", o.Study, "--dir", o.Dir}, o.Up...)...)
+	up := Tieline(append([]string{"up", o.Study, "--dir", o.Dir, "--improve-for=3s"}, o.Up...)...)
 	if err := errors.Join(up, Tieline("down", "--dir", o.Dir)); err != nil {
 		return nil, err
 	}

@@ -264,7 +264,7 @@ func (x Slot_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slot_Kind.Descriptor instead.
 func (Slot_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Slot_State int32
@@ -321,7 +321,7 @@ func (x Slot_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slot_State.Descriptor instead.
 func (Slot_State) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9, 1}
 }
 
 // Grid is grid.json, with every series written out.
@@ -804,8 +804,12 @@ type Run struct {
 	Version uint64 `protobuf:"varint,11,opt,name=version,proto3" json:"version,omitempty"`
 	// The latest version once the run was decided: for a refusal, the one that was kept.
 	LatestVersion uint64 `protobuf:"varint,12,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
-	// The schedule costs at most this much more than the central optimum, in currency.
-	GapBound float64 `protobuf:"fixed64,13,opt,name=gap_bound,json=gapBound,proto3" json:"gap_bound,omitempty"`
+	// The schedule costs at most this much more than the central optimum, in currency. It is infinite if
+	// there is no bound, and `no_gap_bound` then says why.
+	GapBound   float64 `protobuf:"fixed64,13,opt,name=gap_bound,json=gapBound,proto3" json:"gap_bound,omitempty"`
+	NoGapBound string  `protobuf:"bytes,30,opt,name=no_gap_bound,json=noGapBound,proto3" json:"no_gap_bound,omitempty"`
+	// The run ended with its `gap_bound` still above the gap that would have been good enough.
+	WideGap bool `protobuf:"varint,31,opt,name=wide_gap,json=wideGap,proto3" json:"wide_gap,omitempty"`
 	// The agreed flows of a committed or evaluated run. ListRuns leaves them out.
 	Flows []*Flow `protobuf:"bytes,14,rep,name=flows,proto3" json:"flows,omitempty"`
 	// When period 0 begins. Unset in a study without times.
@@ -942,6 +946,20 @@ func (x *Run) GetGapBound() float64 {
 	return 0
 }
 
+func (x *Run) GetNoGapBound() string {
+	if x != nil {
+		return x.NoGapBound
+	}
+	return ""
+}
+
+func (x *Run) GetWideGap() bool {
+	if x != nil {
+		return x.WideGap
+	}
+	return false
+}
+
 func (x *Run) GetFlows() []*Flow {
 	if x != nil {
 		return x.Flows
@@ -984,6 +1002,103 @@ func (x *Run) GetWarnings() []string {
 	return nil
 }
 
+// Improvement says how long a run that has an agreement goes on looking for a cheaper one. What is
+// left unset has its default.
+type Improvement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The run stops looking once its `gap_bound` is this small.
+	//
+	// Types that are valid to be assigned to GoodEnough:
+	//
+	//	*Improvement_Gap
+	//	*Improvement_GapShare
+	GoodEnough isImprovement_GoodEnough `protobuf_oneof:"good_enough"`
+	// It also stops this long after its submission. With 0 it publishes its first agreement.
+	MostTime      *durationpb.Duration `protobuf:"bytes,3,opt,name=most_time,json=mostTime,proto3" json:"most_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Improvement) Reset() {
+	*x = Improvement{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Improvement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Improvement) ProtoMessage() {}
+
+func (x *Improvement) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Improvement.ProtoReflect.Descriptor instead.
+func (*Improvement) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Improvement) GetGoodEnough() isImprovement_GoodEnough {
+	if x != nil {
+		return x.GoodEnough
+	}
+	return nil
+}
+
+func (x *Improvement) GetGap() float64 {
+	if x != nil {
+		if x, ok := x.GoodEnough.(*Improvement_Gap); ok {
+			return x.Gap
+		}
+	}
+	return 0
+}
+
+func (x *Improvement) GetGapShare() float64 {
+	if x != nil {
+		if x, ok := x.GoodEnough.(*Improvement_GapShare); ok {
+			return x.GapShare
+		}
+	}
+	return 0
+}
+
+func (x *Improvement) GetMostTime() *durationpb.Duration {
+	if x != nil {
+		return x.MostTime
+	}
+	return nil
+}
+
+type isImprovement_GoodEnough interface {
+	isImprovement_GoodEnough()
+}
+
+type Improvement_Gap struct {
+	// In currency.
+	Gap float64 `protobuf:"fixed64,1,opt,name=gap,proto3,oneof"`
+}
+
+type Improvement_GapShare struct {
+	// As a share of the value traded, such as 0.005.
+	GapShare float64 `protobuf:"fixed64,2,opt,name=gap_share,json=gapShare,proto3,oneof"`
+}
+
+func (*Improvement_Gap) isImprovement_GoodEnough() {}
+
+func (*Improvement_GapShare) isImprovement_GoodEnough() {}
+
 // Timetable says when the service starts runs by itself. Days are those of UTC.
 type Timetable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -993,14 +1108,16 @@ type Timetable struct {
 	// Intraday runs start this often, and each must be done when the next starts. Unset for none.
 	IntradayEvery *durationpb.Duration `protobuf:"bytes,3,opt,name=intraday_every,json=intradayEvery,proto3" json:"intraday_every,omitempty"`
 	// 24 hours if unset. A rehearsal on a compressed clock has shorter days, and shorter periods.
-	Day           *durationpb.Duration `protobuf:"bytes,4,opt,name=day,proto3" json:"day,omitempty"`
+	Day *durationpb.Duration `protobuf:"bytes,4,opt,name=day,proto3" json:"day,omitempty"`
+	// For every slot's run, as in SubmitRunRequest.
+	Improvement   *Improvement `protobuf:"bytes,20,opt,name=improvement,proto3" json:"improvement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Timetable) Reset() {
 	*x = Timetable{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1129,7 @@ func (x *Timetable) String() string {
 func (*Timetable) ProtoMessage() {}
 
 func (x *Timetable) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1142,7 @@ func (x *Timetable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timetable.ProtoReflect.Descriptor instead.
 func (*Timetable) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Timetable) GetDayAheadCloses() *durationpb.Duration {
@@ -1056,6 +1173,13 @@ func (x *Timetable) GetDay() *durationpb.Duration {
 	return nil
 }
 
+func (x *Timetable) GetImprovement() *Improvement {
+	if x != nil {
+		return x.Improvement
+	}
+	return nil
+}
+
 // Slot is one run's place in the timetable, and what became of it.
 type Slot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1075,7 +1199,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1211,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1224,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Slot) GetKind() Slot_Kind {
@@ -1163,7 +1287,7 @@ type LoadGridRequest struct {
 
 func (x *LoadGridRequest) Reset() {
 	*x = LoadGridRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1299,7 @@ func (x *LoadGridRequest) String() string {
 func (*LoadGridRequest) ProtoMessage() {}
 
 func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1312,7 @@ func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridRequest.ProtoReflect.Descriptor instead.
 func (*LoadGridRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LoadGridRequest) GetScenario() string {
@@ -1213,7 +1337,7 @@ type LoadGridResponse struct {
 
 func (x *LoadGridResponse) Reset() {
 	*x = LoadGridResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1349,7 @@ func (x *LoadGridResponse) String() string {
 func (*LoadGridResponse) ProtoMessage() {}
 
 func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1362,7 @@ func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridResponse.ProtoReflect.Descriptor instead.
 func (*LoadGridResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 type LoadScenarioRequest struct {
@@ -1252,7 +1376,7 @@ type LoadScenarioRequest struct {
 
 func (x *LoadScenarioRequest) Reset() {
 	*x = LoadScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1388,7 @@ func (x *LoadScenarioRequest) String() string {
 func (*LoadScenarioRequest) ProtoMessage() {}
 
 func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1401,7 @@ func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioRequest.ProtoReflect.Descriptor instead.
 func (*LoadScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LoadScenarioRequest) GetScenario() string {
@@ -1302,7 +1426,7 @@ type LoadScenarioResponse struct {
 
 func (x *LoadScenarioResponse) Reset() {
 	*x = LoadScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1438,7 @@ func (x *LoadScenarioResponse) String() string {
 func (*LoadScenarioResponse) ProtoMessage() {}
 
 func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1451,7 @@ func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioResponse.ProtoReflect.Descriptor instead.
 func (*LoadScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 type DeleteScenarioRequest struct {
@@ -1339,7 +1463,7 @@ type DeleteScenarioRequest struct {
 
 func (x *DeleteScenarioRequest) Reset() {
 	*x = DeleteScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1475,7 @@ func (x *DeleteScenarioRequest) String() string {
 func (*DeleteScenarioRequest) ProtoMessage() {}
 
 func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1488,7 @@ func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioRequest.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteScenarioRequest) GetScenario() string {
@@ -1382,7 +1506,7 @@ type DeleteScenarioResponse struct {
 
 func (x *DeleteScenarioResponse) Reset() {
 	*x = DeleteScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1518,7 @@ func (x *DeleteScenarioResponse) String() string {
 func (*DeleteScenarioResponse) ProtoMessage() {}
 
 func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1531,7 @@ func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioResponse.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 type ListScenariosRequest struct {
@@ -1418,7 +1542,7 @@ type ListScenariosRequest struct {
 
 func (x *ListScenariosRequest) Reset() {
 	*x = ListScenariosRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1554,7 @@ func (x *ListScenariosRequest) String() string {
 func (*ListScenariosRequest) ProtoMessage() {}
 
 func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1567,7 @@ func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosRequest.ProtoReflect.Descriptor instead.
 func (*ListScenariosRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 type ListScenariosResponse struct {
@@ -1459,7 +1583,7 @@ type ListScenariosResponse struct {
 
 func (x *ListScenariosResponse) Reset() {
 	*x = ListScenariosResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1595,7 @@ func (x *ListScenariosResponse) String() string {
 func (*ListScenariosResponse) ProtoMessage() {}
 
 func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1608,7 @@ func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosResponse.ProtoReflect.Descriptor instead.
 func (*ListScenariosResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListScenariosResponse) GetScenarios() []string {
@@ -1512,7 +1636,7 @@ type ChangeTieOutagesRequest struct {
 
 func (x *ChangeTieOutagesRequest) Reset() {
 	*x = ChangeTieOutagesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1648,7 @@ func (x *ChangeTieOutagesRequest) String() string {
 func (*ChangeTieOutagesRequest) ProtoMessage() {}
 
 func (x *ChangeTieOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1661,7 @@ func (x *ChangeTieOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTieOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTieOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeTieOutagesRequest) GetRemove() []*TieOutage {
@@ -1562,7 +1686,7 @@ type ChangeTieOutagesResponse struct {
 
 func (x *ChangeTieOutagesResponse) Reset() {
 	*x = ChangeTieOutagesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1698,7 @@ func (x *ChangeTieOutagesResponse) String() string {
 func (*ChangeTieOutagesResponse) ProtoMessage() {}
 
 func (x *ChangeTieOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1711,7 @@ func (x *ChangeTieOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTieOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTieOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 type ListTieOutagesRequest struct {
@@ -1598,7 +1722,7 @@ type ListTieOutagesRequest struct {
 
 func (x *ListTieOutagesRequest) Reset() {
 	*x = ListTieOutagesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1734,7 @@ func (x *ListTieOutagesRequest) String() string {
 func (*ListTieOutagesRequest) ProtoMessage() {}
 
 func (x *ListTieOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1747,7 @@ func (x *ListTieOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTieOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ListTieOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 type ListTieOutagesResponse struct {
@@ -1640,7 +1764,7 @@ type ListTieOutagesResponse struct {
 
 func (x *ListTieOutagesResponse) Reset() {
 	*x = ListTieOutagesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1776,7 @@ func (x *ListTieOutagesResponse) String() string {
 func (*ListTieOutagesResponse) ProtoMessage() {}
 
 func (x *ListTieOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1789,7 @@ func (x *ListTieOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTieOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ListTieOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListTieOutagesResponse) GetOutages() []*TieOutage {
@@ -1704,7 +1828,7 @@ type ConfirmFilesRequest struct {
 
 func (x *ConfirmFilesRequest) Reset() {
 	*x = ConfirmFilesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1840,7 @@ func (x *ConfirmFilesRequest) String() string {
 func (*ConfirmFilesRequest) ProtoMessage() {}
 
 func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1853,7 @@ func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmFilesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmFilesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 type ConfirmFilesResponse struct {
@@ -1740,7 +1864,7 @@ type ConfirmFilesResponse struct {
 
 func (x *ConfirmFilesResponse) Reset() {
 	*x = ConfirmFilesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1876,7 @@ func (x *ConfirmFilesResponse) String() string {
 func (*ConfirmFilesResponse) ProtoMessage() {}
 
 func (x *ConfirmFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1889,7 @@ func (x *ConfirmFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmFilesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmFilesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 type SubmitRunRequest struct {
@@ -1785,14 +1909,15 @@ type SubmitRunRequest struct {
 	RewritePast bool `protobuf:"varint,10,opt,name=rewrite_past,json=rewritePast,proto3" json:"rewrite_past,omitempty"`
 	// Unless 0, the run takes its horizon and its past from this version instead of the latest. That is
 	// the way back from a horizon that was rolled by mistake.
-	BackToVersion uint64 `protobuf:"varint,15,opt,name=back_to_version,json=backToVersion,proto3" json:"back_to_version,omitempty"`
+	BackToVersion uint64       `protobuf:"varint,15,opt,name=back_to_version,json=backToVersion,proto3" json:"back_to_version,omitempty"`
+	Improvement   *Improvement `protobuf:"bytes,20,opt,name=improvement,proto3" json:"improvement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRunRequest) Reset() {
 	*x = SubmitRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1929,7 @@ func (x *SubmitRunRequest) String() string {
 func (*SubmitRunRequest) ProtoMessage() {}
 
 func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1942,7 @@ func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SubmitRunRequest) GetKey() string {
@@ -1876,6 +2001,13 @@ func (x *SubmitRunRequest) GetBackToVersion() uint64 {
 	return 0
 }
 
+func (x *SubmitRunRequest) GetImprovement() *Improvement {
+	if x != nil {
+		return x.Improvement
+	}
+	return nil
+}
+
 type SubmitRunResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Run           *Run                   `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -1885,7 +2017,7 @@ type SubmitRunResponse struct {
 
 func (x *SubmitRunResponse) Reset() {
 	*x = SubmitRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2029,7 @@ func (x *SubmitRunResponse) String() string {
 func (*SubmitRunResponse) ProtoMessage() {}
 
 func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2042,7 @@ func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunResponse.ProtoReflect.Descriptor instead.
 func (*SubmitRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SubmitRunResponse) GetRun() *Run {
@@ -1930,7 +2062,7 @@ type GetRunRequest struct {
 
 func (x *GetRunRequest) Reset() {
 	*x = GetRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2074,7 @@ func (x *GetRunRequest) String() string {
 func (*GetRunRequest) ProtoMessage() {}
 
 func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2087,7 @@ func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunRequest.ProtoReflect.Descriptor instead.
 func (*GetRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetRunRequest) GetRun() string {
@@ -1981,7 +2113,7 @@ type GetRunResponse struct {
 
 func (x *GetRunResponse) Reset() {
 	*x = GetRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2125,7 @@ func (x *GetRunResponse) String() string {
 func (*GetRunResponse) ProtoMessage() {}
 
 func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2138,7 @@ func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunResponse.ProtoReflect.Descriptor instead.
 func (*GetRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetRunResponse) GetRun() *Run {
@@ -2025,7 +2157,7 @@ type GetTraceRequest struct {
 
 func (x *GetTraceRequest) Reset() {
 	*x = GetTraceRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2169,7 @@ func (x *GetTraceRequest) String() string {
 func (*GetTraceRequest) ProtoMessage() {}
 
 func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2182,7 @@ func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceRequest.ProtoReflect.Descriptor instead.
 func (*GetTraceRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetTraceRequest) GetRun() string {
@@ -2075,7 +2207,7 @@ type GetTraceResponse struct {
 
 func (x *GetTraceResponse) Reset() {
 	*x = GetTraceResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2219,7 @@ func (x *GetTraceResponse) String() string {
 func (*GetTraceResponse) ProtoMessage() {}
 
 func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2232,7 @@ func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceResponse.ProtoReflect.Descriptor instead.
 func (*GetTraceResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetTraceResponse) GetRun() *Run {
@@ -2141,7 +2273,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2285,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2298,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListRunsRequest) GetLimit() uint32 {
@@ -2185,7 +2317,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2329,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2342,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -2229,7 +2361,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2373,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2386,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -2273,7 +2405,7 @@ type CancelRunResponse struct {
 
 func (x *CancelRunResponse) Reset() {
 	*x = CancelRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2417,7 @@ func (x *CancelRunResponse) String() string {
 func (*CancelRunResponse) ProtoMessage() {}
 
 func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2430,7 @@ func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunResponse.ProtoReflect.Descriptor instead.
 func (*CancelRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CancelRunResponse) GetRun() *Run {
@@ -2318,7 +2450,7 @@ type GetScheduleRequest struct {
 
 func (x *GetScheduleRequest) Reset() {
 	*x = GetScheduleRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2462,7 @@ func (x *GetScheduleRequest) String() string {
 func (*GetScheduleRequest) ProtoMessage() {}
 
 func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2475,7 @@ func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*GetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetScheduleRequest) GetVersion() uint64 {
@@ -2362,7 +2494,7 @@ type GetScheduleResponse struct {
 
 func (x *GetScheduleResponse) Reset() {
 	*x = GetScheduleResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2506,7 @@ func (x *GetScheduleResponse) String() string {
 func (*GetScheduleResponse) ProtoMessage() {}
 
 func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2519,7 @@ func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleResponse.ProtoReflect.Descriptor instead.
 func (*GetScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetScheduleResponse) GetSchedule() *Schedule {
@@ -2407,7 +2539,7 @@ type SetTimetableRequest struct {
 
 func (x *SetTimetableRequest) Reset() {
 	*x = SetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2551,7 @@ func (x *SetTimetableRequest) String() string {
 func (*SetTimetableRequest) ProtoMessage() {}
 
 func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2564,7 @@ func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*SetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetTimetableRequest) GetTimetable() *Timetable {
@@ -2450,7 +2582,7 @@ type SetTimetableResponse struct {
 
 func (x *SetTimetableResponse) Reset() {
 	*x = SetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2594,7 @@ func (x *SetTimetableResponse) String() string {
 func (*SetTimetableResponse) ProtoMessage() {}
 
 func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2607,7 @@ func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*SetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 type GetTimetableRequest struct {
@@ -2490,7 +2622,7 @@ type GetTimetableRequest struct {
 
 func (x *GetTimetableRequest) Reset() {
 	*x = GetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2634,7 @@ func (x *GetTimetableRequest) String() string {
 func (*GetTimetableRequest) ProtoMessage() {}
 
 func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2647,7 @@ func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*GetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetTimetableRequest) GetLimit() uint32 {
@@ -2545,7 +2677,7 @@ type GetTimetableResponse struct {
 
 func (x *GetTimetableResponse) Reset() {
 	*x = GetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2689,7 @@ func (x *GetTimetableResponse) String() string {
 func (*GetTimetableResponse) ProtoMessage() {}
 
 func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2702,7 @@ func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*GetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetTimetableResponse) GetTimetable() *Timetable {
@@ -2602,7 +2734,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2746,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2759,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40}
 }
 
 type GetStatusResponse struct {
@@ -2654,7 +2786,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2798,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2811,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetStatusResponse) GetNode() string {
@@ -2771,7 +2903,7 @@ type StoreHealth struct {
 
 func (x *StoreHealth) Reset() {
 	*x = StoreHealth{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2915,7 @@ func (x *StoreHealth) String() string {
 func (*StoreHealth) ProtoMessage() {}
 
 func (x *StoreHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2928,7 @@ func (x *StoreHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHealth.ProtoReflect.Descriptor instead.
 func (*StoreHealth) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StoreHealth) GetUsedBytes() uint64 {
@@ -2873,7 +3005,7 @@ type Progress_Sample struct {
 
 func (x *Progress_Sample) Reset() {
 	*x = Progress_Sample{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +3017,7 @@ func (x *Progress_Sample) String() string {
 func (*Progress_Sample) ProtoMessage() {}
 
 func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3137,7 @@ type GetStatusResponse_Link struct {
 
 func (x *GetStatusResponse_Link) Reset() {
 	*x = GetStatusResponse_Link{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3149,7 @@ func (x *GetStatusResponse_Link) String() string {
 func (*GetStatusResponse_Link) ProtoMessage() {}
 
 func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3162,7 @@ func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse_Link.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse_Link) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *GetStatusResponse_Link) GetTo() string {
@@ -3129,7 +3261,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\tSTAGE_FIX\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
-	"\rSTAGE_PUBLISH\x10\x06\"\xa9\t\n" +
+	"\rSTAGE_PUBLISH\x10\x06\"\xe6\t\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.tieline.v1.SubmitRunRequestR\arequest\x128\n" +
@@ -3144,7 +3276,10 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	" \x03(\tR\fareasAtFault\x12\x18\n" +
 	"\aversion\x18\v \x01(\x04R\aversion\x12%\n" +
 	"\x0elatest_version\x18\f \x01(\x04R\rlatestVersion\x12\x1b\n" +
-	"\tgap_bound\x18\r \x01(\x01R\bgapBound\x12&\n" +
+	"\tgap_bound\x18\r \x01(\x01R\bgapBound\x12 \n" +
+	"\fno_gap_bound\x18\x1e \x01(\tR\n" +
+	"noGapBound\x12\x19\n" +
+	"\bwide_gap\x18\x1f \x01(\bR\awideGap\x12&\n" +
 	"\x05flows\x18\x0e \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
 	"\x05start\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x10 \x01(\x01R\rperiodMinutes\x12$\n" +
@@ -3167,12 +3302,18 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x15REFUSAL_HORIZON_MOVED\x10\a\x12\x1d\n" +
 	"\x19REFUSAL_FILES_UNCONFIRMED\x10\b\x12\x14\n" +
 	"\x10REFUSAL_DECLINED\x10\f\x12\x1a\n" +
-	"\x16REFUSAL_OTHER_PROTOCOL\x10\x0f\"\x82\x02\n" +
+	"\x16REFUSAL_OTHER_PROTOCOL\x10\x0f\"\x87\x01\n" +
+	"\vImprovement\x12\x12\n" +
+	"\x03gap\x18\x01 \x01(\x01H\x00R\x03gap\x12\x1d\n" +
+	"\tgap_share\x18\x02 \x01(\x01H\x00R\bgapShare\x126\n" +
+	"\tmost_time\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bmostTimeB\r\n" +
+	"\vgood_enough\"\xbd\x02\n" +
 	"\tTimetable\x12C\n" +
 	"\x10day_ahead_closes\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x0edayAheadCloses\x12A\n" +
 	"\x0fday_ahead_takes\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rdayAheadTakes\x12@\n" +
 	"\x0eintraday_every\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\rintradayEvery\x12+\n" +
-	"\x03day\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03day\"\xbb\x03\n" +
+	"\x03day\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03day\x129\n" +
+	"\vimprovement\x18\x14 \x01(\v2\x17.tieline.v1.ImprovementR\vimprovement\"\xbb\x03\n" +
 	"\x04Slot\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.tieline.v1.Slot.KindR\x04kind\x120\n" +
 	"\x05opens\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05opens\x122\n" +
@@ -3217,7 +3358,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\"\x15\n" +
 	"\x13ConfirmFilesRequest\"\x16\n" +
-	"\x14ConfirmFilesResponse\"\xae\x02\n" +
+	"\x14ConfirmFilesResponse\"\xe9\x02\n" +
 	"\x10SubmitRunRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1a\n" +
@@ -3228,7 +3369,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x05start\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12!\n" +
 	"\frewrite_past\x18\n" +
 	" \x01(\bR\vrewritePast\x12&\n" +
-	"\x0fback_to_version\x18\x0f \x01(\x04R\rbackToVersion\"6\n" +
+	"\x0fback_to_version\x18\x0f \x01(\x04R\rbackToVersion\x129\n" +
+	"\vimprovement\x18\x14 \x01(\v2\x17.tieline.v1.ImprovementR\vimprovement\"6\n" +
 	"\x11SubmitRunResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\"P\n" +
 	"\rGetRunRequest\x12\x10\n" +
@@ -3330,7 +3472,7 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Progress_Stage)(0),              // 0: tieline.v1.Progress.Stage
 	(Run_Outcome)(0),                 // 1: tieline.v1.Run.Outcome
@@ -3344,142 +3486,146 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(*Schedule)(nil),                 // 9: tieline.v1.Schedule
 	(*Progress)(nil),                 // 10: tieline.v1.Progress
 	(*Run)(nil),                      // 11: tieline.v1.Run
-	(*Timetable)(nil),                // 12: tieline.v1.Timetable
-	(*Slot)(nil),                     // 13: tieline.v1.Slot
-	(*LoadGridRequest)(nil),          // 14: tieline.v1.LoadGridRequest
-	(*LoadGridResponse)(nil),         // 15: tieline.v1.LoadGridResponse
-	(*LoadScenarioRequest)(nil),      // 16: tieline.v1.LoadScenarioRequest
-	(*LoadScenarioResponse)(nil),     // 17: tieline.v1.LoadScenarioResponse
-	(*DeleteScenarioRequest)(nil),    // 18: tieline.v1.DeleteScenarioRequest
-	(*DeleteScenarioResponse)(nil),   // 19: tieline.v1.DeleteScenarioResponse
-	(*ListScenariosRequest)(nil),     // 20: tieline.v1.ListScenariosRequest
-	(*ListScenariosResponse)(nil),    // 21: tieline.v1.ListScenariosResponse
-	(*ChangeTieOutagesRequest)(nil),  // 22: tieline.v1.ChangeTieOutagesRequest
-	(*ChangeTieOutagesResponse)(nil), // 23: tieline.v1.ChangeTieOutagesResponse
-	(*ListTieOutagesRequest)(nil),    // 24: tieline.v1.ListTieOutagesRequest
-	(*ListTieOutagesResponse)(nil),   // 25: tieline.v1.ListTieOutagesResponse
-	(*ConfirmFilesRequest)(nil),      // 26: tieline.v1.ConfirmFilesRequest
-	(*ConfirmFilesResponse)(nil),     // 27: tieline.v1.ConfirmFilesResponse
-	(*SubmitRunRequest)(nil),         // 28: tieline.v1.SubmitRunRequest
-	(*SubmitRunResponse)(nil),        // 29: tieline.v1.SubmitRunResponse
-	(*GetRunRequest)(nil),            // 30: tieline.v1.GetRunRequest
-	(*GetRunResponse)(nil),           // 31: tieline.v1.GetRunResponse
-	(*GetTraceRequest)(nil),          // 32: tieline.v1.GetTraceRequest
-	(*GetTraceResponse)(nil),         // 33: tieline.v1.GetTraceResponse
-	(*ListRunsRequest)(nil),          // 34: tieline.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),         // 35: tieline.v1.ListRunsResponse
-	(*CancelRunRequest)(nil),         // 36: tieline.v1.CancelRunRequest
-	(*CancelRunResponse)(nil),        // 37: tieline.v1.CancelRunResponse
-	(*GetScheduleRequest)(nil),       // 38: tieline.v1.GetScheduleRequest
-	(*GetScheduleResponse)(nil),      // 39: tieline.v1.GetScheduleResponse
-	(*SetTimetableRequest)(nil),      // 40: tieline.v1.SetTimetableRequest
-	(*SetTimetableResponse)(nil),     // 41: tieline.v1.SetTimetableResponse
-	(*GetTimetableRequest)(nil),      // 42: tieline.v1.GetTimetableRequest
-	(*GetTimetableResponse)(nil),     // 43: tieline.v1.GetTimetableResponse
-	(*GetStatusRequest)(nil),         // 44: tieline.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 45: tieline.v1.GetStatusResponse
-	(*StoreHealth)(nil),              // 46: tieline.v1.StoreHealth
-	nil,                              // 47: tieline.v1.Progress.SolvesEntry
-	(*Progress_Sample)(nil),          // 48: tieline.v1.Progress.Sample
-	(*GetStatusResponse_Link)(nil),   // 49: tieline.v1.GetStatusResponse.Link
-	(*Tie)(nil),                      // 50: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil),    // 51: google.protobuf.Timestamp
-	(*Flow)(nil),                     // 52: tieline.v1.Flow
-	(*durationpb.Duration)(nil),      // 53: google.protobuf.Duration
-	(*Expiry)(nil),                   // 54: tieline.v1.Expiry
+	(*Improvement)(nil),              // 12: tieline.v1.Improvement
+	(*Timetable)(nil),                // 13: tieline.v1.Timetable
+	(*Slot)(nil),                     // 14: tieline.v1.Slot
+	(*LoadGridRequest)(nil),          // 15: tieline.v1.LoadGridRequest
+	(*LoadGridResponse)(nil),         // 16: tieline.v1.LoadGridResponse
+	(*LoadScenarioRequest)(nil),      // 17: tieline.v1.LoadScenarioRequest
+	(*LoadScenarioResponse)(nil),     // 18: tieline.v1.LoadScenarioResponse
+	(*DeleteScenarioRequest)(nil),    // 19: tieline.v1.DeleteScenarioRequest
+	(*DeleteScenarioResponse)(nil),   // 20: tieline.v1.DeleteScenarioResponse
+	(*ListScenariosRequest)(nil),     // 21: tieline.v1.ListScenariosRequest
+	(*ListScenariosResponse)(nil),    // 22: tieline.v1.ListScenariosResponse
+	(*ChangeTieOutagesRequest)(nil),  // 23: tieline.v1.ChangeTieOutagesRequest
+	(*ChangeTieOutagesResponse)(nil), // 24: tieline.v1.ChangeTieOutagesResponse
+	(*ListTieOutagesRequest)(nil),    // 25: tieline.v1.ListTieOutagesRequest
+	(*ListTieOutagesResponse)(nil),   // 26: tieline.v1.ListTieOutagesResponse
+	(*ConfirmFilesRequest)(nil),      // 27: tieline.v1.ConfirmFilesRequest
+	(*ConfirmFilesResponse)(nil),     // 28: tieline.v1.ConfirmFilesResponse
+	(*SubmitRunRequest)(nil),         // 29: tieline.v1.SubmitRunRequest
+	(*SubmitRunResponse)(nil),        // 30: tieline.v1.SubmitRunResponse
+	(*GetRunRequest)(nil),            // 31: tieline.v1.GetRunRequest
+	(*GetRunResponse)(nil),           // 32: tieline.v1.GetRunResponse
+	(*GetTraceRequest)(nil),          // 33: tieline.v1.GetTraceRequest
+	(*GetTraceResponse)(nil),         // 34: tieline.v1.GetTraceResponse
+	(*ListRunsRequest)(nil),          // 35: tieline.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),         // 36: tieline.v1.ListRunsResponse
+	(*CancelRunRequest)(nil),         // 37: tieline.v1.CancelRunRequest
+	(*CancelRunResponse)(nil),        // 38: tieline.v1.CancelRunResponse
+	(*GetScheduleRequest)(nil),       // 39: tieline.v1.GetScheduleRequest
+	(*GetScheduleResponse)(nil),      // 40: tieline.v1.GetScheduleResponse
+	(*SetTimetableRequest)(nil),      // 41: tieline.v1.SetTimetableRequest
+	(*SetTimetableResponse)(nil),     // 42: tieline.v1.SetTimetableResponse
+	(*GetTimetableRequest)(nil),      // 43: tieline.v1.GetTimetableRequest
+	(*GetTimetableResponse)(nil),     // 44: tieline.v1.GetTimetableResponse
+	(*GetStatusRequest)(nil),         // 45: tieline.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 46: tieline.v1.GetStatusResponse
+	(*StoreHealth)(nil),              // 47: tieline.v1.StoreHealth
+	nil,                              // 48: tieline.v1.Progress.SolvesEntry
+	(*Progress_Sample)(nil),          // 49: tieline.v1.Progress.Sample
+	(*GetStatusResponse_Link)(nil),   // 50: tieline.v1.GetStatusResponse.Link
+	(*Tie)(nil),                      // 51: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),    // 52: google.protobuf.Timestamp
+	(*Flow)(nil),                     // 53: tieline.v1.Flow
+	(*durationpb.Duration)(nil),      // 54: google.protobuf.Duration
+	(*Expiry)(nil),                   // 55: tieline.v1.Expiry
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	50, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	51, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	51, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	52, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
 	6,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
-	51, // 3: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
-	51, // 4: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	52, // 3: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	52, // 4: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
 	8,  // 5: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
-	50, // 6: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	52, // 7: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	51, // 8: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	51, // 6: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	53, // 7: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	52, // 8: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
 	0,  // 9: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	47, // 10: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	48, // 11: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
-	28, // 12: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	51, // 13: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	51, // 14: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	51, // 15: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	48, // 10: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	49, // 11: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	29, // 12: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
+	52, // 13: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	52, // 14: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	52, // 15: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
 	10, // 16: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
 	1,  // 17: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
 	2,  // 18: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	52, // 19: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	51, // 20: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
-	13, // 21: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
-	53, // 22: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	53, // 23: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	53, // 24: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	53, // 25: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
-	3,  // 26: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	51, // 27: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	51, // 28: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
-	4,  // 29: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
-	5,  // 30: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	7,  // 31: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	6,  // 32: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
-	6,  // 33: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
-	6,  // 34: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	51, // 35: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	53, // 36: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	51, // 37: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	11, // 38: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	53, // 39: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	11, // 40: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	11, // 41: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	48, // 42: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
-	11, // 43: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	11, // 44: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	9,  // 45: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	12, // 46: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	12, // 47: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	13, // 48: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	13, // 49: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	49, // 50: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	54, // 51: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	46, // 52: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	0,  // 53: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	14, // 54: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	16, // 55: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	18, // 56: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	20, // 57: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	22, // 58: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	24, // 59: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	26, // 60: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	28, // 61: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	30, // 62: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	32, // 63: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	34, // 64: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	36, // 65: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	38, // 66: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	40, // 67: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	42, // 68: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	44, // 69: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	15, // 70: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	17, // 71: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	19, // 72: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	21, // 73: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	23, // 74: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	25, // 75: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	27, // 76: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	29, // 77: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	31, // 78: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	33, // 79: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	35, // 80: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	37, // 81: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	39, // 82: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	41, // 83: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	43, // 84: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	45, // 85: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	70, // [70:86] is the sub-list for method output_type
-	54, // [54:70] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	53, // 19: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	52, // 20: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	14, // 21: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
+	54, // 22: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
+	54, // 23: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	54, // 24: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	54, // 25: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	54, // 26: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	12, // 27: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
+	3,  // 28: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
+	52, // 29: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	52, // 30: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	4,  // 31: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
+	5,  // 32: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
+	7,  // 33: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
+	6,  // 34: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
+	6,  // 35: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
+	6,  // 36: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
+	52, // 37: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	54, // 38: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	52, // 39: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	12, // 40: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
+	11, // 41: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	54, // 42: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	11, // 43: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	11, // 44: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
+	49, // 45: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	11, // 46: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	11, // 47: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	9,  // 48: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	13, // 49: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	13, // 50: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	14, // 51: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	14, // 52: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	50, // 53: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	55, // 54: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	47, // 55: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	0,  // 56: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	15, // 57: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	17, // 58: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	19, // 59: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	21, // 60: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	23, // 61: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	25, // 62: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	27, // 63: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	29, // 64: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	31, // 65: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	33, // 66: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	35, // 67: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	37, // 68: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	39, // 69: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	41, // 70: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	43, // 71: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	45, // 72: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	16, // 73: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	18, // 74: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	20, // 75: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	22, // 76: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	24, // 77: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	26, // 78: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	28, // 79: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	30, // 80: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	32, // 81: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	34, // 82: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	36, // 83: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	38, // 84: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	40, // 85: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	42, // 86: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	44, // 87: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	46, // 88: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	73, // [73:89] is the sub-list for method output_type
+	57, // [57:73] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -3489,15 +3635,19 @@ func file_tieline_v1_coordinator_proto_init() {
 	}
 	file_tieline_v1_border_proto_init()
 	file_tieline_v1_trust_proto_init()
-	file_tieline_v1_coordinator_proto_msgTypes[41].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[43].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[7].OneofWrappers = []any{
+		(*Improvement_Gap)(nil),
+		(*Improvement_GapShare)(nil),
+	}
+	file_tieline_v1_coordinator_proto_msgTypes[42].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -105,6 +105,8 @@ def _settings(cluster: Cluster, node: Node, solver: str) -> dict[str, object]:
     settings: dict[str, object] = {"monitor": monitor_at(str(node.monitor))}
     if node.page:
         settings["page"] = {"listen": node.page, "url": f"http://{node.page}"}
+    if node.role == "coordinator" and cluster.settings.improve_for_s is not None:
+        settings["limits"] = {"improve_for_s": cluster.settings.improve_for_s}
     if node.role != "worker":
         archive = {"dir": os.path.relpath(cluster.archive(node.area), node.folder)}
         return settings | {"archive": archive}

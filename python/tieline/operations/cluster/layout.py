@@ -34,6 +34,8 @@ class Settings:
     solver: str = "default"
     # By area. The empty name stands for every area that is not named.
     solve_floor_s: dict[str, float] = field(default_factory=dict)
+    # How long a run may look for a cheaper agreement, unless it names a time itself.
+    improve_for_s: float | None = None
 
 
 @dataclass(frozen=True)

@@ -303,12 +303,15 @@ func (x *Basis) GetScenario() string {
 
 // Proposal is an agreement that the areas are asked to prepare. It is stored once all have.
 type Proposal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           *v1.PlanKey            `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Flows         []*v1.Flow             `protobuf:"bytes,2,rep,name=flows,proto3" json:"flows,omitempty"`
-	GapBound      float64                `protobuf:"fixed64,3,opt,name=gap_bound,json=gapBound,proto3" json:"gap_bound,omitempty"`
-	Basis         *Basis                 `protobuf:"bytes,4,opt,name=basis,proto3" json:"basis,omitempty"`
-	Progress      *v1.Progress           `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      *v1.PlanKey            `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Flows    []*v1.Flow             `protobuf:"bytes,2,rep,name=flows,proto3" json:"flows,omitempty"`
+	GapBound float64                `protobuf:"fixed64,3,opt,name=gap_bound,json=gapBound,proto3" json:"gap_bound,omitempty"`
+	Basis    *Basis                 `protobuf:"bytes,4,opt,name=basis,proto3" json:"basis,omitempty"`
+	Progress *v1.Progress           `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
+	// As in the run's outcome.
+	NoGapBound    string `protobuf:"bytes,10,opt,name=no_gap_bound,json=noGapBound,proto3" json:"no_gap_bound,omitempty"`
+	WideGap       bool   `protobuf:"varint,11,opt,name=wide_gap,json=wideGap,proto3" json:"wide_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +379,20 @@ func (x *Proposal) GetProgress() *v1.Progress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *Proposal) GetNoGapBound() string {
+	if x != nil {
+		return x.NoGapBound
+	}
+	return ""
+}
+
+func (x *Proposal) GetWideGap() bool {
+	if x != nil {
+		return x.WideGap
+	}
+	return false
 }
 
 // Checkpoint lets a new leader of the coordinator resume a negotiation.
@@ -824,13 +841,17 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"warm_start\x18\x02 \x01(\fR\twarmStart\x12)\n" +
 	"\x06prices\x18\x03 \x03(\v2\x11.tieline.v1.PriceR\x06prices\x12\x1a\n" +
 	"\bscenario\x18\n" +
-	" \x01(\tR\bscenario\"\xd9\x01\n" +
+	" \x01(\tR\bscenario\"\x96\x02\n" +
 	"\bProposal\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x1b\n" +
 	"\tgap_bound\x18\x03 \x01(\x01R\bgapBound\x12/\n" +
 	"\x05basis\x18\x04 \x01(\v2\x19.tieline.records.v1.BasisR\x05basis\x120\n" +
-	"\bprogress\x18\x05 \x01(\v2\x14.tieline.v1.ProgressR\bprogress\"\xa2\x01\n" +
+	"\bprogress\x18\x05 \x01(\v2\x14.tieline.v1.ProgressR\bprogress\x12 \n" +
+	"\fno_gap_bound\x18\n" +
+	" \x01(\tR\n" +
+	"noGapBound\x12\x19\n" +
+	"\bwide_gap\x18\v \x01(\bR\awideGap\"\xa2\x01\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12 \n" +

@@ -1,0 +1,24 @@
+package method
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAUsersSettingsEndTheSearchForACheaperAgreement(t *testing.T) {
+	for name, c := range map[string]struct {
+		mostTime       time.Duration
+		money          float64
+		goesOn, isWide bool
+	}{
+		"no time":                   {0, 0, false, true},
+		"time":                      {time.Minute, 0, true, true},
+		"time, but any gap will do": {time.Minute, 1e9, false, false},
+	} {
+		m := wasteful(t, 99)
+		m.run.Settings.Improve.MostTime, m.run.Settings.Improve.GoodEnoughMoney = c.mostTime, c.money
+		if wide := m.version().WideGap; wide != c.isWide || (m.run.Attempts > 1) != c.goesOn {
+			t.Errorf("%s: after %d attempts, wide is %v", name, m.run.Attempts, wide)
+		}
+	}
+}
