@@ -8,6 +8,7 @@ from tieline.cli import (
     acceptance,
     conform,
     demo,
+    imports,
     login,
     nodes,
     outages,
@@ -51,6 +52,8 @@ PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     ),
     "Studies": (
         studies.generate,
+        imports.import_matpower,
+        imports.import_rts_gmlc,
         studies.validate,
         studies.check,
         studies.central,

@@ -1,0 +1,65 @@
+"""`import-matpower` and `import-rts-gmlc`: studies from public grids."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+from typer import Argument, Option
+
+from tieline.cli import options
+from tieline.cli.exits import tell
+from tieline.cli.studies import Reactances
+
+if TYPE_CHECKING:
+    from tieline.generate import GeneratedStudy
+
+Folder = Annotated[Path, Argument(metavar="OUT", help="The folder to write.")]
+
+
+def import_matpower(
+    case: Annotated[
+        str, Argument(metavar="CASE", help="A .m file, or a case of pglib-opf like case793_goc.")
+    ],
+    out: Folder,
+    by: Annotated[
+        Literal["area", "zone"] | None,
+        Option(help="The buses' label to split by. By default area, or zone if there is one area."),
+    ] = None,
+    areas: Annotated[
+        int | None, Option(help="Merge the smallest areas into neighbours until this many remain.")
+    ] = None,
+    date: Annotated[
+        str, Option(help="The FERC day of pglib-uc that gives the load its shape.")
+    ] = "2015-07-01",
+    periods: Annotated[int, Option(help="Hours in the horizon.")] = 48,
+    reactances: Reactances = False,
+    as_json: options.Json = False,
+) -> None:
+    """Write a study from a MATPOWER case whose buses have area or zone labels."""
+    from tieline.generate.public import matpower_study
+
+    study, remarks = matpower_study(case, by, areas, date, periods, reactances=reactances)
+    _write(study, out, remarks, as_json=as_json)
+
+
+def import_rts_gmlc(
+    out: Folder,
+    date: Annotated[str, Option(help="One of the twelve days that pglib-uc has.")] = "2020-07-06",
+    reactances: Reactances = False,
+    as_json: options.Json = False,
+) -> None:
+    """Write two days of the RTS-GMLC test system as a study of three areas."""
+    from tieline.generate.public import rts_gmlc_study
+
+    _write(rts_gmlc_study(date, reactances=reactances), out, [], as_json=as_json)
+
+
+def _write(study: "GeneratedStudy", out: Path, remarks: list[str], *, as_json: bool) -> None:
+    study.write(out)
+    buses = [len(area["network"]["load_share"]) for area in study.areas.values()]
+    ties, periods = len(study.grid["ties"]), study.grid["periods"]
+    summary = (
+        f"{out}: {len(buses)} areas of {min(buses)} to {max(buses)} buses, "
+        f"{ties} ties and {periods} periods."
+    )
+    figures = {"areas": len(buses), "buses": buses, "ties": ties, "periods": periods}
+    tell("\n".join([summary, *remarks]), figures | {"remarks": remarks}, as_json=as_json)

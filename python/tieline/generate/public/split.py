@@ -1,0 +1,92 @@
+"""One system's day and network, cut into the files of a study."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from tieline.common.arrays import Bools, Floats, Ints
+from tieline.generate.files import Document, GeneratedStudy
+from tieline.generate.public.case import Branch, Case
+from tieline.generate.public.partition import NO_AREA
+
+MOST_RESERVE = 0.15  # of the range of an area's units, which may be few
+
+
+@dataclass(frozen=True)
+class SystemDay:
+    """What happens on a network. Generators are pglib-uc's documents, by name."""
+
+    load_shape: Floats  # [period]: every bus's load, as a share of that in the case
+    reserve_share: Floats  # [period]: of each area's demand
+    thermal: dict[str, Document]
+    renewable: dict[str, Document]
+    bus: dict[str, int]  # of each generator
+
+
+def split(case: Case, area: Ints, day: SystemDay, *, reactances: bool) -> GeneratedStudy:
+    """Branches between areas become ties. An HVDC link inside one area is left out."""
+    labels = [int(label) for label in np.unique(area) if label != NO_AREA]
+    ties = [
+        branch
+        for branch in case.branches
+        if len({area[branch.start], area[branch.end]} - {NO_AREA}) == 2
+    ]
+    grid = {
+        "periods": len(day.load_shape),
+        "period_minutes": 60,
+        "areas": [_name(label) for label in labels],
+        "ties": {tie.name: _tie(tie, area, reactances=reactances) for tie in ties},
+    }
+    consent = {"share_market_flows": True} if reactances else {}
+    areas = {_name(label): _area(case, area == label, ties, day) | consent for label in labels}
+    return GeneratedStudy(grid, areas, {}, {})
+
+
+def _name(label: int) -> str:
+    return f"area-{label}"
+
+
+def _tie(tie: Branch, area: Ints, *, reactances: bool) -> Document:
+    document: Document = {"from": _name(area[tie.start]), "to": _name(area[tie.end])}
+    document |= {"kind": "ac" if tie.reactance else "hvdc", "limit_mw": tie.limit_mw}
+    if tie.reverse_limit_mw != tie.limit_mw:
+        document["reverse_limit_mw"] = tie.reverse_limit_mw
+    if reactances and tie.reactance:
+        document["reactance"] = tie.reactance
+    return document
+
+
+def _area(case: Case, is_own: Bools, ties: list[Branch], day: SystemDay) -> Document:
+    def own(generators: dict[str, Any]) -> dict[str, Any]:
+        return {name: each for name, each in generators.items() if is_own[day.bus[name]]}
+
+    def label(bus: int) -> str:
+        return f"b{case.numbers[bus]}"
+
+    thermal, renewable, buses = own(day.thermal), own(day.renewable), np.flatnonzero(is_own)
+    load_mw = case.load_mw[buses].clip(min=0)
+    shares = load_mw / load_mw.sum() if load_mw.any() else np.full(len(buses), 1 / len(buses))
+    demand_mw = load_mw.sum() * day.load_shape
+    range_mw = sum(u["power_output_maximum"] - u["power_output_minimum"] for u in thermal.values())
+    lines = {
+        b.name: {"from": label(b.start), "to": label(b.end)}
+        | {"reactance": b.reactance, "limit_mw": b.limit_mw}
+        for b in case.branches
+        if b.reactance and is_own[b.start] and is_own[b.end]
+    }
+    return {
+        "time_periods": len(demand_mw),
+        "demand": demand_mw.round(3).tolist(),
+        "reserves": np.minimum(day.reserve_share * demand_mw, MOST_RESERVE * range_mw)
+        .round(3)
+        .tolist(),
+        "thermal_generators": thermal,
+        "renewable_generators": renewable,
+        "network": {
+            "load_share": dict(zip(map(label, buses.tolist()), shares.tolist(), strict=True)),
+            "lines": lines,
+            "generator_bus": {name: label(day.bus[name]) for name in thermal | renewable},
+            "tie_bus": {t.name: label(b) for t in ties for b in (t.start, t.end) if is_own[b]},
+        },
+    }
