@@ -51,6 +51,7 @@ AT_COORDINATOR = {
     "CoordinatorService/GetTrace": VIEWERS,
     "CoordinatorService/ListRuns": VIEWERS,
     "CoordinatorService/GetSchedule": READERS,
+    "CoordinatorService/ListAudit": READERS,
     "CoordinatorService/GetStatus": READERS,
     "ControlRoomService/GetOverview": VIEWERS,
     "ControlRoomService/ListVersions": VIEWERS,
@@ -73,6 +74,7 @@ AT_GATEWAY = {
         "CapWhatIfs",
         "GetAcceptance",
         "ListAnswered",
+        "ListAudit",
         "GetStatus",
     )
 } | {

@@ -6,6 +6,9 @@ import (
 	"crypto/x509"
 	"net"
 	"net/http"
+	"time"
+
+	"tieline/internal/host/audit"
 )
 
 type (
@@ -42,8 +45,9 @@ func caller(state *tls.ConnectionState) (Identity, bool) {
 	return id, err == nil
 }
 
-// NewContext returns a context in which id is the caller.
+// NewContext returns a context in which id is the caller, for runs and the audit log too.
 func NewContext(ctx context.Context, id Identity) context.Context {
+	ctx = audit.WithCaller(ctx, audit.Caller{Name: string(id.Role) + " " + id.Name, At: time.Now()})
 	return context.WithValue(ctx, contextKey{}, id)
 }
 

@@ -12,6 +12,8 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
 	"tieline/internal/host/store"
 	"tieline/internal/platform/identity"
 )
@@ -105,10 +107,13 @@ func (r *Replica) shareTrust(ctx context.Context, stored []byte) error {
 	if own.SaysTheSameAs(stored) {
 		return nil
 	}
-	done, err := r.Write(ctx, store.Change{
+	// Anybody may carry the file, so the change is that of the authority which signed it.
+	ctx = audit.WithCaller(ctx, audit.Caller{Name: "the party's authority", At: time.Now()})
+	earlier, _ := identity.ParseTrust(stored) // It is nil for the first file.
+	done, err := audit.Write(ctx, r, store.Change{
 		If:  []store.Condition{{Key: trustKey, Exists: stored != nil, Value: stored}},
 		Put: []store.Entry{{Key: trustKey, Value: own.Document}},
-	})
+	}, audit.Note{Subject: pb.AuditEntry_SUBJECT_TRUST, Text: own.ChangesSince(earlier)})
 	if err == nil && !done {
 		return errTrustRaced
 	}

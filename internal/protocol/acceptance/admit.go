@@ -58,9 +58,10 @@ type admission struct {
 func (a *admission) read(ctx context.Context) error {
 	var joined bool
 	var number uint64
+	var inputs *records.Inputs
 	err := store.Read(ctx, a.area.Store,
 		store.One(acceptanceKey, &a.accepted), store.One(whatIfStartsKey, &a.starts), store.Count(countKey, &a.count),
-		store.Has(numberKey(a.brief.Run), &joined), store.Count(numberKey(a.brief.Run), &number))
+		store.Has(numberKey(a.brief.Run), &joined), store.Count(numberKey(a.brief.Run), &number), store.One(publish.InputsKey(a.brief), &inputs))
 	if err == nil && !joined {
 		err = publish.ErrRunOver
 	}
@@ -73,6 +74,7 @@ func (a *admission) read(ctx context.Context) error {
 			Run: fmt.Sprintf("%.*s", maxNameBytes, a.brief.Run), Scenario: fmt.Sprintf("%.*s", maxNameBytes, a.brief.Scenario),
 		}
 	}
+	a.entry.AreaRevision = max(a.entry.AreaRevision, inputs.GetRevision())
 	return err
 }
 

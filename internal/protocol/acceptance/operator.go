@@ -5,11 +5,13 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
@@ -45,7 +47,7 @@ func AcceptTies(ctx context.Context, s store.Store, area string, request *pb.Acc
 		files = append(files, file)
 	}
 	_, replacesAll := request.Grids[""]
-	return update(ctx, s, func(accepted *pb.Acceptance) {
+	return update(ctx, s, acceptanceNote(request), func(accepted *pb.Acceptance) {
 		kept := slices.DeleteFunc(accepted.Files, func(old *pb.TieLimits) bool {
 			_, named := request.Grids[old.Scenario]
 			repeated := slices.ContainsFunc(files, func(file *pb.TieLimits) bool { return proto.Equal(file, old) })
@@ -55,12 +57,28 @@ func AcceptTies(ctx context.Context, s store.Store, area string, request *pb.Acc
 	})
 }
 
+func acceptanceNote(request *pb.AcceptTiesRequest) audit.Note {
+	var changes []string
+	for _, scenario := range slices.Sorted(maps.Keys(request.Grids)) {
+		verb := "accepted"
+		if proto.Size(request.Grids[scenario]) == 0 {
+			verb = "withdrew"
+		}
+		changes = append(changes, verb+" the ties in "+gridFile(scenario))
+	}
+	return audit.Files("%s", strings.Join(changes, "; "))
+}
+
+func gridFile(scenario string) string {
+	if scenario == "" {
+		return "grid.json"
+	}
+	return path.Join("scenarios", scenario, "grid.json")
+}
+
 // limitsIn returns the widest limits of an area's own ties in a grid.
 func limitsIn(grid *pb.Grid, area, scenario string) (*pb.TieLimits, error) {
-	file := "grid.json"
-	if scenario != "" {
-		file = path.Join("scenarios", scenario, file)
-	}
+	file := gridFile(scenario)
 	if !slices.Contains(grid.GetAreas(), area) {
 		return nil, machine.InputErrorf("%s: areas: does not list %q", file, area)
 	}
@@ -83,11 +101,15 @@ func CapWhatIfs(ctx context.Context, s store.Store, limit *pb.WhatIfCap) (*pb.Ac
 	if per := limit.GetPer().AsDuration(); limit.GetMost() > 0 && (per <= 0 || per > longestCapPer) {
 		return nil, machine.InputErrorf("per: must be positive and at most %v, not %v", longestCapPer, per)
 	}
-	return update(ctx, s, func(accepted *pb.Acceptance) { accepted.WhatIfCap = limit })
+	note := audit.Files("lifted the cap on what-ifs")
+	if limit != nil {
+		note = audit.Files("capped what-ifs at %d in %v", limit.Most, limit.Per.AsDuration())
+	}
+	return update(ctx, s, note, func(accepted *pb.Acceptance) { accepted.WhatIfCap = limit })
 }
 
 // update edits the acceptance, and tries again if someone else has done so meanwhile.
-func update(ctx context.Context, s store.Store, edit func(*pb.Acceptance)) (*pb.Acceptance, error) {
+func update(ctx context.Context, s store.Store, note audit.Note, edit func(*pb.Acceptance)) (*pb.Acceptance, error) {
 	const editsKey = acceptanceKey + "-edits"
 	for {
 		var edits uint64
@@ -99,10 +121,10 @@ func update(ctx context.Context, s store.Store, edit func(*pb.Acceptance)) (*pb.
 		if edit(after); proto.Equal(before, after) {
 			return after, nil
 		}
-		done, err := s.Write(ctx, store.Change{
+		done, err := audit.Write(ctx, s, store.Change{
 			If:  []store.Condition{store.CounterAt(editsKey, edits)},
 			Put: []store.Entry{store.Record(acceptanceKey, after), store.Counter(editsKey, edits+1)},
-		})
+		}, note)
 		if err != nil || done {
 			return after, err
 		}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
 	"tieline/internal/host/clock"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
@@ -51,14 +52,14 @@ func (d Frontend) LoadGrid(ctx context.Context, grid *pb.Grid) error {
 	if err := d.checkNoneLeaves(ctx, grid, shape); err != nil {
 		return err
 	}
-	return d.reviseGrid(ctx, func(current *pb.Grid) (*pb.Grid, error) {
+	return d.reviseGrid(ctx, audit.Files("loaded grid.json"), func(current *pb.Grid) (*pb.Grid, error) {
 		grid.Outages = current.GetOutages() // A new file must not put a broken tie back in service.
 		return grid, nil
 	})
 }
 
 // reviseGrid replaces the grid in force, which may be nil, by what a function makes of a copy of it.
-func (d Frontend) reviseGrid(ctx context.Context, revise func(*pb.Grid) (*pb.Grid, error)) error {
+func (d Frontend) reviseGrid(ctx context.Context, note audit.Note, revise func(*pb.Grid) (*pb.Grid, error)) error {
 	for {
 		var current *pb.Grid
 		var revision uint64
@@ -69,10 +70,10 @@ func (d Frontend) reviseGrid(ctx context.Context, revise func(*pb.Grid) (*pb.Gri
 		if err != nil || proto.Equal(next, current) {
 			return err
 		}
-		revised, err := d.Ledger.Store.Write(ctx, store.Change{
+		revised, err := audit.Write(ctx, d.Ledger.Store, store.Change{
 			If:  []store.Condition{store.CounterAt(gridRevisionKey, revision)},
 			Put: []store.Entry{store.Record(gridKey, next), store.Counter(gridRevisionKey, revision+1)},
-		})
+		}, audit.Note{Subject: note.Subject, Text: fmt.Sprintf("revision %d of the grid: %s", revision+1, note.Text)})
 		if err != nil || revised {
 			return err
 		}
@@ -166,8 +167,9 @@ func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now t
 		unconfirmed, err = publish.FilesUnconfirmed(ctx, d.Ledger.Store)
 	}
 	var grid *pb.Grid
+	var revision uint64
 	if err == nil {
-		grid, err = d.gridFor(ctx, request)
+		grid, revision, err = d.gridFor(ctx, request)
 	}
 	if err == nil {
 		grid, err = followLatest(request, grid, past)
@@ -183,6 +185,7 @@ func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now t
 		Id:      fmt.Sprintf("%s-%08x", now.UTC().Format("20060102-150405.000"), uint32(d.Random())),
 		Request: request, Submitted: timestamppb.New(now), Deadline: timestamppb.New(now.Add(request.Deadline.AsDuration())),
 		Progress: &pb.Progress{Stage: pb.Progress_STAGE_QUEUED}, Start: grid.Start, PeriodMinutes: grid.PeriodMinutes,
+		SubmittedBy: audit.CallerOf(ctx).Name, GridRevision: revision,
 	}
 	if err := keepWhatHasBegun(run, grid, past); err != nil {
 		return nil, machine.InputErrorf("%w", err)
@@ -191,19 +194,19 @@ func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now t
 	return &publish.Work{Run: run, Grid: grid, GridReadAfter: latest.Version.Number, GridUnconfirmed: unconfirmed, BackTo: backTo}, nil
 }
 
-// gridFor returns the grid in force, with the patch of the request's scenario applied.
-func (d Frontend) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Grid, error) {
-	var grid *pb.Grid
+// gridFor returns the grid in force, with the patch of the request's scenario applied, and its revision.
+func (d Frontend) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (grid *pb.Grid, revision uint64, err error) {
 	s := scenario{name: request.Scenario}
-	switch err := store.Read(ctx, d.Ledger.Store, append(s.queries(), store.One(gridKey, &grid))...); {
+	switch err := store.Read(ctx, d.Ledger.Store, append(s.queries(), store.One(gridKey, &grid), store.Count(gridRevisionKey, &revision))...); {
 	case err != nil:
-		return nil, err
+		return nil, 0, err
 	case grid == nil:
-		return nil, machine.InputErrorf("grid.json: has not been loaded")
+		return nil, 0, machine.InputErrorf("grid.json: has not been loaded")
 	case request.FromPeriod >= grid.Periods:
-		return nil, machine.InputErrorf("from_period: must be from 0 to %d, not %d (grid.json: periods)", grid.Periods-1, request.FromPeriod)
+		return nil, 0, machine.InputErrorf("from_period: must be from 0 to %d, not %d (grid.json: periods)", grid.Periods-1, request.FromPeriod)
 	}
-	return s.applyTo(grid)
+	grid, err = s.applyTo(grid)
+	return grid, revision, err
 }
 
 // followLatest places the grid in time, and checks that the run can follow the latest version.
@@ -251,6 +254,10 @@ func (d Frontend) Cancel(ctx context.Context, id string) (*pb.Run, error) {
 	if err != nil || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED {
 		return run, err
 	}
-	outcome, err := d.Ledger.Refuse(ctx, run, publish.Refusal{Kind: pb.Run_REFUSAL_CANCELLED, Reason: "the run was cancelled"}, d.Clock)
+	outcome, err := d.Ledger.Refuse(ctx, run, cancellation(ctx, "the run was cancelled"), d.Clock)
 	return outcome.GetRun(), err
+}
+
+func cancellation(ctx context.Context, reason string) publish.Refusal {
+	return publish.Refusal{Kind: pb.Run_REFUSAL_CANCELLED, Reason: reason, CancelledBy: audit.CallerOf(ctx).Name}
 }

@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
 	"tieline/internal/protocol/publish"
 )
@@ -34,7 +37,7 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 		return err
 	}
 	start := publish.StartOf(latest.Version.Key)
-	return d.reviseGrid(ctx, func(grid *pb.Grid) (*pb.Grid, error) {
+	return d.reviseGrid(ctx, outagesNote(request), func(grid *pb.Grid) (*pb.Grid, error) {
 		if grid == nil {
 			return nil, machine.InputErrorf("grid.json: has not been loaded")
 		}
@@ -55,6 +58,30 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 		}
 		return grid, nil
 	})
+}
+
+func outagesNote(request *pb.ChangeTieOutagesRequest) audit.Note {
+	var changes []string
+	for _, outage := range request.Remove {
+		changes = append(changes, "removed "+describeOutage(outage))
+	}
+	for _, outage := range request.Add {
+		changes = append(changes, "added "+describeOutage(outage))
+	}
+	return audit.Note{Subject: pb.AuditEntry_SUBJECT_OUTAGES, Text: cmp.Or(strings.Join(changes, "; "), "forgot the outages that were over")}
+}
+
+func describeOutage(o *pb.TieOutage) string {
+	from, until := fmt.Sprint("period ", o.FromPeriod), "further notice"
+	if o.From != nil {
+		from = o.From.AsTime().Format(time.RFC3339)
+	}
+	if o.Until != nil {
+		until = o.Until.AsTime().Format(time.RFC3339)
+	} else if o.UntilPeriod != 0 {
+		until = fmt.Sprint("period ", o.UntilPeriod)
+	}
+	return fmt.Sprintf("the outage of %s from %s until %s", o.Tie, from, until)
 }
 
 // TieOutages lists the outages, with what a client needs in order to state another.

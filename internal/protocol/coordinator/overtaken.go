@@ -92,7 +92,7 @@ func (l *Leader) readGridAgain(r *run) {
 				l.Log.Warn("cannot read the grid for an overtaken run", "run", r.Id, "error", err)
 			case work != nil: // Otherwise it has been decided, and the next refresh drops it.
 				r.filesRevised = r.filesRevised || !proto.Equal(work.Grid, r.submittedGrid)
-				r.submittedGrid, r.gridReadAfter = work.Grid, work.GridReadAfter
+				r.submittedGrid, r.gridReadAfter, r.GridRevision = work.Grid, work.GridReadAfter, work.Run.GridRevision
 				l.guard(r, func() { l.advance(r) })
 			}
 		}
@@ -110,9 +110,12 @@ func (d Frontend) updateGrid(ctx context.Context, id string, latest publish.Base
 		if work.GridReadAfter >= latest.Version.Number {
 			return work, nil
 		}
-		grid, err := d.gridInForce(ctx, work.Run, latest)
+		grid, revision, err := d.gridFor(ctx, work.Run.Request)
 		if err == nil {
-			_, err = d.Ledger.UpdateGrid(ctx, work, grid, latest.Version.Number)
+			grid, err = d.overHorizonOf(ctx, work.Run, grid, latest)
+		}
+		if err == nil {
+			_, err = d.Ledger.UpdateGrid(ctx, work, grid, revision, latest.Version.Number)
 		}
 		if err != nil {
 			return nil, err
@@ -120,12 +123,8 @@ func (d Frontend) updateGrid(ctx context.Context, id string, latest publish.Base
 	}
 }
 
-// gridInForce returns the grid that a run would get if it were submitted now, for the same horizon.
-func (d Frontend) gridInForce(ctx context.Context, run *pb.Run, latest publish.Base) (*pb.Grid, error) {
-	grid, err := d.gridFor(ctx, run.Request)
-	if err != nil {
-		return nil, err
-	}
+// overHorizonOf returns a grid as a run would get it if it were submitted now, for the same horizon.
+func (d Frontend) overHorizonOf(ctx context.Context, run *pb.Run, grid *pb.Grid, latest publish.Base) (_ *pb.Grid, err error) {
 	if run.Start == nil {
 		grid.Start = nil
 	} else if grid, err = place(grid, &pb.SubmitRunRequest{Start: run.Start}, latest); err != nil {

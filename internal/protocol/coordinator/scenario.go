@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/publish"
 )
 
 const (
@@ -33,11 +33,14 @@ func (d Frontend) LoadScenario(ctx context.Context, name string, patch *pb.GridP
 	if _, err := patched(grid, name, patch); err != nil {
 		return err
 	}
-	_, err = d.Ledger.Store.Write(ctx, store.Change{
-		Put:    []store.Entry{store.Record(scenarioPrefix+name, patch)},
-		Delete: []store.Span{store.Key(copyPrefix + name)},
-	})
-	return err
+	if err := d.deleteCopy(ctx, name); err != nil {
+		return err
+	}
+	return audit.Put(ctx, d.Ledger.Store, store.Record(scenarioPrefix+name, patch), audit.Files("loaded scenario %s", name))
+}
+
+func (d Frontend) deleteCopy(ctx context.Context, name string) error {
+	return audit.Delete(ctx, d.Ledger.Store, copyPrefix+name, audit.Files("deleted scenario %s as an earlier release stored it", name))
 }
 
 // DeleteScenario makes a scenario unknown, and refuses its open runs. The areas delete their patches
@@ -46,12 +49,14 @@ func (d Frontend) DeleteScenario(ctx context.Context, name string) error {
 	if err := checkScenarioName(name); err != nil {
 		return err
 	}
-	_, err := d.Ledger.Store.Write(ctx, store.Change{Delete: []store.Span{store.Key(scenarioPrefix + name), store.Key(copyPrefix + name)}})
-	if err != nil {
+	if err := d.deleteCopy(ctx, name); err != nil {
+		return err
+	}
+	if err := audit.Delete(ctx, d.Ledger.Store, scenarioPrefix+name, audit.Files("deleted scenario %s", name)); err != nil {
 		return err
 	}
 	return d.Ledger.RefuseOpenRuns(ctx, func(run *pb.Run) bool { return run.Request.Scenario == name },
-		publish.Refusal{Kind: pb.Run_REFUSAL_CANCELLED, Reason: "the run's scenario was deleted"}, d.Clock)
+		cancellation(ctx, "the run's scenario was deleted"), d.Clock)
 }
 
 // Scenarios lists the scenarios.

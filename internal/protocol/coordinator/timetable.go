@@ -11,6 +11,7 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
 	"tieline/internal/host/clock"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
@@ -38,7 +39,7 @@ var errSlotInDoubt = errors.New("a slot is opening just now, and the replicas' c
 // timetable has run ahead of the time, setting it opens those slots again.
 func (d Frontend) SetTimetable(ctx context.Context, message *pb.Timetable) error {
 	if message != nil {
-		grid, err := d.gridFor(ctx, &pb.SubmitRunRequest{})
+		grid, _, err := d.gridFor(ctx, &pb.SubmitRunRequest{})
 		if err != nil {
 			return err
 		}
@@ -66,7 +67,7 @@ func (d Frontend) SetTimetable(ctx context.Context, message *pb.Timetable) error
 		case len(opened(read, confirmed.Latest, "")) > 0:
 			err = errSlotInDoubt
 		default:
-			set, err = d.Ledger.SetTimetable(ctx, read, message, now)
+			set, err = d.Ledger.SetTimetable(ctx, read, message, now, timetable.Describe(message))
 		}
 		if set || err != nil {
 			return err
@@ -159,7 +160,7 @@ type Followed struct {
 func (d Frontend) draftSlot(ctx context.Context, rules *pb.Timetable, slot *pb.Slot, now time.Time) (*publish.Work, error) {
 	t := timetable.From(rules)
 	request := &pb.SubmitRunRequest{Deadline: durationpb.New(slot.Closes.AsTime().Sub(now)), Improvement: rules.Improvement}
-	grid, err := d.gridFor(ctx, request)
+	grid, _, err := d.gridFor(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +175,7 @@ func (d Frontend) draftSlot(ctx context.Context, rules *pb.Timetable, slot *pb.S
 	start, from := t.Plan(slot, horizon)
 	request.Start, request.FromPeriod = timestamppb.New(start), uint32(from)
 	request.RewritePast = true // The timetable has chosen what to keep, by the slot's closing time.
-	return d.draft(ctx, request, now)
+	return d.draft(audit.WithCaller(ctx, audit.Caller{Name: "the timetable"}), request, now)
 }
 
 // rankedDeadline is the deadline by which the areas rank a run. A slot's run counts as due in the

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
@@ -25,19 +26,17 @@ func LoadArea(ctx context.Context, s store.Store, area string, request *pb.LoadA
 		if err != nil {
 			return nil, err
 		}
-		revision, err := revise(ctx, s, file, compressed, request.Replaces)
+		revision, err := revise(ctx, s, file, compressed, request)
 		return &pb.LoadAreaResponse{Revision: revision}, err
 	}
-	key := patchPrefix + request.Scenario
-	change := store.Change{Delete: []store.Span{store.Key(key)}}
-	if len(request.Json) > 0 {
-		compressed, err := pack("scenarios/"+request.Scenario+"/"+file, request.Json)
-		if err != nil {
-			return nil, err
-		}
-		change = store.Change{Put: []store.Entry{{Key: key, Value: compressed}}}
+	key, file := patchPrefix+request.Scenario, "scenarios/"+request.Scenario+"/"+file
+	if len(request.Json) == 0 {
+		return &pb.LoadAreaResponse{}, audit.Delete(ctx, s, key, audit.Files("deleted %s", file))
 	}
-	_, err := s.Write(ctx, change)
+	compressed, err := pack(file, request.Json)
+	if err == nil {
+		err = audit.Put(ctx, s, store.Entry{Key: key, Value: compressed}, audit.Files("loaded %s", file))
+	}
 	return &pb.LoadAreaResponse{}, err
 }
 
@@ -54,7 +53,7 @@ func pack(file string, document []byte) ([]byte, error) {
 
 // revise makes a file the area's next revision. Loading what it has already changes nothing, so a
 // call whose reply was lost can be repeated.
-func revise(ctx context.Context, s store.Store, file string, compressed []byte, replaces uint64) (uint64, error) {
+func revise(ctx context.Context, s store.Store, file string, compressed []byte, request *pb.LoadAreaRequest) (uint64, error) {
 	for {
 		var revision uint64
 		var current []byte
@@ -62,13 +61,17 @@ func revise(ctx context.Context, s store.Store, file string, compressed []byte, 
 		if err != nil || bytes.Equal(current, compressed) {
 			return revision, err
 		}
-		if replaces != 0 && replaces != revision {
+		if replaces := request.Replaces; replaces != 0 && replaces != revision {
 			return 0, machine.InputErrorf("%s: was made from revision %d, but the area now has revision %d", file, replaces, revision)
 		}
-		revised, err := s.Write(ctx, store.Change{
+		note := audit.Files("loaded revision %d of %s", revision+1, file)
+		if request.OutageChanges != "" {
+			note = audit.Note{Subject: pb.AuditEntry_SUBJECT_OUTAGES, Text: note.Text + ": " + request.OutageChanges}
+		}
+		revised, err := audit.Write(ctx, s, store.Change{
 			If:  []store.Condition{store.CounterAt(revisionKey, revision)},
 			Put: []store.Entry{{Key: areaKey, Value: compressed}, store.Counter(revisionKey, revision+1)},
-		})
+		}, note)
 		if err != nil || revised {
 			return revision + 1, err
 		}

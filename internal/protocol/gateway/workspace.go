@@ -50,7 +50,7 @@ func joinRun(ctx context.Context, s store.Store, brief *pb.Brief) ([]*records.Re
 	var joined, copied bool
 	var results []*records.Result
 	key, member := publish.InputsKey(brief), publish.Joined(brief.Run)
-	err := store.Read(ctx, s, append(filesInForce(brief.Scenario, &inputs),
+	err := store.Read(ctx, s, append(filesInForce(brief.Scenario, &inputs), store.Count(revisionKey, &inputs.Revision),
 		store.Has(member.Key, &joined), store.Has(key, &copied), store.All(store.Under(resultPrefix(brief.Run)), &results))...)
 	if err != nil || copied {
 		return results, err
@@ -73,6 +73,7 @@ func filesRevised(ctx context.Context, s store.Store, brief *pb.Brief) (bool, er
 	var copied *records.Inputs
 	var inForce records.Inputs
 	err := store.Read(ctx, s, append(filesInForce(brief.Scenario, &inForce), store.One(publish.InputsKey(brief), &copied))...)
+	inForce.Revision = copied.GetRevision() // Only the contents count.
 	return !proto.Equal(copied, &inForce), err
 }
 

@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 
+	"tieline/internal/host/audit"
 	"tieline/internal/host/store"
 )
 
@@ -35,7 +36,7 @@ func FilesUnconfirmed(ctx context.Context, s store.Store) (unconfirmed bool, err
 func ConfirmFiles(ctx context.Context, s store.Store) error {
 	unconfirmed, err := FilesUnconfirmed(ctx, s)
 	if err == nil && unconfirmed {
-		_, err = s.Write(ctx, store.Change{Delete: []store.Span{store.Key(unconfirmedKey)}})
+		err = audit.Delete(ctx, s, unconfirmedKey, audit.Files("confirmed the files after a restore, which lost any entries newer than the backup"))
 	}
 	return err
 }

@@ -22,6 +22,8 @@ type Refusal struct {
 	Kind   pb.Run_Refusal
 	Reason string
 	Areas  []string
+	// CancelledBy is empty unless a person has caused the refusal.
+	CancelledBy string
 }
 
 // Publish decides a run for which every area has prepared the proposal, and returns the outcome:
@@ -79,6 +81,7 @@ func (l Ledger) Refuse(ctx context.Context, run *pb.Run, refusal Refusal, now cl
 	run = proto.CloneOf(run)
 	run.Outcome, run.Decided = pb.Run_OUTCOME_REFUSED, timestamppb.New(read.Latest)
 	run.Refusal, run.Reason, run.AreasAtFault = refusal.Kind, refusal.Reason, refusal.Areas
+	run.CancelledBy = refusal.CancelledBy
 	if run.Request.WhatIf {
 		return l.keepLatest(ctx, &records.Run{Run: run})
 	}

@@ -215,11 +215,12 @@ func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, e
 // UpdateGrid gives a run the grid that was read after a later version had committed. It reports false
 // if the run has been decided or updated since `work` was read. So a run has one grid for each base,
 // whichever leader negotiates on it.
-func (l Ledger) UpdateGrid(ctx context.Context, work *Work, grid *pb.Grid, readAfter uint64) (bool, error) {
-	id := work.Run.Id
+func (l Ledger) UpdateGrid(ctx context.Context, work *Work, grid *pb.Grid, revision, readAfter uint64) (bool, error) {
+	id, run := work.Run.Id, proto.CloneOf(work.Run)
+	run.GridRevision = revision
 	change := store.Change{
 		If:  []store.Condition{store.Exists(OpenKey(id)), store.CounterAt(gridReadKey(id), work.GridReadAfter)},
-		Put: []store.Entry{store.Counter(gridReadKey(id), readAfter)},
+		Put: []store.Entry{store.Counter(gridReadKey(id), readAfter), store.Record(runPrefix+id, &records.Run{Run: run})},
 	}
 	if !proto.Equal(grid, work.Grid) {
 		change.Put = append(change.Put, store.Record(OpenKey(id), grid), store.Counter(gridChangedKey(id), readAfter))

@@ -10,6 +10,7 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
 	"tieline/internal/host/clock"
 	"tieline/internal/host/store"
 )
@@ -40,7 +41,7 @@ func RanAhead(read *records.Timetable, now time.Time) bool {
 
 // SetTimetable replaces the timetable, unless the record has changed since it was read. If it ran
 // ahead, the slots after now are forgotten, and will open at their right times.
-func (l Ledger) SetTimetable(ctx context.Context, read *records.Timetable, timetable *pb.Timetable, now time.Time) (bool, error) {
+func (l Ledger) SetTimetable(ctx context.Context, read *records.Timetable, timetable *pb.Timetable, now time.Time, inWords string) (bool, error) {
 	next, ranAhead := &records.Timetable{Timetable: timetable, Followed: timestamppb.New(now)}, RanAhead(read, now)
 	if !ranAhead && read.GetFollowed().AsTime().After(now) { // Another replica's clock may be a little ahead.
 		next.Followed = read.Followed
@@ -57,7 +58,7 @@ func (l Ledger) SetTimetable(ctx context.Context, read *records.Timetable, timet
 			}
 		}
 	}
-	return l.Store.Write(ctx, change)
+	return audit.Write(ctx, l.Store, change, audit.Note{Subject: pb.AuditEntry_SUBJECT_TIMETABLE, Text: inWords})
 }
 
 // Follow records the timetable's next slots, and accepts the last one's run unless that is nil. All

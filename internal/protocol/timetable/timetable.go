@@ -33,6 +33,9 @@ const (
 // Timetable is a pb.Timetable in Go's own units. A zero length means no slots of that kind.
 type Timetable struct {
 	day, dayAheadCloses, dayAheadTakes, intradayEvery time.Duration
+	// zone is that of dayAheadCloses. It is UTC if zoneError is set.
+	zone      *time.Location
+	zoneError error
 }
 
 // From reads a timetable, which must pass Check before any other use.
@@ -44,7 +47,24 @@ func From(message *pb.Timetable) Timetable {
 	if message.Day != nil {
 		t.day = message.Day.AsDuration()
 	}
+	t.zone, t.zoneError = zoneNamed(message.DayAheadZone)
 	return t
+}
+
+// Describe says for the audit log what setting a timetable does. Nil stops it.
+func Describe(message *pb.Timetable) string {
+	if message == nil {
+		return "stopped the timetable"
+	}
+	t, text := From(message), "set the timetable"
+	if t.dayAheadTakes != 0 {
+		closes := time.Time{}.Add(t.dayAheadCloses).Format(time.TimeOnly)
+		text += fmt.Sprintf("; the day-ahead run closes at %s %v and has %v", closes, t.zone, t.dayAheadTakes)
+	}
+	if t.intradayEvery != 0 {
+		text += fmt.Sprintf("; an intraday run starts every %v", t.intradayEvery)
+	}
+	return text
 }
 
 // Check returns an error that names the first field at fault.
@@ -54,6 +74,10 @@ func (t Timetable) Check(h publish.Horizon) error {
 		days = 2
 	}
 	switch {
+	case t.zoneError != nil:
+		return t.zoneError
+	case t.zone != time.UTC && (t.day != 24*time.Hour || t.dayAheadTakes == 0):
+		return errors.New("day_ahead_zone: needs a day-ahead run, and days of 24h")
 	case t.day < shortestSlot || t.day > 24*time.Hour || h.Period <= 0 || t.day%h.Period != 0:
 		return fmt.Errorf("day: must be at most 24h and a whole number of periods of %v, not %v", h.Period, t.day)
 	case h.Periods < days*int(t.day/h.Period):
@@ -76,8 +100,7 @@ func (t Timetable) Next(after time.Time) *pb.Slot {
 	if t.dayAheadTakes == 0 {
 		return t.intraday(floor(after, t.intradayEvery).Add(t.intradayEvery))
 	}
-	closed := t.lastDayAheadCloses(after)
-	closes := closed.Add(t.day)
+	closed, closes := t.gatesAround(after)
 	dayAhead := slot(pb.Slot_KIND_DAY_AHEAD, closes.Add(-t.dayAheadTakes), closes)
 	if t.intradayEvery == 0 {
 		return dayAhead
@@ -90,11 +113,6 @@ func (t Timetable) Next(after time.Time) *pb.Slot {
 		return dayAhead
 	}
 	return t.intraday(opens)
-}
-
-// lastDayAheadCloses returns when the last day-ahead slot to have opened by a time closes.
-func (t Timetable) lastDayAheadCloses(by time.Time) time.Time {
-	return floor(by.Add(t.dayAheadTakes-t.dayAheadCloses), t.day).Add(t.dayAheadCloses)
 }
 
 func (t Timetable) intraday(opens time.Time) *pb.Slot {
@@ -111,7 +129,8 @@ func (t Timetable) Plan(s *pb.Slot, latest publish.Horizon) (start time.Time, fr
 	first := floor(s.Closes.AsTime().Add(latest.Period-1), latest.Period) // The first period that is still ahead.
 	end := latest.Start.Add(time.Duration(latest.Periods) * latest.Period)
 	start = floor(first, t.day)
-	if rolled := floor(t.lastDayAheadCloses(s.Opens.AsTime()), t.day); t.dayAheadTakes != 0 && !end.Before(rolled) &&
+	gate, _ := t.gatesAround(s.Opens.AsTime())
+	if rolled := floor(gate, t.day); t.dayAheadTakes != 0 && !end.Before(rolled) &&
 		first.Before(rolled.Add(2*t.day)) {
 		start = rolled
 	}

@@ -13,7 +13,7 @@ import (
 
 var (
 	monday = time.Date(2030, 1, 7, 0, 0, 0, 0, time.UTC)
-	usual  = Timetable{day: 24 * time.Hour, dayAheadCloses: 12 * time.Hour, dayAheadTakes: 15 * time.Minute, intradayEvery: 15 * time.Minute}
+	usual  = Timetable{day: 24 * time.Hour, dayAheadCloses: 12 * time.Hour, dayAheadTakes: 15 * time.Minute, intradayEvery: 15 * time.Minute, zone: time.UTC}
 )
 
 // at reads a time such as "Tue 11:45".

@@ -12,6 +12,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/host/audit"
 	"tieline/internal/host/clock"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
@@ -59,6 +60,7 @@ var (
 		api.CoordinatorServiceGetTraceProcedure:         viewers,
 		api.CoordinatorServiceListRunsProcedure:         viewers,
 		api.CoordinatorServiceGetScheduleProcedure:      readers,
+		api.CoordinatorServiceListAuditProcedure:        readers,
 		api.CoordinatorServiceGetStatusProcedure:        readers,
 		api.ControlRoomServiceGetOverviewProcedure:      viewers,
 		api.ControlRoomServiceListVersionsProcedure:     viewers,
@@ -226,6 +228,13 @@ func (s *Service) SetTimetable(ctx context.Context, request *pb.SetTimetableRequ
 
 func (s *Service) GetTimetable(ctx context.Context, request *pb.GetTimetableRequest) (*pb.GetTimetableResponse, error) {
 	return s.frontend.Timetable(ctx, request)
+}
+
+func (s *Service) ListAudit(ctx context.Context, request *pb.ListAuditRequest) (*pb.ListAuditResponse, error) {
+	if err := rpc.Charge(ctx, int(min(request.Limit, audit.MostListed))); err != nil {
+		return nil, err
+	}
+	return audit.List(ctx, s.replica, request)
 }
 
 func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {

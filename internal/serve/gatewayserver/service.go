@@ -11,6 +11,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/host/audit"
 	"tieline/internal/host/store"
 	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
@@ -42,6 +43,7 @@ var (
 		api.GatewayServiceCapWhatIfsProcedure:    operators,
 		api.GatewayServiceGetAcceptanceProcedure: operators,
 		api.GatewayServiceListAnsweredProcedure:  operators,
+		api.GatewayServiceListAuditProcedure:     operators,
 		api.GatewayServiceGetStatusProcedure:     operators,
 		api.WorkerServiceTakeJobProcedure:        workers,
 		api.WorkerServiceGetInputsProcedure:      workers,
@@ -122,6 +124,10 @@ func (s *Service) GetPlan(ctx context.Context, request *pb.GetPlanRequest) (*pb.
 func (s *Service) GetFailure(ctx context.Context, request *pb.GetFailureRequest) (*pb.GetFailureResponse, error) {
 	text, err := gateway.ReadFailure(ctx, s.area.Store, request.Run)
 	return &pb.GetFailureResponse{Text: text}, err
+}
+
+func (s *Service) ListAudit(ctx context.Context, request *pb.ListAuditRequest) (*pb.ListAuditResponse, error) {
+	return audit.List(ctx, s.replica, request)
 }
 
 func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {

@@ -106,6 +106,7 @@ def _report(run: AnsweredRun) -> dict[str, object]:
         "scenario": run.scenario or None,
         "what_if": run.what_if,
         "from_period": run.from_period,
+        "area_revision": run.area_revision or None,
         "ties": _ties(run.limits),
         "calls": run.calls,
         "short_periods": list(run.short_periods),
@@ -124,6 +125,7 @@ def _shortage(shortage: Shortage) -> dict[str, object] | None:
 def _summary(run: AnsweredRun) -> str:
     facts = [
         f"{run.run}: {run.calls} calls",
+        f"revision {run.area_revision}" if run.area_revision else "",
         "what-if" * run.what_if,
         run.scenario and f"scenario {run.scenario}",
         f"from period {run.from_period}" if run.from_period else "",

@@ -6,6 +6,7 @@ import typer
 
 from tieline.cli import (
     acceptance,
+    audit,
     conform,
     demo,
     imports,
@@ -39,6 +40,7 @@ PANELS: dict[str, tuple[Callable[..., None], ...]] = {
         revisions.revise,
         outages.outage,
         scenarios.scenarios,
+        audit.audit,
     ),
     "What your area answers": (acceptance.accepted, acceptance.answered, acceptance.what_ifs),
     "Clusters": (

@@ -20,6 +20,9 @@ def report_of(run: Run) -> dict[str, object]:
         "run": run.id,
         "key": run.request.key,
         "submitted": run.submitted.ToJsonString(),
+        "submitted_by": run.submitted_by or None,
+        "cancelled_by": run.cancelled_by or None,
+        "grid_revision": run.grid_revision or None,
         "scenario": run.request.scenario or None,
         "from_period": run.request.from_period,
         "what_if": run.request.what_if,
@@ -46,7 +49,8 @@ def summary_of(run: Run) -> str:
         f"and {sum(run.progress.solves.values())} solves."
     )
     if run.outcome == Run.OUTCOME_REFUSED:
-        return f"Refused: {run.reason}\nNothing was published; {latest} is in force.\n{effort}"
+        by = f" by {run.cancelled_by}" if run.cancelled_by else ""
+        return f"Refused: {run.reason}{by}\nNothing was published; {latest} is in force.\n{effort}"
     headline = (
         f"Committed version {run.version} in every area."
         if run.version

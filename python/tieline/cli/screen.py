@@ -65,6 +65,7 @@ def show_runs(runs: Sequence[Run]) -> None:
             "state": outcome_of(run) or stage_of(run),
             "version": run.version or None,
             "seconds": f"{seconds_taken(run):.1f}",
+            "by": run.submitted_by.removeprefix("dispatcher "),
         }
         for run in runs
     ]

@@ -16,7 +16,10 @@ from tieline.v1.coordinator_pb2 import GetTimetableResponse, Slot, Timetable
 def timetable(
     folder: options.Dir,
     day_ahead: Annotated[
-        str, Option(metavar="HH:MM", help="Set a day-ahead run that closes then, in UTC.")
+        str, Option(metavar="HH:MM", help="Set a day-ahead run that closes then.")
+    ] = "",
+    zone: Annotated[
+        str, Option(metavar="NAME", help="The zone of that time, like Europe/Berlin; else UTC.")
     ] = "",
     takes: Annotated[
         str, Option(metavar="TIME", help="How long before that the day-ahead run starts.")
@@ -35,7 +38,7 @@ def timetable(
     if stop and (day_ahead or every):
         raise BadRequestError("--stop: goes with neither --day-ahead nor --every")
     improving = improvement(good_enough_gap, options.time_to_improve(improve_for))
-    wanted = Timetable(improvement=improving)
+    wanted = Timetable(day_ahead_zone=zone, improvement=improving)
     if wanted.ListFields() and not (day_ahead or every):
         raise BadRequestError(
             "--day-ahead or --every: is needed too, because a timetable is replaced whole"
@@ -75,8 +78,9 @@ def _time_of_day(text: str) -> timedelta:
 def _report_of(found: GetTimetableResponse) -> dict[str, object]:
     fields = found.timetable.ListFields()
     lengths_s = {f"{key.name}_s": _seconds(v) for key, v in fields if isinstance(v, Duration)}
+    zone = {key.name: value for key, value in fields if key.name == "day_ahead_zone"}
     return {
-        "timetable": (lengths_s | _run_options(found.timetable)) or None,
+        "timetable": (lengths_s | zone | _run_options(found.timetable)) or None,
         "next": _slot_report(found.next) if found.HasField("next") else None,
         "slots": [_slot_report(slot) for slot in found.slots],
     }
@@ -112,7 +116,8 @@ def _summary_of(found: GetTimetableResponse) -> str:
     rules, lines, upcoming = found.timetable, [], _slot_report(found.next)
     if rules.HasField("day_ahead_takes"):
         closes, takes = rules.day_ahead_closes.ToTimedelta(), rules.day_ahead_takes.ToTimedelta()
-        lines.append(f"The day-ahead run closes at {closes} UTC, and has {takes}.")
+        zone = rules.day_ahead_zone or "UTC"
+        lines.append(f"The day-ahead run closes at {closes} {zone}, and has {takes}.")
     if rules.HasField("intraday_every"):
         lines.append(f"An intraday run starts every {rules.intraday_every.ToTimedelta()}.")
     if given := _run_options(rules):

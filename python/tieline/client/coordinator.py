@@ -9,6 +9,7 @@ from datetime import datetime, timedelta
 from tieline.client.endpoint import Endpoint
 from tieline.client.errors import MismatchError, TurnedAwayError, UnavailableError
 from tieline.client.replicas import HEDGE_S, Replicas
+from tieline.v1 import audit_pb2
 from tieline.v1 import coordinator_pb2 as pb
 from tieline.v1.coordinator_pb2_grpc import CoordinatorServiceStub
 
@@ -155,6 +156,11 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         """The timetable, its next slot, and the newest slots or those of one date."""
         request = pb.GetTimetableRequest(limit=limit, date=date)
         return self.call(lambda stub: stub.GetTimetable, request, self._patience_s)
+
+    def audit(self, limit: int = 0, before: int = 0) -> list[audit_pb2.AuditEntry]:
+        """The newest entries of the audit log, or those below a number. The newest is first."""
+        request = audit_pb2.ListAuditRequest(limit=limit, before=before)
+        return list(self.call(lambda stub: stub.ListAudit, request, self._patience_s).entries)
 
     def status(self) -> pb.GetStatusResponse:
         return self.call(lambda stub: stub.GetStatus, pb.GetStatusRequest(), self._patience_s)

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from tieline.client.coordinator import PATIENCE_S
 from tieline.client.endpoint import Endpoint
 from tieline.client.replicas import Replicas
-from tieline.v1 import acceptance_pb2, coordinator_pb2
+from tieline.v1 import acceptance_pb2, audit_pb2, coordinator_pb2
 from tieline.v1 import gateway_pb2 as pb
 from tieline.v1.gateway_pb2_grpc import GatewayServiceStub
 
@@ -20,12 +20,16 @@ class Gateway(Replicas[GatewayServiceStub]):
         super().__init__(endpoint, GatewayServiceStub)
         self._patience_s = patience_s
 
-    def load_area(self, content: bytes, scenario: str = "", replaces: int = 0) -> int:
+    def load_area(
+        self, content: bytes, scenario: str = "", replaces: int = 0, outage_changes: str = ""
+    ) -> int:
         """Stores the area's file, or a scenario's patch on it, which may be empty.
 
         Returns the file's revision. With `replaces`, it fails if that is no longer the latest.
         """
-        request = pb.LoadAreaRequest(scenario=scenario, json=content, replaces=replaces)
+        request = pb.LoadAreaRequest(
+            scenario=scenario, json=content, replaces=replaces, outage_changes=outage_changes
+        )
         return self.call(lambda stub: stub.LoadArea, request, self._patience_s).revision
 
     def area(self) -> pb.GetAreaResponse:
@@ -90,6 +94,11 @@ class Gateway(Replicas[GatewayServiceStub]):
         """The runs that the area answered or declined, newest first."""
         request = acceptance_pb2.ListAnsweredRequest(limit=limit)
         return list(self.call(lambda stub: stub.ListAnswered, request, self._patience_s).runs)
+
+    def audit(self, limit: int = 0, before: int = 0) -> list[audit_pb2.AuditEntry]:
+        """The newest entries of the audit log, or those below a number. The newest is first."""
+        request = audit_pb2.ListAuditRequest(limit=limit, before=before)
+        return list(self.call(lambda stub: stub.ListAudit, request, self._patience_s).entries)
 
     def status(self) -> coordinator_pb2.GetStatusResponse:
         request = coordinator_pb2.GetStatusRequest()

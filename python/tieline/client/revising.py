@@ -29,7 +29,7 @@ def patch_file(gateway: Gateway, patch: Source) -> int:
     old = file.decode()
     patched = merge_patch(old, patch.decode())
     unit_outages.warn_of_dropped(old, patched)
-    return gateway.load_area(json.dumps(patched).encode(), replaces=revision)
+    return _load(gateway, json.dumps(patched).encode(), file.content, revision)
 
 
 def load_patch(gateway: Gateway, scenario: str, patch: Source) -> int:
@@ -47,7 +47,7 @@ def load_keeping_outages(gateway: Gateway, checked: bytes) -> int:
         new = json.loads(checked)
         kept = unit_outages.carried_over(json.loads(held.json), new)
         checked = checked if kept == new else json.dumps(kept).encode()
-    return gateway.load_area(checked, replaces=held.revision)
+    return _load(gateway, checked, held.json, held.revision)
 
 
 def change_file(gateway: Gateway, name: str, change: Callable[[dict[str, Any]], None]) -> int:
@@ -56,7 +56,14 @@ def change_file(gateway: Gateway, name: str, change: Callable[[dict[str, Any]], 
     change(document := file.decode())
     changed = Source(name, json.dumps(document).encode())
     _check(gateway, changed, None, file.content)
-    return gateway.load_area(changed.content, replaces=revision)
+    return _load(gateway, changed.content, file.content, revision)
+
+
+def _load(gateway: Gateway, content: bytes, earlier: bytes, replaces: int) -> int:
+    """Tells the gateway, for its audit log, how the new file's outages differ."""
+    files = (json.loads(file if b'outages"' in file else b"{}") for file in (earlier, content))
+    changes = unit_outages.describe_changes(*files)
+    return gateway.load_area(content, replaces=replaces, outage_changes=changes)
 
 
 def _held(gateway: Gateway) -> tuple[int, Source]:

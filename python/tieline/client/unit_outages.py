@@ -78,6 +78,16 @@ def describe(outage: Outage) -> str:
     return f"from {when(outage['from'])} until {until}{counted}"
 
 
+def describe_changes(old: Document, new: Document) -> str:
+    before, after = (
+        [f"{unit} {describe(outage)}" for unit, own in in_force(file).items() for outage in own]
+        for file in (old, new)
+    )
+    removed = [f"removed the outage of {text}" for text in before if text not in after]
+    added = [f"added the outage of {text}" for text in after if text not in before]
+    return "; ".join(removed + added)
+
+
 def _dated(outage: Outage, start: str | None) -> Outage:
     """An outage by period must go on meaning the same hours in a file that begins at another."""
     by_period = not isinstance(outage["from"], str)

@@ -164,6 +164,7 @@ class AnsweredRun(_message.Message):
     DECLINED_FIELD_NUMBER: _builtins.int
     SHED_FIELD_NUMBER: _builtins.int
     RESERVE_SHORT_FIELD_NUMBER: _builtins.int
+    AREA_REVISION_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     """Counts the runs that have reached the gateway, from 1."""
     run: _builtins.str
@@ -176,6 +177,8 @@ class AnsweredRun(_message.Message):
     """Whether one said that the area has no schedule at any flows."""
     declined: _builtins.str
     """Why the gateway last declined an order, if it did."""
+    area_revision: _builtins.int
+    """The revision of the area's file that the run used last, as the audit log numbers them."""
     @_builtins.property
     def received(self) -> _timestamp_pb2.Timestamp:
         """When the first order came, by the gateway's clock."""
@@ -212,10 +215,11 @@ class AnsweredRun(_message.Message):
         declined: _builtins.str = ...,
         shed: Global___Shortage | None = ...,
         reserve_short: Global___Shortage | None = ...,
+        area_revision: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["limits", b"limits", "received", b"received", "reserve_short", b"reserve_short", "shed", b"shed"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["calls", b"calls", "declined", b"declined", "from_period", b"from_period", "limits", b"limits", "no_schedule", b"no_schedule", "number", b"number", "received", b"received", "reserve_short", b"reserve_short", "run", b"run", "scenario", b"scenario", "shed", b"shed", "short_periods", b"short_periods", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_revision", b"area_revision", "calls", b"calls", "declined", b"declined", "from_period", b"from_period", "limits", b"limits", "no_schedule", b"no_schedule", "number", b"number", "received", b"received", "reserve_short", b"reserve_short", "run", b"run", "scenario", b"scenario", "shed", b"shed", "short_periods", b"short_periods", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

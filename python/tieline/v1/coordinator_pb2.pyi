@@ -453,6 +453,9 @@ class Run(_message.Message):
     SLOT_FIELD_NUMBER: _builtins.int
     FROM_PERIOD_CHOSEN_FIELD_NUMBER: _builtins.int
     WARNINGS_FIELD_NUMBER: _builtins.int
+    SUBMITTED_BY_FIELD_NUMBER: _builtins.int
+    CANCELLED_BY_FIELD_NUMBER: _builtins.int
+    GRID_REVISION_FIELD_NUMBER: _builtins.int
     id: _builtins.str
     outcome: Global___Run.Outcome.ValueType
     refusal: Global___Run.Refusal.ValueType
@@ -472,6 +475,12 @@ class Run(_message.Message):
     period_minutes: _builtins.float
     from_period_chosen: _builtins.bool
     """The coordinator chose `request.from_period`, so as to keep the periods that had begun."""
+    submitted_by: _builtins.str
+    """The role and the name in the caller's certificate, such as "dispatcher alice", or "the timetable"."""
+    cancelled_by: _builtins.str
+    """Who cancelled the run, or deleted its scenario."""
+    grid_revision: _builtins.int
+    """The revision of the grid and its outages that the run used last, as the audit log numbers them."""
     @_builtins.property
     def request(self) -> Global___SubmitRunRequest: ...
     @_builtins.property
@@ -524,10 +533,13 @@ class Run(_message.Message):
         slot: Global___Slot | None = ...,
         from_period_chosen: _builtins.bool = ...,
         warnings: _abc.Iterable[_builtins.str] | None = ...,
+        submitted_by: _builtins.str = ...,
+        cancelled_by: _builtins.str = ...,
+        grid_revision: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "decided", b"decided", "progress", b"progress", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas_at_fault", b"areas_at_fault", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "gap_bound", b"gap_bound", "id", b"id", "latest_version", b"latest_version", "no_gap_bound", b"no_gap_bound", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas_at_fault", b"areas_at_fault", "cancelled_by", b"cancelled_by", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "gap_bound", b"gap_bound", "grid_revision", b"grid_revision", "id", b"id", "latest_version", b"latest_version", "no_gap_bound", b"no_gap_bound", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted", "submitted_by", b"submitted_by", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -580,6 +592,9 @@ class Timetable(_message.Message):
     INTRADAY_EVERY_FIELD_NUMBER: _builtins.int
     DAY_FIELD_NUMBER: _builtins.int
     IMPROVEMENT_FIELD_NUMBER: _builtins.int
+    DAY_AHEAD_ZONE_FIELD_NUMBER: _builtins.int
+    day_ahead_zone: _builtins.str
+    """The time zone of `day_ahead_closes` by its IANA name, such as Europe/Berlin. Empty for UTC."""
     @_builtins.property
     def day_ahead_closes(self) -> _duration_pb2.Duration:
         """The time of day by which the day-ahead run must be done, and how long before that it starts."""
@@ -606,10 +621,11 @@ class Timetable(_message.Message):
         intraday_every: _duration_pb2.Duration | None = ...,
         day: _duration_pb2.Duration | None = ...,
         improvement: Global___Improvement | None = ...,
+        day_ahead_zone: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "day_ahead_closes", b"day_ahead_closes", "day_ahead_takes", b"day_ahead_takes", "improvement", b"improvement", "intraday_every", b"intraday_every"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "day_ahead_closes", b"day_ahead_closes", "day_ahead_takes", b"day_ahead_takes", "improvement", b"improvement", "intraday_every", b"intraday_every"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "day_ahead_closes", b"day_ahead_closes", "day_ahead_takes", b"day_ahead_takes", "day_ahead_zone", b"day_ahead_zone", "improvement", b"improvement", "intraday_every", b"intraday_every"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -3,6 +3,7 @@
 import grpc
 import warnings
 
+from tieline.v1 import audit_pb2 as tieline_dot_v1_dot_audit__pb2
 from tieline.v1 import coordinator_pb2 as tieline_dot_v1_dot_coordinator__pb2
 
 GRPC_GENERATED_VERSION = '1.86.1'
@@ -109,6 +110,11 @@ class CoordinatorServiceStub:
                 '/tieline.v1.CoordinatorService/GetTimetable',
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.GetTimetableRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetTimetableResponse.FromString,
+                _registered_method=True)
+        self.ListAudit = channel.unary_unary(
+                '/tieline.v1.CoordinatorService/ListAudit',
+                request_serializer=tieline_dot_v1_dot_audit__pb2.ListAuditRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_audit__pb2.ListAuditResponse.FromString,
                 _registered_method=True)
         self.GetStatus = channel.unary_unary(
                 '/tieline.v1.CoordinatorService/GetStatus',
@@ -224,6 +230,13 @@ class CoordinatorServiceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def ListAudit(self, request, context):
+        """ListAudit lists who changed the public files, the ties' outages, the timetable and the trust.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def GetStatus(self, request, context):
         """GetStatus succeeds once this replica has caught up and its group has a leader, unless its clock
         is disputed.
@@ -309,6 +322,11 @@ def add_CoordinatorServiceServicer_to_server(servicer, server):
                     servicer.GetTimetable,
                     request_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetTimetableRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_coordinator__pb2.GetTimetableResponse.SerializeToString,
+            ),
+            'ListAudit': grpc.unary_unary_rpc_method_handler(
+                    servicer.ListAudit,
+                    request_deserializer=tieline_dot_v1_dot_audit__pb2.ListAuditRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_audit__pb2.ListAuditResponse.SerializeToString,
             ),
             'GetStatus': grpc.unary_unary_rpc_method_handler(
                     servicer.GetStatus,
@@ -722,6 +740,33 @@ class CoordinatorService:
             '/tieline.v1.CoordinatorService/GetTimetable',
             tieline_dot_v1_dot_coordinator__pb2.GetTimetableRequest.SerializeToString,
             tieline_dot_v1_dot_coordinator__pb2.GetTimetableResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ListAudit(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.CoordinatorService/ListAudit',
+            tieline_dot_v1_dot_audit__pb2.ListAuditRequest.SerializeToString,
+            tieline_dot_v1_dot_audit__pb2.ListAuditResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -5,6 +5,7 @@ The coordinator's API for clients. Any replica takes any call."""
 
 from collections import abc as _abc
 from grpc import aio as _aio
+from tieline.v1 import audit_pb2 as _audit_pb2
 from tieline.v1 import coordinator_pb2 as _coordinator_pb2
 import abc as _abc_1
 import grpc as _grpc
@@ -62,6 +63,8 @@ class CoordinatorServiceStub:
     """SetTimetable replaces the timetable, from its next slot on."""
     GetTimetable: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetTimetableRequest, _coordinator_pb2.GetTimetableResponse]
     """GetTimetable reads the timetable, its next slot, and what became of the earlier ones."""
+    ListAudit: _grpc.UnaryUnaryMultiCallable[_audit_pb2.ListAuditRequest, _audit_pb2.ListAuditResponse]
+    """ListAudit lists who changed the public files, the ties' outages, the timetable and the trust."""
     GetStatus: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]
     """GetStatus succeeds once this replica has caught up and its group has a leader, unless its clock
     is disputed.
@@ -101,6 +104,8 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
     """SetTimetable replaces the timetable, from its next slot on."""
     GetTimetable: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetTimetableRequest, _coordinator_pb2.GetTimetableResponse]  # type: ignore[assignment]
     """GetTimetable reads the timetable, its next slot, and what became of the earlier ones."""
+    ListAudit: _aio.UnaryUnaryMultiCallable[_audit_pb2.ListAuditRequest, _audit_pb2.ListAuditResponse]  # type: ignore[assignment]
+    """ListAudit lists who changed the public files, the ties' outages, the timetable and the trust."""
     GetStatus: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]  # type: ignore[assignment]
     """GetStatus succeeds once this replica has caught up and its group has a leader, unless its clock
     is disputed.
@@ -227,6 +232,14 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.GetTimetableResponse, _abc.Awaitable[_coordinator_pb2.GetTimetableResponse]]:
         """GetTimetable reads the timetable, its next slot, and what became of the earlier ones."""
+
+    @_abc_1.abstractmethod
+    def ListAudit(
+        self,
+        request: _audit_pb2.ListAuditRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_audit_pb2.ListAuditResponse, _abc.Awaitable[_audit_pb2.ListAuditResponse]]:
+        """ListAudit lists who changed the public files, the ties' outages, the timetable and the trust."""
 
     @_abc_1.abstractmethod
     def GetStatus(

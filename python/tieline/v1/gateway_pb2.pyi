@@ -24,6 +24,7 @@ class LoadAreaRequest(_message.Message):
     SCENARIO_FIELD_NUMBER: _builtins.int
     JSON_FIELD_NUMBER: _builtins.int
     REPLACES_FIELD_NUMBER: _builtins.int
+    OUTAGE_CHANGES_FIELD_NUMBER: _builtins.int
     scenario: _builtins.str
     """The scenario whose JSON Merge Patch this is, or empty for the area's file itself."""
     json: _builtins.bytes
@@ -32,16 +33,19 @@ class LoadAreaRequest(_message.Message):
     """Unless 0, the revision of the area's file that this one was made from. If another has been
     loaded since, the call fails and changes nothing.
     """
+    outage_changes: _builtins.str
+    """How the file's outages differ from the last one's, for the audit log. The gateway cannot read them."""
     def __init__(
         self,
         *,
         scenario: _builtins.str = ...,
         json: _builtins.bytes = ...,
         replaces: _builtins.int = ...,
+        outage_changes: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["json", b"json", "replaces", b"replaces", "scenario", b"scenario"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["json", b"json", "outage_changes", b"outage_changes", "replaces", b"replaces", "scenario", b"scenario"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

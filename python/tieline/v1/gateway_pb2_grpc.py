@@ -4,6 +4,7 @@ import grpc
 import warnings
 
 from tieline.v1 import acceptance_pb2 as tieline_dot_v1_dot_acceptance__pb2
+from tieline.v1 import audit_pb2 as tieline_dot_v1_dot_audit__pb2
 from tieline.v1 import coordinator_pb2 as tieline_dot_v1_dot_coordinator__pb2
 from tieline.v1 import gateway_pb2 as tieline_dot_v1_dot_gateway__pb2
 
@@ -91,6 +92,11 @@ class GatewayServiceStub:
                 '/tieline.v1.GatewayService/ListAnswered',
                 request_serializer=tieline_dot_v1_dot_acceptance__pb2.ListAnsweredRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_acceptance__pb2.ListAnsweredResponse.FromString,
+                _registered_method=True)
+        self.ListAudit = channel.unary_unary(
+                '/tieline.v1.GatewayService/ListAudit',
+                request_serializer=tieline_dot_v1_dot_audit__pb2.ListAuditRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_audit__pb2.ListAuditResponse.FromString,
                 _registered_method=True)
         self.GetStatus = channel.unary_unary(
                 '/tieline.v1.GatewayService/GetStatus',
@@ -182,6 +188,13 @@ class GatewayServiceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def ListAudit(self, request, context):
+        """ListAudit lists who changed the area's files, outages, accepted ties and trust.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def GetStatus(self, request, context):
         """GetStatus succeeds once this replica has caught up and its group has a leader.
         """
@@ -246,6 +259,11 @@ def add_GatewayServiceServicer_to_server(servicer, server):
                     servicer.ListAnswered,
                     request_deserializer=tieline_dot_v1_dot_acceptance__pb2.ListAnsweredRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_acceptance__pb2.ListAnsweredResponse.SerializeToString,
+            ),
+            'ListAudit': grpc.unary_unary_rpc_method_handler(
+                    servicer.ListAudit,
+                    request_deserializer=tieline_dot_v1_dot_audit__pb2.ListAuditRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_audit__pb2.ListAuditResponse.SerializeToString,
             ),
             'GetStatus': grpc.unary_unary_rpc_method_handler(
                     servicer.GetStatus,
@@ -551,6 +569,33 @@ class GatewayService:
             '/tieline.v1.GatewayService/ListAnswered',
             tieline_dot_v1_dot_acceptance__pb2.ListAnsweredRequest.SerializeToString,
             tieline_dot_v1_dot_acceptance__pb2.ListAnsweredResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ListAudit(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.GatewayService/ListAudit',
+            tieline_dot_v1_dot_audit__pb2.ListAuditRequest.SerializeToString,
+            tieline_dot_v1_dot_audit__pb2.ListAuditResponse.FromString,
             options,
             channel_credentials,
             insecure,

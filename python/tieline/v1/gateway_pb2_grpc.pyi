@@ -6,6 +6,7 @@ A gateway's API for its own area's operator. None of this leaves the area."""
 from collections import abc as _abc
 from grpc import aio as _aio
 from tieline.v1 import acceptance_pb2 as _acceptance_pb2
+from tieline.v1 import audit_pb2 as _audit_pb2
 from tieline.v1 import coordinator_pb2 as _coordinator_pb2
 from tieline.v1 import gateway_pb2 as _gateway_pb2
 import abc as _abc_1
@@ -61,6 +62,8 @@ class GatewayServiceStub:
     """GetAcceptance reads the accepted ties and the cap."""
     ListAnswered: _grpc.UnaryUnaryMultiCallable[_acceptance_pb2.ListAnsweredRequest, _acceptance_pb2.ListAnsweredResponse]
     """ListAnswered lists the runs that the area has answered or declined."""
+    ListAudit: _grpc.UnaryUnaryMultiCallable[_audit_pb2.ListAuditRequest, _audit_pb2.ListAuditResponse]
+    """ListAudit lists who changed the area's files, outages, accepted ties and trust."""
     GetStatus: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]
     """GetStatus succeeds once this replica has caught up and its group has a leader."""
 
@@ -95,6 +98,8 @@ class GatewayServiceAsyncStub(GatewayServiceStub):
     """GetAcceptance reads the accepted ties and the cap."""
     ListAnswered: _aio.UnaryUnaryMultiCallable[_acceptance_pb2.ListAnsweredRequest, _acceptance_pb2.ListAnsweredResponse]  # type: ignore[assignment]
     """ListAnswered lists the runs that the area has answered or declined."""
+    ListAudit: _aio.UnaryUnaryMultiCallable[_audit_pb2.ListAuditRequest, _audit_pb2.ListAuditResponse]  # type: ignore[assignment]
+    """ListAudit lists who changed the area's files, outages, accepted ties and trust."""
     GetStatus: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]  # type: ignore[assignment]
     """GetStatus succeeds once this replica has caught up and its group has a leader."""
 
@@ -192,6 +197,14 @@ class GatewayServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_acceptance_pb2.ListAnsweredResponse, _abc.Awaitable[_acceptance_pb2.ListAnsweredResponse]]:
         """ListAnswered lists the runs that the area has answered or declined."""
+
+    @_abc_1.abstractmethod
+    def ListAudit(
+        self,
+        request: _audit_pb2.ListAuditRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_audit_pb2.ListAuditResponse, _abc.Awaitable[_audit_pb2.ListAuditResponse]]:
+        """ListAudit lists who changed the area's files, outages, accepted ties and trust."""
 
     @_abc_1.abstractmethod
     def GetStatus(

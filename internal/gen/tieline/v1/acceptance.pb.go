@@ -228,8 +228,10 @@ type AnsweredRun struct {
 	Declined string `protobuf:"bytes,11,opt,name=declined,proto3" json:"declined,omitempty"`
 	// The priced load shedding and reserve shortfall of the last plan that the area was asked to commit
 	// to in the run. Each is unset if there is none. Unlike `short_periods`, they never left the area.
-	Shed          *Shortage `protobuf:"bytes,12,opt,name=shed,proto3" json:"shed,omitempty"`
-	ReserveShort  *Shortage `protobuf:"bytes,13,opt,name=reserve_short,json=reserveShort,proto3" json:"reserve_short,omitempty"`
+	Shed         *Shortage `protobuf:"bytes,12,opt,name=shed,proto3" json:"shed,omitempty"`
+	ReserveShort *Shortage `protobuf:"bytes,13,opt,name=reserve_short,json=reserveShort,proto3" json:"reserve_short,omitempty"`
+	// The revision of the area's file that the run used last, as the audit log numbers them.
+	AreaRevision  uint64 `protobuf:"varint,30,opt,name=area_revision,json=areaRevision,proto3" json:"area_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,13 @@ func (x *AnsweredRun) GetReserveShort() *Shortage {
 		return x.ReserveShort
 	}
 	return nil
+}
+
+func (x *AnsweredRun) GetAreaRevision() uint64 {
+	if x != nil {
+		return x.AreaRevision
+	}
+	return 0
 }
 
 // Shortage summarises demand that a plan does not serve, or reserve that it does not hold.
@@ -878,7 +887,7 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\n" +
 	"Acceptance\x12+\n" +
 	"\x05files\x18\x01 \x03(\v2\x15.tieline.v1.TieLimitsR\x05files\x125\n" +
-	"\vwhat_if_cap\x18\x02 \x01(\v2\x15.tieline.v1.WhatIfCapR\twhatIfCap\"\xd1\x03\n" +
+	"\vwhat_if_cap\x18\x02 \x01(\v2\x15.tieline.v1.WhatIfCapR\twhatIfCap\"\xf6\x03\n" +
 	"\vAnsweredRun\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x126\n" +
@@ -895,7 +904,8 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"noSchedule\x12\x1a\n" +
 	"\bdeclined\x18\v \x01(\tR\bdeclined\x12(\n" +
 	"\x04shed\x18\f \x01(\v2\x14.tieline.v1.ShortageR\x04shed\x129\n" +
-	"\rreserve_short\x18\r \x01(\v2\x14.tieline.v1.ShortageR\freserveShort\"=\n" +
+	"\rreserve_short\x18\r \x01(\v2\x14.tieline.v1.ShortageR\freserveShort\x12#\n" +
+	"\rarea_revision\x18\x1e \x01(\x04R\fareaRevision\"=\n" +
 	"\bShortage\x12\x18\n" +
 	"\aperiods\x18\x01 \x03(\rR\aperiods\x12\x17\n" +
 	"\apeak_mw\x18\x02 \x01(\x01R\x06peakMw\"\xc2\x01\n" +

@@ -820,7 +820,13 @@ type Run struct {
 	// The coordinator chose `request.from_period`, so as to keep the periods that had begun.
 	FromPeriodChosen bool `protobuf:"varint,24,opt,name=from_period_chosen,json=fromPeriodChosen,proto3" json:"from_period_chosen,omitempty"`
 	// What the run does that its submitter may not expect, such as dropping the scenario in force.
-	Warnings      []string `protobuf:"bytes,25,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,25,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The role and the name in the caller's certificate, such as "dispatcher alice", or "the timetable".
+	SubmittedBy string `protobuf:"bytes,50,opt,name=submitted_by,json=submittedBy,proto3" json:"submitted_by,omitempty"`
+	// Who cancelled the run, or deleted its scenario.
+	CancelledBy string `protobuf:"bytes,51,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
+	// The revision of the grid and its outages that the run used last, as the audit log numbers them.
+	GridRevision  uint64 `protobuf:"varint,52,opt,name=grid_revision,json=gridRevision,proto3" json:"grid_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1002,6 +1008,27 @@ func (x *Run) GetWarnings() []string {
 	return nil
 }
 
+func (x *Run) GetSubmittedBy() string {
+	if x != nil {
+		return x.SubmittedBy
+	}
+	return ""
+}
+
+func (x *Run) GetCancelledBy() string {
+	if x != nil {
+		return x.CancelledBy
+	}
+	return ""
+}
+
+func (x *Run) GetGridRevision() uint64 {
+	if x != nil {
+		return x.GridRevision
+	}
+	return 0
+}
+
 // Improvement says how long a run that has an agreement goes on looking for a cheaper one. What is
 // left unset has its default.
 type Improvement struct {
@@ -1110,7 +1137,9 @@ type Timetable struct {
 	// 24 hours if unset. A rehearsal on a compressed clock has shorter days, and shorter periods.
 	Day *durationpb.Duration `protobuf:"bytes,4,opt,name=day,proto3" json:"day,omitempty"`
 	// For every slot's run, as in SubmitRunRequest.
-	Improvement   *Improvement `protobuf:"bytes,20,opt,name=improvement,proto3" json:"improvement,omitempty"`
+	Improvement *Improvement `protobuf:"bytes,20,opt,name=improvement,proto3" json:"improvement,omitempty"`
+	// The time zone of `day_ahead_closes` by its IANA name, such as Europe/Berlin. Empty for UTC.
+	DayAheadZone  string `protobuf:"bytes,5,opt,name=day_ahead_zone,json=dayAheadZone,proto3" json:"day_ahead_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1178,6 +1207,13 @@ func (x *Timetable) GetImprovement() *Improvement {
 		return x.Improvement
 	}
 	return nil
+}
+
+func (x *Timetable) GetDayAheadZone() string {
+	if x != nil {
+		return x.DayAheadZone
+	}
+	return ""
 }
 
 // Slot is one run's place in the timetable, and what became of it.
@@ -3191,7 +3227,7 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\x1a\x16tieline/v1/trust.proto\"\x99\x02\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x16tieline/v1/trust.proto\"\x99\x02\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
@@ -3261,7 +3297,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\tSTAGE_FIX\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
-	"\rSTAGE_PUBLISH\x10\x06\"\xe6\t\n" +
+	"\rSTAGE_PUBLISH\x10\x06\"\xd1\n" +
+	"\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.tieline.v1.SubmitRunRequestR\arequest\x128\n" +
@@ -3285,7 +3322,10 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x0eperiod_minutes\x18\x10 \x01(\x01R\rperiodMinutes\x12$\n" +
 	"\x04slot\x18\x11 \x01(\v2\x10.tieline.v1.SlotR\x04slot\x12,\n" +
 	"\x12from_period_chosen\x18\x18 \x01(\bR\x10fromPeriodChosen\x12\x1a\n" +
-	"\bwarnings\x18\x19 \x03(\tR\bwarnings\"e\n" +
+	"\bwarnings\x18\x19 \x03(\tR\bwarnings\x12!\n" +
+	"\fsubmitted_by\x182 \x01(\tR\vsubmittedBy\x12!\n" +
+	"\fcancelled_by\x183 \x01(\tR\vcancelledBy\x12#\n" +
+	"\rgrid_revision\x184 \x01(\x04R\fgridRevision\"e\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x15\n" +
@@ -3307,13 +3347,14 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x03gap\x18\x01 \x01(\x01H\x00R\x03gap\x12\x1d\n" +
 	"\tgap_share\x18\x02 \x01(\x01H\x00R\bgapShare\x126\n" +
 	"\tmost_time\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bmostTimeB\r\n" +
-	"\vgood_enough\"\xbd\x02\n" +
+	"\vgood_enough\"\xe3\x02\n" +
 	"\tTimetable\x12C\n" +
 	"\x10day_ahead_closes\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x0edayAheadCloses\x12A\n" +
 	"\x0fday_ahead_takes\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rdayAheadTakes\x12@\n" +
 	"\x0eintraday_every\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\rintradayEvery\x12+\n" +
 	"\x03day\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03day\x129\n" +
-	"\vimprovement\x18\x14 \x01(\v2\x17.tieline.v1.ImprovementR\vimprovement\"\xbb\x03\n" +
+	"\vimprovement\x18\x14 \x01(\v2\x17.tieline.v1.ImprovementR\vimprovement\x12$\n" +
+	"\x0eday_ahead_zone\x18\x05 \x01(\tR\fdayAheadZone\"\xbb\x03\n" +
 	"\x04Slot\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.tieline.v1.Slot.KindR\x04kind\x120\n" +
 	"\x05opens\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05opens\x122\n" +
@@ -3436,7 +3477,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x04full\x18\x05 \x01(\bR\x04full\x12\x16\n" +
 	"\x06damage\x18\x06 \x01(\tR\x06damageB\f\n" +
 	"\n" +
-	"_days_left2\x8b\n" +
+	"_days_left2\xd5\n" +
 	"\n" +
 	"\x12CoordinatorService\x12E\n" +
 	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12Q\n" +
@@ -3454,6 +3495,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\vGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12Q\n" +
 	"\fSetTimetable\x12\x1f.tieline.v1.SetTimetableRequest\x1a .tieline.v1.SetTimetableResponse\x12Q\n" +
 	"\fGetTimetable\x12\x1f.tieline.v1.GetTimetableRequest\x1a .tieline.v1.GetTimetableResponse\x12H\n" +
+	"\tListAudit\x12\x1c.tieline.v1.ListAuditRequest\x1a\x1d.tieline.v1.ListAuditResponse\x12H\n" +
 	"\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseB\x96\x01\n" +
 	"\x0ecom.tieline.v1B\x10CoordinatorProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
 	"Tieline.V1\xca\x02\n" +
@@ -3530,6 +3572,8 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(*Flow)(nil),                     // 53: tieline.v1.Flow
 	(*durationpb.Duration)(nil),      // 54: google.protobuf.Duration
 	(*Expiry)(nil),                   // 55: tieline.v1.Expiry
+	(*ListAuditRequest)(nil),         // 56: tieline.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),        // 57: tieline.v1.ListAuditResponse
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
 	51, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
@@ -3604,25 +3648,27 @@ var file_tieline_v1_coordinator_proto_depIdxs = []int32{
 	39, // 69: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
 	41, // 70: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
 	43, // 71: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	45, // 72: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	16, // 73: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	18, // 74: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	20, // 75: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	22, // 76: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	24, // 77: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	26, // 78: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	28, // 79: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	30, // 80: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	32, // 81: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	34, // 82: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	36, // 83: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	38, // 84: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	40, // 85: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	42, // 86: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	44, // 87: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	46, // 88: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	73, // [73:89] is the sub-list for method output_type
-	57, // [57:73] is the sub-list for method input_type
+	56, // 72: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	45, // 73: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	16, // 74: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	18, // 75: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	20, // 76: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	22, // 77: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	24, // 78: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	26, // 79: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	28, // 80: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	30, // 81: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	32, // 82: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	34, // 83: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	36, // 84: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	38, // 85: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	40, // 86: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	42, // 87: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	44, // 88: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	57, // 89: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	46, // 90: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	74, // [74:91] is the sub-list for method output_type
+	57, // [57:74] is the sub-list for method input_type
 	57, // [57:57] is the sub-list for extension type_name
 	57, // [57:57] is the sub-list for extension extendee
 	0,  // [0:57] is the sub-list for field type_name
@@ -3633,6 +3679,7 @@ func file_tieline_v1_coordinator_proto_init() {
 	if File_tieline_v1_coordinator_proto != nil {
 		return
 	}
+	file_tieline_v1_audit_proto_init()
 	file_tieline_v1_border_proto_init()
 	file_tieline_v1_trust_proto_init()
 	file_tieline_v1_coordinator_proto_msgTypes[7].OneofWrappers = []any{

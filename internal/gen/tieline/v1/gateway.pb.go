@@ -31,7 +31,9 @@ type LoadAreaRequest struct {
 	Json []byte `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
 	// Unless 0, the revision of the area's file that this one was made from. If another has been
 	// loaded since, the call fails and changes nothing.
-	Replaces      uint64 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces uint64 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// How the file's outages differ from the last one's, for the audit log. The gateway cannot read them.
+	OutageChanges string `protobuf:"bytes,10,opt,name=outage_changes,json=outageChanges,proto3" json:"outage_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +87,13 @@ func (x *LoadAreaRequest) GetReplaces() uint64 {
 		return x.Replaces
 	}
 	return 0
+}
+
+func (x *LoadAreaRequest) GetOutageChanges() string {
+	if x != nil {
+		return x.OutageChanges
+	}
+	return ""
 }
 
 type LoadAreaResponse struct {
@@ -468,11 +477,13 @@ var File_tieline_v1_gateway_proto protoreflect.FileDescriptor
 const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18tieline/v1/gateway.proto\x12\n" +
-	"tieline.v1\x1a\x1btieline/v1/acceptance.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/worker.proto\"]\n" +
+	"tieline.v1\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/worker.proto\"\x84\x01\n" +
 	"\x0fLoadAreaRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x12\x1a\n" +
-	"\breplaces\x18\x03 \x01(\x04R\breplaces\".\n" +
+	"\breplaces\x18\x03 \x01(\x04R\breplaces\x12%\n" +
+	"\x0eoutage_changes\x18\n" +
+	" \x01(\tR\routageChanges\".\n" +
 	"\x10LoadAreaResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"\x10\n" +
 	"\x0eGetAreaRequest\"A\n" +
@@ -492,7 +503,7 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x11GetFailureRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"(\n" +
 	"\x12GetFailureResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text2\xb2\a\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text2\xfc\a\n" +
 	"\x0eGatewayService\x12E\n" +
 	"\bLoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12B\n" +
 	"\aGetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n" +
@@ -508,6 +519,7 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"CapWhatIfs\x12\x1d.tieline.v1.CapWhatIfsRequest\x1a\x1e.tieline.v1.CapWhatIfsResponse\x12T\n" +
 	"\rGetAcceptance\x12 .tieline.v1.GetAcceptanceRequest\x1a!.tieline.v1.GetAcceptanceResponse\x12Q\n" +
 	"\fListAnswered\x12\x1f.tieline.v1.ListAnsweredRequest\x1a .tieline.v1.ListAnsweredResponse\x12H\n" +
+	"\tListAudit\x12\x1c.tieline.v1.ListAuditRequest\x1a\x1d.tieline.v1.ListAuditResponse\x12H\n" +
 	"\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseB\x92\x01\n" +
 	"\x0ecom.tieline.v1B\fGatewayProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
 	"Tieline.V1\xca\x02\n" +
@@ -543,15 +555,17 @@ var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*CapWhatIfsRequest)(nil),     // 13: tieline.v1.CapWhatIfsRequest
 	(*GetAcceptanceRequest)(nil),  // 14: tieline.v1.GetAcceptanceRequest
 	(*ListAnsweredRequest)(nil),   // 15: tieline.v1.ListAnsweredRequest
-	(*GetStatusRequest)(nil),      // 16: tieline.v1.GetStatusRequest
-	(*ListScenariosResponse)(nil), // 17: tieline.v1.ListScenariosResponse
-	(*ConfirmFilesResponse)(nil),  // 18: tieline.v1.ConfirmFilesResponse
-	(*GetScheduleResponse)(nil),   // 19: tieline.v1.GetScheduleResponse
-	(*AcceptTiesResponse)(nil),    // 20: tieline.v1.AcceptTiesResponse
-	(*CapWhatIfsResponse)(nil),    // 21: tieline.v1.CapWhatIfsResponse
-	(*GetAcceptanceResponse)(nil), // 22: tieline.v1.GetAcceptanceResponse
-	(*ListAnsweredResponse)(nil),  // 23: tieline.v1.ListAnsweredResponse
-	(*GetStatusResponse)(nil),     // 24: tieline.v1.GetStatusResponse
+	(*ListAuditRequest)(nil),      // 16: tieline.v1.ListAuditRequest
+	(*GetStatusRequest)(nil),      // 17: tieline.v1.GetStatusRequest
+	(*ListScenariosResponse)(nil), // 18: tieline.v1.ListScenariosResponse
+	(*ConfirmFilesResponse)(nil),  // 19: tieline.v1.ConfirmFilesResponse
+	(*GetScheduleResponse)(nil),   // 20: tieline.v1.GetScheduleResponse
+	(*AcceptTiesResponse)(nil),    // 21: tieline.v1.AcceptTiesResponse
+	(*CapWhatIfsResponse)(nil),    // 22: tieline.v1.CapWhatIfsResponse
+	(*GetAcceptanceResponse)(nil), // 23: tieline.v1.GetAcceptanceResponse
+	(*ListAnsweredResponse)(nil),  // 24: tieline.v1.ListAnsweredResponse
+	(*ListAuditResponse)(nil),     // 25: tieline.v1.ListAuditResponse
+	(*GetStatusResponse)(nil),     // 26: tieline.v1.GetStatusResponse
 }
 var file_tieline_v1_gateway_proto_depIdxs = []int32{
 	8,  // 0: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
@@ -566,21 +580,23 @@ var file_tieline_v1_gateway_proto_depIdxs = []int32{
 	13, // 9: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
 	14, // 10: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
 	15, // 11: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
-	16, // 12: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	1,  // 13: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
-	3,  // 14: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
-	17, // 15: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	18, // 16: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	19, // 17: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	5,  // 18: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
-	7,  // 19: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
-	20, // 20: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
-	21, // 21: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
-	22, // 22: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
-	23, // 23: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
-	24, // 24: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	13, // [13:25] is the sub-list for method output_type
-	1,  // [1:13] is the sub-list for method input_type
+	16, // 12: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	17, // 13: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	1,  // 14: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
+	3,  // 15: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
+	18, // 16: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	19, // 17: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	20, // 18: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	5,  // 19: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
+	7,  // 20: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
+	21, // 21: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
+	22, // 22: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
+	23, // 23: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
+	24, // 24: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
+	25, // 25: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	26, // 26: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	14, // [14:27] is the sub-list for method output_type
+	1,  // [1:14] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name
@@ -592,6 +608,7 @@ func file_tieline_v1_gateway_proto_init() {
 		return
 	}
 	file_tieline_v1_acceptance_proto_init()
+	file_tieline_v1_audit_proto_init()
 	file_tieline_v1_coordinator_proto_init()
 	file_tieline_v1_worker_proto_init()
 	file_tieline_v1_gateway_proto_msgTypes[4].OneofWrappers = []any{

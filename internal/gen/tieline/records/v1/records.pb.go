@@ -571,7 +571,9 @@ type Inputs struct {
 	AreaGzip  []byte                 `protobuf:"bytes,1,opt,name=area_gzip,json=areaGzip,proto3" json:"area_gzip,omitempty"`
 	PatchGzip []byte                 `protobuf:"bytes,2,opt,name=patch_gzip,json=patchGzip,proto3" json:"patch_gzip,omitempty"`
 	// Set once the run is over, and they are kept as the sources of its plan.
-	Brief         *v1.Brief `protobuf:"bytes,3,opt,name=brief,proto3" json:"brief,omitempty"`
+	Brief *v1.Brief `protobuf:"bytes,3,opt,name=brief,proto3" json:"brief,omitempty"`
+	// The revision of the area's file, in a run's own copy.
+	Revision      uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +627,13 @@ func (x *Inputs) GetBrief() *v1.Brief {
 		return x.Brief
 	}
 	return nil
+}
+
+func (x *Inputs) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // WhatIfStarts has the times at which an area began the what-ifs that count against its cap.
@@ -863,12 +872,14 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\asamples\x18\x01 \x03(\v2\x1b.tieline.v1.Progress.SampleR\asamples\"h\n" +
 	"\x05Login\x12)\n" +
 	"\x10certificates_der\x18\x01 \x03(\fR\x0fcertificatesDer\x124\n" +
-	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"m\n" +
+	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"\x89\x01\n" +
 	"\x06Inputs\x12\x1b\n" +
 	"\tarea_gzip\x18\x01 \x01(\fR\bareaGzip\x12\x1d\n" +
 	"\n" +
 	"patch_gzip\x18\x02 \x01(\fR\tpatchGzip\x12'\n" +
-	"\x05brief\x18\x03 \x01(\v2\x11.tieline.v1.BriefR\x05brief\"'\n" +
+	"\x05brief\x18\x03 \x01(\v2\x11.tieline.v1.BriefR\x05brief\x12\x1a\n" +
+	"\brevision\x18\n" +
+	" \x01(\x04R\brevision\"'\n" +
 	"\fWhatIfStarts\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x03(\x03R\x06unixMs\"\xc8\x01\n" +
 	"\x06Result\x12\x10\n" +

@@ -80,6 +80,9 @@ const (
 	// CoordinatorServiceGetTimetableProcedure is the fully-qualified name of the CoordinatorService's
 	// GetTimetable RPC.
 	CoordinatorServiceGetTimetableProcedure = "/tieline.v1.CoordinatorService/GetTimetable"
+	// CoordinatorServiceListAuditProcedure is the fully-qualified name of the CoordinatorService's
+	// ListAudit RPC.
+	CoordinatorServiceListAuditProcedure = "/tieline.v1.CoordinatorService/ListAudit"
 	// CoordinatorServiceGetStatusProcedure is the fully-qualified name of the CoordinatorService's
 	// GetStatus RPC.
 	CoordinatorServiceGetStatusProcedure = "/tieline.v1.CoordinatorService/GetStatus"
@@ -115,6 +118,8 @@ type CoordinatorServiceClient interface {
 	SetTimetable(context.Context, *v1.SetTimetableRequest) (*v1.SetTimetableResponse, error)
 	// GetTimetable reads the timetable, its next slot, and what became of the earlier ones.
 	GetTimetable(context.Context, *v1.GetTimetableRequest) (*v1.GetTimetableResponse, error)
+	// ListAudit lists who changed the public files, the ties' outages, the timetable and the trust.
+	ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error)
 	// GetStatus succeeds once this replica has caught up and its group has a leader, unless its clock
 	// is disputed.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
@@ -221,6 +226,12 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("GetTimetable")),
 			connect.WithClientOptions(opts...),
 		),
+		listAudit: connect.NewClient[v1.ListAuditRequest, v1.ListAuditResponse](
+			httpClient,
+			baseURL+CoordinatorServiceListAuditProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("ListAudit")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[v1.GetStatusRequest, v1.GetStatusResponse](
 			httpClient,
 			baseURL+CoordinatorServiceGetStatusProcedure,
@@ -247,6 +258,7 @@ type coordinatorServiceClient struct {
 	getSchedule      *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
 	setTimetable     *connect.Client[v1.SetTimetableRequest, v1.SetTimetableResponse]
 	getTimetable     *connect.Client[v1.GetTimetableRequest, v1.GetTimetableResponse]
+	listAudit        *connect.Client[v1.ListAuditRequest, v1.ListAuditResponse]
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 }
 
@@ -385,6 +397,15 @@ func (c *coordinatorServiceClient) GetTimetable(ctx context.Context, req *v1.Get
 	return nil, err
 }
 
+// ListAudit calls tieline.v1.CoordinatorService.ListAudit.
+func (c *coordinatorServiceClient) ListAudit(ctx context.Context, req *v1.ListAuditRequest) (*v1.ListAuditResponse, error) {
+	response, err := c.listAudit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetStatus calls tieline.v1.CoordinatorService.GetStatus.
 func (c *coordinatorServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -424,6 +445,8 @@ type CoordinatorServiceHandler interface {
 	SetTimetable(context.Context, *v1.SetTimetableRequest) (*v1.SetTimetableResponse, error)
 	// GetTimetable reads the timetable, its next slot, and what became of the earlier ones.
 	GetTimetable(context.Context, *v1.GetTimetableRequest) (*v1.GetTimetableResponse, error)
+	// ListAudit lists who changed the public files, the ties' outages, the timetable and the trust.
+	ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error)
 	// GetStatus succeeds once this replica has caught up and its group has a leader, unless its clock
 	// is disputed.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
@@ -526,6 +549,12 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		connect.WithSchema(coordinatorServiceMethods.ByName("GetTimetable")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorServiceListAuditHandler := connect.NewUnaryHandlerSimple(
+		CoordinatorServiceListAuditProcedure,
+		svc.ListAudit,
+		connect.WithSchema(coordinatorServiceMethods.ByName("ListAudit")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coordinatorServiceGetStatusHandler := connect.NewUnaryHandlerSimple(
 		CoordinatorServiceGetStatusProcedure,
 		svc.GetStatus,
@@ -564,6 +593,8 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceSetTimetableHandler.ServeHTTP(w, r)
 		case CoordinatorServiceGetTimetableProcedure:
 			coordinatorServiceGetTimetableHandler.ServeHTTP(w, r)
+		case CoordinatorServiceListAuditProcedure:
+			coordinatorServiceListAuditHandler.ServeHTTP(w, r)
 		case CoordinatorServiceGetStatusProcedure:
 			coordinatorServiceGetStatusHandler.ServeHTTP(w, r)
 		default:
@@ -633,6 +664,10 @@ func (UnimplementedCoordinatorServiceHandler) SetTimetable(context.Context, *v1.
 
 func (UnimplementedCoordinatorServiceHandler) GetTimetable(context.Context, *v1.GetTimetableRequest) (*v1.GetTimetableResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.GetTimetable is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.ListAudit is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {

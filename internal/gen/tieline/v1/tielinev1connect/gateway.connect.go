@@ -65,6 +65,9 @@ const (
 	// GatewayServiceListAnsweredProcedure is the fully-qualified name of the GatewayService's
 	// ListAnswered RPC.
 	GatewayServiceListAnsweredProcedure = "/tieline.v1.GatewayService/ListAnswered"
+	// GatewayServiceListAuditProcedure is the fully-qualified name of the GatewayService's ListAudit
+	// RPC.
+	GatewayServiceListAuditProcedure = "/tieline.v1.GatewayService/ListAudit"
 	// GatewayServiceGetStatusProcedure is the fully-qualified name of the GatewayService's GetStatus
 	// RPC.
 	GatewayServiceGetStatusProcedure = "/tieline.v1.GatewayService/GetStatus"
@@ -96,6 +99,8 @@ type GatewayServiceClient interface {
 	GetAcceptance(context.Context, *v1.GetAcceptanceRequest) (*v1.GetAcceptanceResponse, error)
 	// ListAnswered lists the runs that the area has answered or declined.
 	ListAnswered(context.Context, *v1.ListAnsweredRequest) (*v1.ListAnsweredResponse, error)
+	// ListAudit lists who changed the area's files, outages, accepted ties and trust.
+	ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error)
 	// GetStatus succeeds once this replica has caught up and its group has a leader.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 }
@@ -177,6 +182,12 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(gatewayServiceMethods.ByName("ListAnswered")),
 			connect.WithClientOptions(opts...),
 		),
+		listAudit: connect.NewClient[v1.ListAuditRequest, v1.ListAuditResponse](
+			httpClient,
+			baseURL+GatewayServiceListAuditProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("ListAudit")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[v1.GetStatusRequest, v1.GetStatusResponse](
 			httpClient,
 			baseURL+GatewayServiceGetStatusProcedure,
@@ -199,6 +210,7 @@ type gatewayServiceClient struct {
 	capWhatIfs    *connect.Client[v1.CapWhatIfsRequest, v1.CapWhatIfsResponse]
 	getAcceptance *connect.Client[v1.GetAcceptanceRequest, v1.GetAcceptanceResponse]
 	listAnswered  *connect.Client[v1.ListAnsweredRequest, v1.ListAnsweredResponse]
+	listAudit     *connect.Client[v1.ListAuditRequest, v1.ListAuditResponse]
 	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 }
 
@@ -301,6 +313,15 @@ func (c *gatewayServiceClient) ListAnswered(ctx context.Context, req *v1.ListAns
 	return nil, err
 }
 
+// ListAudit calls tieline.v1.GatewayService.ListAudit.
+func (c *gatewayServiceClient) ListAudit(ctx context.Context, req *v1.ListAuditRequest) (*v1.ListAuditResponse, error) {
+	response, err := c.listAudit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetStatus calls tieline.v1.GatewayService.GetStatus.
 func (c *gatewayServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -336,6 +357,8 @@ type GatewayServiceHandler interface {
 	GetAcceptance(context.Context, *v1.GetAcceptanceRequest) (*v1.GetAcceptanceResponse, error)
 	// ListAnswered lists the runs that the area has answered or declined.
 	ListAnswered(context.Context, *v1.ListAnsweredRequest) (*v1.ListAnsweredResponse, error)
+	// ListAudit lists who changed the area's files, outages, accepted ties and trust.
+	ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error)
 	// GetStatus succeeds once this replica has caught up and its group has a leader.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 }
@@ -413,6 +436,12 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithSchema(gatewayServiceMethods.ByName("ListAnswered")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceListAuditHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceListAuditProcedure,
+		svc.ListAudit,
+		connect.WithSchema(gatewayServiceMethods.ByName("ListAudit")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gatewayServiceGetStatusHandler := connect.NewUnaryHandlerSimple(
 		GatewayServiceGetStatusProcedure,
 		svc.GetStatus,
@@ -443,6 +472,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceGetAcceptanceHandler.ServeHTTP(w, r)
 		case GatewayServiceListAnsweredProcedure:
 			gatewayServiceListAnsweredHandler.ServeHTTP(w, r)
+		case GatewayServiceListAuditProcedure:
+			gatewayServiceListAuditHandler.ServeHTTP(w, r)
 		case GatewayServiceGetStatusProcedure:
 			gatewayServiceGetStatusHandler.ServeHTTP(w, r)
 		default:
@@ -496,6 +527,10 @@ func (UnimplementedGatewayServiceHandler) GetAcceptance(context.Context, *v1.Get
 
 func (UnimplementedGatewayServiceHandler) ListAnswered(context.Context, *v1.ListAnsweredRequest) (*v1.ListAnsweredResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.ListAnswered is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.ListAudit is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {

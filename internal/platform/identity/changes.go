@@ -1,0 +1,46 @@
+package identity
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// ChangesSince says for the audit log how a trust file differs from an earlier one, which may be nil.
+func (t *Trust) ChangesSince(earlier *Trust) string {
+	earlier = cmp.Or(earlier, &Trust{Own: t.Own})
+	changes := append([]string{fmt.Sprintf("stored trust file %d", t.Own.Serial)}, t.Own.changesSince(earlier.Own)...)
+	for _, card := range t.Partners {
+		if known := earlier.Card(card.Area); known == nil || known.Serial != card.Serial {
+			changes = append(changes, fmt.Sprintf("admitted card %d of %s", card.Serial, card.title()))
+		}
+	}
+	for _, card := range earlier.Partners {
+		if t.Card(card.Area) == nil {
+			changes = append(changes, "expelled "+card.title())
+		}
+	}
+	return strings.Join(changes, "; ")
+}
+
+func (c *Card) changesSince(earlier *Card) (changes []string) {
+	if len(c.Authorities) > len(earlier.Authorities) {
+		changes = append(changes, "added a new authority")
+	} else if !slices.Equal(c.Authorities, earlier.Authorities) {
+		changes = append(changes, "retired the old authority")
+	}
+	for _, member := range c.Replicas {
+		if !slices.Contains(earlier.Replicas, member) {
+			changes = append(changes, fmt.Sprintf("moved %s to %s", member.Name, member.API))
+		}
+	}
+	for _, serial := range c.Revoked {
+		if !slices.Contains(earlier.Revoked, serial) {
+			changes = append(changes, "revoked certificate "+serial)
+		}
+	}
+	return changes
+}
+
+func (c *Card) title() string { return cmp.Or(c.Area, "the coordination service") }

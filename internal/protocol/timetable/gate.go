@@ -1,0 +1,44 @@
+package timetable
+
+import (
+	"fmt"
+	"time"
+	_ "time/tzdata" // for machines that have no database of time zones
+)
+
+// The gate is the moment at which a day-ahead run closes. It is the only part of a timetable that
+// follows a local clock. Horizons, periods and intraday slots stay in UTC, where every day has 24 hours.
+
+// zoneNamed returns UTC with its error.
+func zoneNamed(name string) (*time.Location, error) {
+	zone, err := time.LoadLocation(name)
+	if err != nil || name == "Local" || name == "localtime" { // Those could differ from replica to replica.
+		return time.UTC, fmt.Errorf("day_ahead_zone: must be the name of a time zone, such as Europe/Berlin, not %.50q", name)
+	}
+	return zone, nil
+}
+
+// gatesAround returns the gate of the last day-ahead slot to have opened by a time, and the next gate.
+func (t Timetable) gatesAround(by time.Time) (last, next time.Time) {
+	// No zone is as much as a day from UTC, so the gate of this date has passed.
+	for date := floor(by, t.day).Add(-2 * t.day); ; date = date.Add(t.day) {
+		if last, next = next, whenClocksShow(date.Add(t.dayAheadCloses), t.zone); next.Add(-t.dayAheadTakes).After(by) {
+			return last, next
+		}
+	}
+}
+
+// whenClocksShow returns when a zone's clocks show the date and time that `reading` has in UTC. It follows
+// RFC 5545, section 3.3.5, where time.Date promises nothing: a reading that occurs twice means the first,
+// and one that the clocks skip is taken as if they had not changed yet.
+func whenClocksShow(reading time.Time, zone *time.Location) time.Time {
+	offset := func(at time.Time) time.Duration {
+		_, seconds := at.In(zone).Zone()
+		return time.Duration(seconds) * time.Second
+	}
+	before, after := offset(reading.Add(-24*time.Hour)), offset(reading.Add(24*time.Hour))
+	if offset(reading.Add(-before)) != before && offset(reading.Add(-after)) == after {
+		return reading.Add(-after)
+	}
+	return reading.Add(-before)
+}
