@@ -118,6 +118,12 @@ func (s *story) overlap() {
 	}
 }
 
+// priceAgainWithoutEnd adds an intraday run that returns to pricing, and whose outcome nobody hears.
+func (s *story) priceAgainWithoutEnd(start float64) {
+	s.run(record.Request{Key: "3", Deadline: record.Patient, FromPeriod: 1}, start, record.Decision{})
+	s.report("3", start+5, "price", 45, false)
+}
+
 // hurry gives run "2" a shorter deadline.
 func (s *story) hurry(deadline time.Duration) {
 	for i := range s.Calls {
@@ -189,6 +195,8 @@ var doctorings = []doctoring{
 	{"an outcome changes", func(s *story) { s.again(2, span(30, 31)).Run.Decision = refused("deadline", 1) }, []string{"one outcome"}},
 	{"a bound changes", func(s *story) { s.again(2, span(30, 31)).Run.GapBound++ }, []string{"one outcome"}},
 	{"an outcome is withdrawn", func(s *story) { s.again(2, span(30, 31)).Run.Decision = record.Decision{} }, []string{"one outcome"}},
+	{"an overtaken run prices again and never ends", func(s *story) { s.priceAgainWithoutEnd(21) }, []string{"one outcome"}},
+	{"a run that nothing overtook prices again and never ends", func(s *story) { s.priceAgainWithoutEnd(30) }, []string{"one outcome", "resumes"}},
 	{"a run never ends", func(s *story) { s.run(patient, 30, record.Decision{}) }, []string{"one outcome"}},
 	{"a run is turned away far from the limits", func(s *story) {
 		s.add(record.Call{Span: span(30, 31), Op: record.Submit, Request: patient, Code: record.TurnedAway})

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -195,10 +196,12 @@ func startedOver(before, after record.Progress) bool {
 	return before.PastPricing() && !after.PastPricing()
 }
 
-// overtaken reports whether another run may have committed while this one was open, by some time.
+// overtaken reports whether another run may have committed while this one was open, by some time. A run
+// whose outcome no client has heard was still open then.
 func (h *history) overtaken(r *run, by time.Time) bool {
+	open := record.Span{Start: r.known.Start, End: cmp.Or(r.known.End, by)}
 	return slices.ContainsFunc(h.runs, func(other *run) bool {
-		return other != r && other.Outcome == record.Committed && other.known.Overlaps(r.known) &&
+		return other != r && other.Outcome == record.Committed && other.known.Overlaps(open) &&
 			other.Decided.Add(-skew).Before(by)
 	})
 }
