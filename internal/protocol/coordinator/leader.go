@@ -67,6 +67,8 @@ type Leader struct {
 	// has been read.
 	latest publish.Base
 	runs   []*run
+	// lastCommitted is the last run that committed in this term, or nil.
+	lastCommitted *pb.Run
 	// confirmed is zero until the group has confirmed a time in this term. See timeOfDay.
 	confirmed, confirmedAt time.Time
 

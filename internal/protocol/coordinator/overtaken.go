@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,8 +20,12 @@ import (
 // committed. The coordinator sees to that for the grid, and each gateway for its own area's files.
 // A revision alone never disturbs a run, and no revision numbers need be compared.
 
-// hardRunRounds is as many as a hard run needs. One that has had more may have no schedule to find.
-const hardRunRounds = 300
+const (
+	// hardRunRounds is as many as a hard run needs. One that has had more may have no schedule to find.
+	hardRunRounds = 300
+	// shortestInheritedDeadline is for a run that was overtaken by one which had only to keep the flows.
+	shortestInheritedDeadline = 5 * time.Second
+)
 
 // overtaking is the part of a run that deals with being overtaken.
 type overtaking struct {
@@ -33,6 +38,8 @@ type overtaking struct {
 	// firstBase is the latest version when this leader took the run up.
 	firstBase    uint64
 	renegotiated bool
+	// inheritedDeadline, unless it is zero, is the deadline of the present negotiation alone.
+	inheritedDeadline time.Time
 }
 
 // followBase moves a publishing run on to a version that overtook it.
@@ -48,16 +55,48 @@ func (l *Leader) followBase(r *run) {
 		l.readGridAgain(r)
 		return
 	}
-	if r.filesRevised || r.base != latest && !l.holdsOnLatest(r) {
+	if overtaken := r.filesRevised || r.base != latest && !l.holdsOnLatest(r); overtaken || l.missedInheritedDeadline(r) {
 		warmStart := l.inherited(r)
 		if agreement, _ := r.negotiation.Outcome(); agreement != nil {
 			warmStart = agreement.WarmStart
 		}
-		l.Log.Info("negotiating again", "run", r.Id, "base_version", latest, "files_revised", r.filesRevised)
+		r.inheritedDeadline = time.Time{}
+		if overtaken && r.earlier.GetRound() > 0 {
+			l.inheritDeadline(r)
+		}
+		l.Log.Info("negotiating again", "run", r.Id, "base_version", latest, "files_revised", r.filesRevised,
+			"inherits_deadline", !r.inheritedDeadline.IsZero())
 		r.withdraw()
 		r.filesRevised, r.renegotiated = false, true
 		l.negotiate(r, warmStart)
 	}
+}
+
+// inheritDeadline gives the next negotiation of a run that is overtaken again only as much time as the
+// run had which overtook it. Urgent runs cannot wait for it, so it must fit between two of them. The
+// method then saves rounds just as it did for that run.
+func (l *Leader) inheritDeadline(r *run) {
+	allowed := max(l.lastCommitted.GetRequest().GetDeadline().AsDuration(), shortestInheritedDeadline)
+	// If the negotiation fails, the run must have time for an ordinary one.
+	if l.lastCommitted.GetVersion() == l.latest.Version.Number && 4*allowed < l.left(r) {
+		r.inheritedDeadline = l.Host.Now().Add(allowed)
+	}
+}
+
+func (l *Leader) missedInheritedDeadline(r *run) bool {
+	if r.inheritedDeadline.IsZero() || l.leftToNegotiate(r) > 0 {
+		return false
+	}
+	agreement, failure := r.negotiation.Outcome()
+	return agreement == nil && failure == nil
+}
+
+// leftToNegotiate is the time that the run's negotiation is told that it has.
+func (l *Leader) leftToNegotiate(r *run) time.Duration {
+	if r.inheritedDeadline.IsZero() {
+		return l.left(r)
+	}
+	return r.inheritedDeadline.Sub(l.Host.Now())
 }
 
 // holdsOnLatest reports whether a negotiation on an earlier base is worth finishing. An agreement with no

@@ -121,7 +121,7 @@ func (l *Leader) conclude(r *run, outcome *records.Run) {
 	}
 	grid := r.grid
 	if p := r.proposal; outcome.Run.Version != 0 && p != nil && proto.Equal(p.Key, outcome.Key) {
-		grid = p.Basis.Grid
+		grid, l.lastCommitted = p.Basis.Grid, outcome.Run
 		l.learn(publish.Base{Version: &pb.Version{Number: outcome.Run.Version, Key: p.Key, Flows: p.Flows}, Basis: p.Basis})
 	}
 	for _, area := range grid.GetAreas() { // A queued run has none.

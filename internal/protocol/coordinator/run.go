@@ -189,7 +189,7 @@ func (l *Leader) receive(r *run, area string, open *pb.Instruction, report *pb.R
 	case order.GetTask() != nil && report.GetAnswer() != nil:
 		r.orders.remove(area, open)
 		call := method.CallName{Area: area, Branch: order.Branch, Round: order.Round - r.earlier.GetRound()}
-		r.inbox = append(r.inbox, arrival{call, report.GetAnswer(), l.left(r)})
+		r.inbox = append(r.inbox, arrival{call, report.GetAnswer(), l.leftToNegotiate(r)})
 		l.step(r)
 		return
 	case order.GetPrepare() != nil:

@@ -22,7 +22,7 @@ func (l *Leader) step(r *run) {
 	if r.phase != negotiating || r.busy || isWhatIf(r) && !l.steps.Enter(r) {
 		return
 	}
-	arrivals, left := r.inbox, l.left(r)
+	arrivals, left := r.inbox, l.leftToNegotiate(r)
 	r.inbox = nil
 	if !isWhatIf(r) {
 		l.feed(r, arrivals, left)

@@ -9,6 +9,9 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
+	"tieline/internal/method"
+	"tieline/internal/protocol/coordinator"
+	"tieline/internal/testonly/toy"
 )
 
 func TestSchedulesWithSteadyRevisions(t *testing.T) {
@@ -116,6 +119,49 @@ func TestARunWaitsForAnEarlierOneForHalfItsTimeAtMost(t *testing.T) {
 		s.wantCommitted(s.submit(dayAhead(4*time.Second)), version)
 	}
 	s.wantCommitted(slow, 7)
+}
+
+// hasty is a negotiation that needs few rounds if it has little time, as the real method does.
+type hasty struct {
+	coordinator.Negotiation
+	quick coordinator.Negotiation
+}
+
+func (h *hasty) Tick(left time.Duration) {
+	if h.quick != nil && left < 10*time.Second {
+		h.Negotiation = h.quick
+	}
+	h.quick = nil
+}
+
+// newHastyGale is a gale whose runs take ten seconds at leisure, and so many rounds of a second in haste.
+func newHastyGale(t *testing.T, quickRounds int) *story {
+	s := newGale(t)
+	s.method.New = func(problem method.Problem) coordinator.Negotiation {
+		return &hasty{toy.Method(9).New(problem), toy.Method(quickRounds).New(problem)}
+	}
+	s.limit(coordinator.Limits{})
+	return s
+}
+
+func TestARunThatUrgentOnesKeepOvertakingInheritsTheirDeadline(t *testing.T) {
+	s := newHastyGale(t, 1)
+	slow := s.submit(inAGale(intraday(5 * time.Minute)))
+	for !slow.done {
+		s.runFor(3 * time.Second)
+		s.wantWithin(4*time.Second, s.submit(dayAhead(4*time.Second)))
+	}
+	s.wantWithin(20*time.Second, slow)
+}
+
+func TestARunThatMissesAnInheritedDeadlineGoesOnInItsOwnTime(t *testing.T) {
+	s := newHastyGale(t, 100)
+	slow := s.submit(inAGale(intraday(5 * time.Minute)))
+	for version := uint64(2); version <= 3; version++ {
+		s.runFor(3 * time.Second)
+		s.wantCommitted(s.submit(dayAhead(4*time.Second)), version)
+	}
+	s.wantWithin(30*time.Second, slow)
 }
 
 // interrupted does something just before each write that opens a run.
