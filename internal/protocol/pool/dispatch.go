@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// roundGap is how long a run without a job is taken to be merely between two rounds. A worker
-	// that filled every such gap with another run's job would delay every round.
+	// roundGap is how long a run without a job is taken to be merely between two rounds. Only
+	// what-ifs fill such a gap: see share.go.
 	roundGap = time.Second
 	// lead is how much more of a worker's time a guest may have had than another, and still go on.
 	lead = 5 * time.Second
@@ -23,7 +23,10 @@ func (p *Pool) Dispatch() {
 	}
 	p.place(live, now)
 	for _, w := range live {
+		p.countShare(w, live, now)
 		switch owner := w.owner; {
+		case w.inSlice(now):
+			p.lend(w, w.nextGuest(isWhatIf, live, now), now)
 		case owner != nil && p.awaitsHolder(w, owner, now):
 		case owner != nil && w.neededBy(owner, live):
 			if w.deliver != nil {
@@ -33,17 +36,26 @@ func (p *Pool) Dispatch() {
 			}
 		case w.keepsMainLineWaiting(live):
 			w.interrupt()
-		case w.deliver == nil, owner != nil && owner.active(now):
-		default:
-			if r := cmp.Or(w.nextGuest(live, now), w.relieve(live, now)); r != nil && !p.awaitsHolder(w, r, now) {
-				p.start(w, r)
-			}
+		case w.deliver == nil:
+		case owner == nil || !owner.active(now):
+			p.lend(w, cmp.Or(w.nextGuest(anyBranch, live, now), w.relieve(live, now)), now)
+		case owner.job == nil && now.Sub(owner.since) >= shortPause:
+			p.lend(w, w.nextGuest(isWhatIf, live, now), now)
 		}
 		if w.owner != nil && w.solves(w.owner) {
 			w.foreground = w.owner
 		}
 	}
 }
+
+// lend starts a guest's job, if there is such a guest and the worker is free.
+func (p *Pool) lend(w *worker, r *Branch, now time.Time) {
+	if r != nil && w.deliver != nil && !p.awaitsHolder(w, r, now) {
+		p.start(w, r)
+	}
+}
+
+func anyBranch(*Branch) bool { return true }
 
 // awaitsHolder reports whether it is too early to start a job cold. A new leader may have yet to hear from
 // the worker that is warm for it, and that may well be solving it already.
@@ -77,8 +89,8 @@ func (r *Branch) active(now time.Time) bool { return r.job != nil || now.Sub(r.s
 // queueing (Goyal, Vin and Cheng, SIGCOMM 1996). A quick run is between rounds whenever its job has
 // just ended, so it would get one short call for each of a slow run's long ones. The worker
 // therefore waits for it, as in anticipatory scheduling (Iyer and Druschel, SOSP 2001).
-func (w *worker) nextGuest(live []*worker, now time.Time) *Branch {
-	ready := where(w.guests, func(r *Branch) bool { return w.neededBy(r, live) && !w.makesWay(r, now) })
+func (w *worker) nextGuest(eligible func(*Branch) bool, live []*worker, now time.Time) *Branch {
+	ready := where(w.guests, func(r *Branch) bool { return eligible(r) && w.neededBy(r, live) && !w.makesWay(r, now) })
 	if len(ready) == 0 {
 		return nil
 	}
@@ -86,7 +98,7 @@ func (w *worker) nextGuest(live []*worker, now time.Time) *Branch {
 		return cmp.Or(last(!a.urgent(), !b.urgent()), cmp.Compare(w.served(a), w.served(b)), cmp.Compare(a.charge(lead), b.charge(lead)))
 	})
 	awaited := func(r *Branch) bool {
-		return r.main == nil && r.job == nil && r.active(now) && w.served(r)+lead < w.served(next)
+		return eligible(r) && r.main == nil && r.job == nil && r.active(now) && w.served(r)+lead < w.served(next)
 	}
 	if next.whatIf && slices.ContainsFunc(w.guests, awaited) {
 		return nil

@@ -7,6 +7,7 @@
 //   - Each publishing run, earliest deadline first, owns a worker until it ends.
 //   - The other runs are guests. A worker has a few seats, one for each run that it can keep warm,
 //     and divides its time evenly among its guests. A guest without a seat waits.
+//   - What-ifs get a small share even of a worker that has an owner: see share.go.
 //   - Side branches get what the main lines leave: see sides.go.
 //   - A job that takes far longer than the other workers' calls is given to a spare as well.
 //

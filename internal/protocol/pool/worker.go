@@ -51,6 +51,7 @@ type worker struct {
 	clock time.Duration
 	// lastOwned is when it last had an owner.
 	lastOwned time.Time
+	share     whatIfShare
 
 	// Each Dispatch decides these afresh.
 	owner  *Branch

@@ -116,6 +116,48 @@ func TestWhatIfsGoOnBesideARunThatWaitsForASlowArea(t *testing.T) {
 	s.wantWithin(6*40*time.Second+time.Second, publishing)
 }
 
+// streamOfRuns keeps so many publishing runs open until the what-ifs have ended, and returns their mean time.
+func (s *story) streamOfRuns(open int, whatIfs []*submission) time.Duration {
+	var runs []*submission
+	var total time.Duration
+	isOpen := func(run *submission) bool { return !run.done }
+	for slices.ContainsFunc(whatIfs, isOpen) {
+		if runs = append(runs, s.submit(dayAhead(10*time.Minute))); len(runs) >= open {
+			total += took(s.await(runs[len(runs)-open]))
+		}
+	}
+	return total / time.Duration(len(runs)-open+1)
+}
+
+func TestWhatIfsUseThePausesOfBackToBackRuns(t *testing.T) {
+	s := newPools(t, 20, 1, 100*ms)
+	s.workers[0].solveTime = 600 * ms // The other areas' only workers are mostly idle.
+	s.hire(s.north, 600*ms)
+	request := s.slowScenario(100*ms, 12*time.Second)
+	alone := took(s.wantCommitted(s.submit(dayAhead(time.Minute)), 1))
+
+	whatIfs := []*submission{s.submit(request)}
+	if beside := s.streamOfRuns(1, whatIfs); beside > alone*11/10 {
+		t.Errorf("a run took %v alone, and %v beside a what-if", alone, beside)
+	}
+	s.wantEvaluated(whatIfs...)
+}
+
+func TestWhatIfsGetAShareOfWorkersThatAreNeverIdle(t *testing.T) {
+	for _, c := range []struct{ workers, openRuns int }{{1, 1}, {1, 2}, {2, 3}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			s := newPools(t, 30, c.workers, 400*ms)
+			alone := took(s.wantCommitted(s.submit(dayAhead(time.Minute)), 1))
+
+			whatIfs := []*submission{s.submit(whatIf(5 * time.Minute))}
+			if beside := s.streamOfRuns(c.openRuns, whatIfs); c.openRuns == 1 && beside > alone*11/10 {
+				t.Errorf("a run took %v alone, and %v beside a what-if", alone, beside)
+			}
+			s.wantEvaluated(whatIfs...)
+		})
+	}
+}
+
 func TestWhatIfsShareAWorkersTimeNotItsCalls(t *testing.T) {
 	s := newPools(t, 100, 1, 100*ms)
 	slow := s.submit(s.slowScenario(10*time.Second, time.Hour))

@@ -269,7 +269,7 @@ def test_a_floor_does_not_pass_while_its_call_is_pre_empted(rig: Rig) -> None:
     assert time.monotonic() - started >= 2 * FLOOR_S
 
 
-def test_a_background_solver_is_paused_while_others_take_half_the_machine(
+def test_a_background_solver_keeps_to_a_few_processors_while_others_are_busy(
     rig: Rig, tmp_path: Path
 ) -> None:
     others = [ActivityFiles(tmp_path / "beacons") for _ in os.sched_getaffinity(0)]
@@ -277,15 +277,15 @@ def test_a_background_solver_is_paused_while_others_take_half_the_machine(
     rig.gateway.finished.get(timeout=PATIENCE_S)
     solver = rig.solver("background")
 
-    def paused_by_the_others() -> bool:
-        for other in others:
+    def processors(busy: list[ActivityFiles]) -> int:
+        for other in busy:
             other.mark_busy()
         if rig.gateway.jobs.empty():
             rig.gateway.give("later", background=True)
-        return processes.is_paused(solver)
+        return len(os.sched_getaffinity(solver.pid))
 
-    eventually(paused_by_the_others)
-    eventually(lambda: not processes.is_paused(solver))
+    eventually(lambda: processors(others) == math.ceil(len(others) / 4))
+    eventually(lambda: processors([]) == len(others))
 
 
 def test_each_busy_worker_takes_a_processor_from_the_half_that_is_left(
@@ -297,4 +297,4 @@ def test_each_busy_worker_takes_a_processor_from_the_half_that_is_left(
     for worker in [ActivityFiles(tmp_path / "beacons") for _ in range(6)]:
         rooms.append(len(worker.room()))
         worker.mark_busy()
-    assert rooms == [8, 3, 2, 1, 0, 0]
+    assert rooms == [8, 3, 2, 2, 2, 2]

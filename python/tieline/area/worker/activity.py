@@ -3,9 +3,11 @@
 Priority settles who gets a processor, and no more. Solvers on the other processors still compete
 for the caches, the memory bus and the second thread of each core: see journal/scheduling.md.
 So each such worker keeps touching a file in a shared folder, and background solvers keep to what
-those workers leave of half the processors, which may be nothing.
+those workers leave of half the processors. They always have a few, or a stream of publishing runs
+would starve them.
 """
 
+import math
 import os
 import time
 import uuid
@@ -18,6 +20,8 @@ WATCH_S = 0.05
 _BUSY_S = 0.5
 # A file that has not been touched for this long is removed.
 _STALE_S = 60.0
+# Background solvers may always use this share of the processors, whenever those are idle.
+_LEAST_SHARE = 1 / 4
 _SUFFIX = ".beacon"
 
 
@@ -43,8 +47,9 @@ class ActivityFiles:
         busy = 0
         with suppress(OSError):
             busy = sum(map(_is_busy, self._folder.glob(f"*{_SUFFIX}")))
-        spare = max(0, len(self._processors) // 2 - busy)
-        return self._processors[len(self._processors) - spare :] if busy else self._processors
+        count = len(self._processors)
+        spare = max(count // 2 - busy, math.ceil(_LEAST_SHARE * count))
+        return self._processors[-spare:] if busy else self._processors
 
 
 def _is_busy(file: Path) -> bool:

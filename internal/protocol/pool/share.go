@@ -1,0 +1,55 @@
+package pool
+
+import (
+	"slices"
+	"time"
+)
+
+// While publishing runs own every worker, the what-ifs are guests of workers that have owners. They get
+// the pauses between the owner's rounds. The area that is slowest has no such pauses, and a stream of
+// publishing runs would starve them there. So a worker also gives them a time slice now and then.
+
+const (
+	// shortPause is about what the area that answers last waits for its next job. A worker that was lent
+	// for so short a time would have to be recalled in every round.
+	shortPause = 50 * time.Millisecond
+	// timeSlice is how long an owner's job may be held back. The other areas then have a pause, and lend
+	// their workers too, so the slices of different areas do not add up.
+	timeSlice = time.Second
+	// What-ifs earn a slice by waiting so many times as long: behind the most urgent publishing run,
+	// which must not take a tenth longer because of them, and behind any other.
+	waitsBehindFirst, waitsBehindLater = 12, 3
+)
+
+// whatIfShare is a worker's account with its what-ifs.
+type whatIfShare struct {
+	// earned is how much of the next slice they have earned, as of countedAt.
+	earned    time.Duration
+	countedAt time.Time
+	sliceEnds time.Time
+}
+
+// countShare brings a worker's account up to date, and starts a slice if one is due and the worker is free.
+func (p *Pool) countShare(w *worker, live []*worker, now time.Time) {
+	s := &w.share
+	passed := min(now.Sub(s.countedAt), lease) // A worker that was away has kept nobody waiting.
+	s.countedAt = now
+	switch {
+	case slices.ContainsFunc(w.guests, func(r *Branch) bool { return r.whatIf && w.solves(r) }):
+		s.earned = max(0, s.earned-passed)
+	case w.owner == nil || w.nextGuest(isWhatIf, live, now) == nil:
+	case s.earned >= timeSlice && w.deliver != nil:
+		s.earned, s.sliceEnds = 0, now.Add(timeSlice)
+	case w.owner == p.runs[0]:
+		s.earned += passed / waitsBehindFirst
+	default:
+		s.earned += passed / waitsBehindLater
+	}
+}
+
+// inSlice reports whether the worker is kept for its what-ifs, also between their rounds.
+func (w *worker) inSlice(now time.Time) bool {
+	return now.Before(w.share.sliceEnds) && slices.ContainsFunc(w.guests, isWhatIf)
+}
+
+func isWhatIf(r *Branch) bool { return r.whatIf }
