@@ -22,7 +22,7 @@ from typing import Any, NamedTuple, Self
 import highspy
 from tieline.api.trace_round import Round
 from tieline.area.engines.search_settings import SearchSettings
-from tieline.area.engines.solver_choice import load_solver
+from tieline.area.engines.solver_choice import BIDS_ONLY, load_solver
 from tieline.area.tasks.responder import Responder
 from tieline.study import Result, Study
 from tieline.v1.border_pb2 import Task
@@ -68,6 +68,8 @@ class Setting:
     floor: Floor = _no_floor
     base: Rehearsal | None = None
     from_period: int = 0
+    bids_only: tuple[str, ...] = ()  # the areas whose solver is reached as an integer-only engine
+    engine: str = BIDS_ONLY  # that solver
     without: tuple[str, ...] = ()  # parts of the method to switch off, by name
     processor_limit_s: float = math.inf  # of all areas together; the run is then given up
 
@@ -80,7 +82,8 @@ def build_negotiator(folder: Path) -> Path:
 
 
 def rehearse(study: Study, setting: Setting) -> Rehearsal:
-    solvers, (method, search) = study.own_solvers, settings_without(setting.without)
+    solvers = dict.fromkeys(setting.bids_only, setting.engine) | study.own_solvers
+    method, search = settings_without(setting.without)
     # The workers are forked. One that inherits HiGHS's thread pool without its threads crashes.
     highspy.Highs.resetGlobalScheduler(True)
     with ExitStack() as stack:
@@ -145,7 +148,7 @@ class _Stage:
         return Rehearsal(
             result=self._result(study, agreement) if agreement else None,
             reason=None if agreement else (standing["Failure"] or {"Reason": "deadline"})["Reason"],
-            gap_bound=agreement.get("GapBound"),
+            gap_bound=None if agreement.get("NoGapBound") else agreement.get("GapBound"),
             warm_start=agreement.get("WarmStart"),
             seconds=self._now_s,
             processor_seconds=self._processor_s,
@@ -186,7 +189,8 @@ class _Stage:
             if reply.answer.status == reply.answer.STATUS_SOLVER_FAILED:
                 print(reply.failure)
             self._processor_s += seconds
-            due_s = self._now_s + max(seconds, self._setting.floor(name.area, self._now_s))
+            floor_s = self._setting.floor(name.area, self._now_s)
+            due_s = self._now_s + max(seconds, TICK_S if reply.answer.no_solver_call else floor_s)
             heapq.heappush(self._arrivals, (due_s, name, reply.answer.state))
 
     def _next_event(self) -> dict[str, Any]:

@@ -42,7 +42,8 @@ class Kind:
     units: tuple[int, int] | None = None  # for small areas, of which there are then three or four
     updates: int = 0
     floor_s: float = 0
-    slow_floor_s: float = 0  # for the area with the most tie capacity
+    slow_floor_s: float = 0  # for the area with the most tie capacity, or for all the engines
+    engines: int = 0  # so many areas are integer-only: those with the most tie capacity
     deadline_s: float = 900
 
 
@@ -59,6 +60,16 @@ KINDS = {
     "slow-area": _SLOW,
     "slow-scarce": replace(_SLOW, day=Day.SCARCE),
     "slow-solar": replace(_SLOW, day=Day.SOLAR),
+    **{
+        f"{name}{suffix}": replace(kind, engines=engines)
+        for name, engines in {"one-engine": 1, "four-engines": 4, "all-engines": 1000}.items()
+        for suffix, kind in {
+            "": _SLOW,
+            "-scarce": replace(_SLOW, day=Day.SCARCE),
+            "-solar": replace(_SLOW, day=Day.SOLAR),
+            "-small": Kind(units=(5, 40), updates=1),
+        }.items()
+    },
 }
 
 
@@ -108,12 +119,13 @@ class Case:
 
     def floors_s(self, study: Study) -> dict[str, float]:
         """By area, with "" for the others."""
-
-        def tie_capacity_mw(area: str) -> float:
-            return sum(max(tie.limit_mw) for tie in study.grid.ties_of(area))
-
-        slow = {max(study.areas, key=tie_capacity_mw): self.kind.slow_floor_s}
+        slow = dict.fromkeys(
+            _largest_traders(study, self.kind.engines or 1), self.kind.slow_floor_s
+        )
         return {"": self.kind.floor_s} | (slow if self.kind.slow_floor_s else {})
+
+    def bids_only(self, study: Study) -> tuple[str, ...]:
+        return _largest_traders(study, self.kind.engines)
 
     def folder(self) -> Path:
         """The study's folder. It is generated once for each state of the generator's sources."""
@@ -138,6 +150,13 @@ class Case:
             )
         else:
             generate.generate(home / "study", self.settings)
+
+
+def _largest_traders(study: Study, count: int) -> tuple[str, ...]:
+    def tie_capacity_mw(area: str) -> float:
+        return sum(max(tie.limit_mw) for tie in study.grid.ties_of(area))
+
+    return tuple(sorted(study.areas, key=tie_capacity_mw, reverse=True)[:count])
 
 
 def study_key(folder: Path) -> str:

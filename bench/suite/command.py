@@ -79,14 +79,15 @@ def main(arguments: argparse.Namespace) -> int:
 def play(case: Case, setting: Setting, arguments: argparse.Namespace) -> list[Run]:
     """Make the case's runs in turn, until one is refused."""
     folder, runs = case.folder(), []
-    floors_s = case.floors_s(load_study(folder))
+    floors_s = case.floors_s(study := load_study(folder))
     setting = replace(
         setting,
         deadline_s=case.kind.deadline_s,
         floor=lambda area, _: max(floors_s.get(area, floors_s[""]), LEAST_CALL_S),
+        bids_only=case.bids_only(study),
         without=tuple(arguments.without),
     )
-    cluster = _on_cluster(folder, floors_s, arguments.workers)
+    cluster = _on_cluster(folder, floors_s, setting.bids_only, arguments.workers)
     with cluster if arguments.cluster else nullcontext(rehearse) as run_once:
         for step in case.steps:
             study = load_study(folder, step.scenario)
@@ -102,7 +103,7 @@ def play(case: Case, setting: Setting, arguments: argparse.Namespace) -> list[Ru
 
 @contextmanager
 def _on_cluster(
-    folder: Path, floors_s: dict[str, float], workers: int
+    folder: Path, floors_s: dict[str, float], bids_only: tuple[str, ...], workers: int
 ) -> Iterator[Callable[[Study, Setting], Rehearsal]]:
     """A fresh replicated cluster, whose runs are reported in the form that a rehearsal's are."""
 
@@ -119,9 +120,10 @@ def _on_cluster(
         )
 
     floors = (f"--solve-floor={area}{'=' * bool(area)}{s}" for area, s in floors_s.items())
+    engines = (f"--bids-only={area}" for area in bids_only)
     with workspace() as scratch:
         cluster, out = scratch / "cluster", scratch / "result"
-        with running(folder, cluster, f"--workers={workers}", *floors):
+        with running(folder, cluster, f"--workers={workers}", *floors, *engines):
             yield run_once
 
 
@@ -158,7 +160,7 @@ def _figures(case: Case, step: Step, played: Rehearsal, floors_s: dict[str, floa
         "seconds": played.seconds,
         "processor_seconds": played.processor_seconds,
         "rounds": played.rounds,
-        "slow_calls": slow_calls[0] if slow_calls else None,
+        "slow_calls": max(slow_calls, default=None),
         "gap_bound": played.gap_bound,
         "cost": None,  # of the periods that the run could change
         "faults": [],

@@ -27,7 +27,7 @@ func (r *Run) consider(b *branch, m *market) {
 	found.Score = found.GapBound + r.Settings.Improve.MismatchPrices*m.TypicalPrice*m.totalMismatchMW()
 	found.FlowsMW = m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] / 2 })
 	for _, a := range m.Areas {
-		found.States = append(found.States, a.State)
+		found.States = append(found.States, a.confirmedState())
 	}
 	if holding(b) {
 		// The base's flows yield only for a saving that is worth it, whatever the rounding of the residuals.
@@ -49,7 +49,8 @@ func (r *Run) consider(b *branch, m *market) {
 // publishable extends the best agreement over the past, and adds what later runs and readers need.
 func (r *Run) publishable() *Agreement {
 	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.GapBound, WarmStart: r.warmStart(), Prices: map[string]TiePrices{}}
-	result.WideGap = r.gapIsWide()
+	result.NoGapBound = r.noGapBound()
+	result.WideGap = r.gapIsWide() && result.NoGapBound == ""
 	for i, name := range r.Names {
 		result.States[name] = r.Best.States[i]
 	}

@@ -19,10 +19,9 @@ func startAttempt(b *branch) stage {
 	b.Attempt = attempt{Number: r.Attempts}
 	r.Attempts++
 	b.returnToEquilibrium()
-	for _, a := range b.Market.Areas {
-		if a.StandIn {
-			a.pin()
-		}
+	if b.Market.pinPlans(); b.Market.every(standIn) {
+		b.Attempt.SettledAgain = true // There is nobody to fix or to settle.
+		return startConfirming(b)
 	}
 	stiffness := r.Settings.Fix.Stiffness
 	b.Market.stiffen(stiffness[b.Attempt.Number%len(stiffness)])

@@ -93,7 +93,7 @@ func (b *branch) ask(taskFor func(*area) *pb.Task) {
 	for _, a := range b.Market.Areas {
 		if task := taskFor(a); task != nil {
 			task.FromState, task.TypicalPrice = a.State, b.Market.TypicalPrice
-			if searches(task) {
+			if searches(task) || a.IntegerOnly {
 				task.SearchSeconds = b.run.Budget.searchSeconds(a.Index)
 			}
 			b.Calls[a.Index], last = &call{Round: b.Round + 1, Task: storedTask{task}, Left: b.run.Budget.Left}, task

@@ -24,6 +24,8 @@ type pace struct {
 	// Last is how long its last call took. Counted is what its last two count for.
 	Last    time.Duration
 	Counted [2]time.Duration
+	// IntegerOnly says that the area is never called in every round, whatever its pace.
+	IntegerOnly bool
 }
 
 // usual discounts a single long call, such as a cold start or one that met a failover.
@@ -48,7 +50,9 @@ func (b *budget) wasSlow(area int) bool { return b.holdsOthersUp(b.Paces[area].L
 func (b *budget) slow(area int) bool { return b.holdsOthersUp(b.Paces[area].usual()) }
 
 func (b *budget) anySlow() bool {
-	return slices.ContainsFunc(b.Paces, func(p pace) bool { return b.holdsOthersUp(p.Last) })
+	return slices.ContainsFunc(b.Paces, func(p pace) bool {
+		return b.holdsOthersUp(p.Last) || p.IntegerOnly && p.Last > b.settings.SlowAreas.BriefCall
+	})
 }
 
 // overdue reports whether a call has been open for too long to be waited for.
@@ -74,7 +78,7 @@ func (b *budget) holdsOthersUp(taken time.Duration) bool {
 func (b *budget) roundTime() time.Duration {
 	longest := time.Millisecond
 	for area, p := range b.Paces {
-		if !b.wasSlow(area) {
+		if !b.wasSlow(area) && !p.IntegerOnly {
 			longest = max(longest, p.usual())
 		}
 	}
@@ -119,6 +123,9 @@ func (b *budget) hurried() bool {
 // searchSeconds limits a search so that an orderly end still fits after it. It is 0 if any would do.
 func (b *budget) searchSeconds(area int) float64 {
 	s := b.settings.Time
+	if b.Paces[area].IntegerOnly { // Its engine may use all the time that it is given.
+		return (max(b.spare(), b.Span/2) / time.Duration(s.SearchesToEnd)).Seconds()
+	}
 	allowed := max(b.spare()/time.Duration(s.SearchesToEnd), b.Paces[area].usual(), time.Millisecond)
 	if allowed >= s.AmpleSearch {
 		return 0

@@ -49,7 +49,7 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 	if b.Tracing != nil {
 		b.Tracing.WaitedFor = name.Area
 	}
-	if answer.GetStatus() != pb.Answer_STATUS_STATE_LOST { // That took no solver.
+	if answer.GetStatus() != pb.Answer_STATUS_STATE_LOST && !answer.GetNoSolverCall() {
 		r.Solves[a.Index]++
 		if b.isMain() { // A side branch's call may have waited for a worker.
 			r.Budget.record(a.Index, open.Task.task, open.Left-left)
@@ -58,7 +58,12 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 	switch answer.GetStatus() {
 	case pb.Answer_STATUS_SOLVED, pb.Answer_STATUS_NOT_CONFIRMED:
 		a.State, a.Residual = answer.GetState(), answer.GetResidual()
+		b.noteKind(a, open.Task.task, answer)
 		b.Stage.learn(b, a, open.Task.task, answer)
+	case pb.Answer_STATUS_PLANS_ONLY:
+		if b.noteKind(a, open.Task.task, answer) {
+			r.startOver()
+		}
 	case pb.Answer_STATUS_STATE_LOST:
 		r.startOver()
 	case pb.Answer_STATUS_BAD_INPUT:
@@ -99,6 +104,11 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 	case pb.Answer_STATUS_BAD_INPUT, pb.Answer_STATUS_SOLVER_FAILED, pb.Answer_STATUS_STATE_LOST,
 		pb.Answer_STATUS_INFEASIBLE:
 		return nil
+	case pb.Answer_STATUS_PLANS_ONLY:
+		if task.GetPlan() != nil || task.GetConfirm() != nil || task.GetBound() != nil || task.GetCertify() != nil {
+			return errors.New("status: every area can answer this task")
+		}
+		return checkNumbers("typical_price", []float64{answer.GetTypicalPrice()}, 1)
 	case pb.Answer_STATUS_SOLVED:
 	case pb.Answer_STATUS_NOT_CONFIRMED:
 		if task.GetConfirm() == nil && task.GetKeep() == nil && task.GetPlan() == nil {
@@ -128,6 +138,7 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 		checkNumbers("relaxed_exports_mw", answer.GetRelaxedExportsMw(), relaxedSize),
 		checkNumbers("multipliers", answer.GetMultipliers(), size),
 		checkNumbers("residual", []float64{answer.GetResidual()}, 1),
+		checkNumbers("typical_price", []float64{answer.GetTypicalPrice()}, 1),
 		checkNumbers("excess_mw", []float64{answer.GetExcessMw()}, 1),
 	); err != nil {
 		return err

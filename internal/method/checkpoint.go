@@ -13,7 +13,7 @@ import (
 
 // checkpointFormat begins every checkpoint. Change it when a field changes its meaning: gob would
 // otherwise read an old checkpoint as far as the names match.
-const checkpointFormat = "tieline method 2\n"
+const checkpointFormat = "tieline method 3\n"
 
 func init() {
 	for _, s := range []stage{&quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &settling{}, &confirming{}, &feasibilityCheck{}} {

@@ -28,6 +28,7 @@ type confirming struct {
 }
 
 func startConfirming(b *branch) stage {
+	b.Market.pinStandIns()
 	return &confirming{Pump: startPump(b), PinnedCalls: make([]int, len(b.Market.Areas))}
 }
 
@@ -106,6 +107,9 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 				premium = 1
 			}
 		}
+		if a.Pinned && a.IntegerOnly {
+			premium = c.enginePremium(b, a)
+		}
 		return min(premium*(b.Market.TypicalPrice+s.OwnPriceShare*math.Abs(converged[i][t])), mostPremium*b.Market.TypicalPrice)
 	}
 	multipliers = latest.Map(func(i, t int) float64 {
@@ -114,6 +118,16 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	})
 	premiums = latest.Map(func(i, t int) float64 { return math.Abs(converged[i][t]-latest[i][t])/2 + beyond(i, t) })
 	return multipliers, premiums
+}
+
+// enginePremium is soft in an integer-only area's first call, so that the flows can move to what it finds
+// dear to change. After that it is firm, since a lesser one leaves misses within the engine's tolerance.
+func (c *confirming) enginePremium(b *branch, a *area) float64 {
+	s := b.run.Settings.IntegerOnly
+	if c.PinnedCalls[a.Index] == 0 {
+		return s.SoftPremium
+	}
+	return s.FirmPremium
 }
 
 func (*confirming) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {

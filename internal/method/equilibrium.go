@@ -21,7 +21,13 @@ type equilibrium struct {
 func newEquilibrium(m *market, prices table.Table) *equilibrium {
 	e := &equilibrium{Market: m.copy(), Prices: prices, ValueTraded: m.valueTraded()}
 	if !m.every(called) {
-		e.SlowGap = m.gap()
+		agreed := m.copy()
+		for _, a := range agreed.Areas {
+			if a.IntegerOnly { // Its residual is at the same prices as its neighbours', so a mismatch is no part of it.
+				a.Latest.ExportsMW = a.Terms.ExportsMW
+			}
+		}
+		e.SlowGap = agreed.gap()
 	}
 	return e
 }

@@ -15,7 +15,9 @@ type keeping struct {
 	Asked []bool
 }
 
-func baseMayStand(b *branch) bool { return b.run.Base.FlowsMW != nil && !b.run.Base.Fell }
+func baseMayStand(b *branch) bool {
+	return b.run.Base.FlowsMW != nil && !b.run.Base.Fell && !awaitsPrices(b)
+}
 
 func startKeeping(b *branch) stage {
 	r, m := b.run, b.Market

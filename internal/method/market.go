@@ -50,6 +50,9 @@ type area struct {
 	// Pinned that the flows at its ties follow its plan.
 	StandIn, Pinned bool
 	Plan            *plan
+	// IntegerOnly says that it has no relaxation. ByRounds says that its plans are rounds of ADMM, and
+	// Unproven that its residual is measured against an earlier plan, for want of a bound.
+	IntegerOnly, ByRounds, Unproven bool
 }
 
 // A point pairs an area's exports with the multipliers that call for them.

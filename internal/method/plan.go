@@ -13,15 +13,19 @@ import (
 // terms that describe all the other areas as one supply curve, and ends in a validated plan. Between its
 // calls the others price against a stand-in for it. Once the prices have converged, the flows at its
 // ties are pinned to its latest plan, and the others fix their units and close around that.
-type planning struct{}
+type planning struct {
+	// Blind says that no area has answered yet, so that the money scale is only a guess.
+	Blind bool
+}
 
 // A plan is what a slow area's latest call gave, besides a point on its supply curve.
 type plan struct {
 	ExportsMW table.Table
 	Shortfall []bool
 	Residual  float64
-	State     uint64
 	Confirmed bool
+	// State has the plan. Later tasks go on from BoundState, which has the bound that Residual is against.
+	State, BoundState uint64
 	// Bounded says that the call also proved a bound, at the area's own multipliers.
 	Bounded bool
 	// Stiffness has the factor on its next terms in each period, and MovedMW how far its net export
@@ -45,41 +49,54 @@ func startPlanning(b *branch) stage {
 		calls.LeastDistance, calls.Setbacks = distance, 0
 	}
 	calls.Count++
-	return &planning{}
+	return &planning{Blind: b.Market.every(func(a *area) bool { return !a.Known || len(a.Ends) == 0 })}
 }
 
 func (*planning) name() stageName { return planStage }
 
-func (*planning) step(b *branch) event {
+func (p *planning) step(b *branch) event {
+	m := b.Market
 	if b.StageRounds > 0 {
+		if p.Blind {
+			m.rescaleMoney()
+		}
 		return finished
 	}
-	m := b.Market
 	b.ask(func(a *area) *pb.Task {
 		if called(a) {
 			return nil
 		}
 		// Two slow neighbours plan at the same moment, so neither can follow the other.
 		premiums := a.Terms.ExportsMW.Map(func(i, _ int) float64 {
-			if other, _ := m.neighbour(a, i); other.StandIn && a.Known && other.Known {
+			if other, _ := m.neighbour(a, i); other.StandIn && a.Known && other.Known && !a.ByRounds && !other.ByRounds {
 				return m.settings.SlowAreas.Premium * m.TypicalPrice
 			}
 			return 0
 		})
-		return &pb.Task{Kind: &pb.Task_Plan{Plan: &pb.PlanTask{Terms: m.planTerms(a), Premiums: premiums.Flatten()}}}
+		terms := a.terms()
+		if !a.ByRounds {
+			terms = m.planTerms(a)
+		}
+		if a.IntegerOnly {
+			m.foldNetWeights(a, terms)
+		}
+		return &pb.Task{Kind: &pb.Task_Plan{Plan: &pb.PlanTask{Terms: terms, Premiums: premiums.Flatten()}}}
 	})
 	return pending
 }
 
 func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
-	m := b.Market
+	m, earlier := b.Market, a.Latest
 	m.record(a, answer)
 	p := &plan{
-		ExportsMW: a.Latest.ExportsMW, Shortfall: a.Shortfall, Residual: a.Residual, State: a.State,
+		ExportsMW: a.Latest.ExportsMW, Shortfall: a.Shortfall, Residual: a.Residual, State: a.State, BoundState: a.State,
 		Confirmed: answer.GetStatus() == pb.Answer_STATUS_SOLVED, Bounded: answer.GetBounded(),
 	}
 	a.Latest = m.readPoint(a, answer.GetRelaxedExportsMw(), answer.GetMultipliers())
 	asked := m.asked(a, task.GetPlan().GetTerms())
+	if a.IntegerOnly {
+		m.temper(a, asked)
+	}
 	for t := range m.coupling.Periods {
 		movedMW, stiffness := a.Latest.ExportsMW.Net(t)-asked.ExportsMW.Net(t), 1.0
 		if a.Plan != nil {
@@ -90,7 +107,12 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		}
 		p.Stiffness, p.MovedMW = append(p.Stiffness, stiffness), append(p.MovedMW, movedMW)
 	}
-	a.Plan, a.Known, a.Curve, a.BoundMultipliers, a.OffMW = p, true, a.Latest, a.Latest.Multipliers, nil
+	if a.ByRounds && a.Known {
+		m.learnByRounds(a, earlier, asked, b.run.SlowCalls.Count)
+	} else {
+		a.Curve, a.OffMW = a.Latest, nil
+	}
+	a.Plan, a.Known, a.BoundMultipliers = p, true, a.Latest.Multipliers
 }
 
 // planTerms describes the rest of the market to one area: its neighbours' own multipliers, and how they

@@ -80,9 +80,11 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	switch m := b.Market; {
 	case task.GetCertify() != nil:
 		p.Certificate.ExcessMW += answer.GetExcessMw()
-	case task.GetBound() != nil && a.StandIn: // It went on from its plan, so this is the plan's residual.
-		bounded := *a.Plan
-		bounded.Residual, bounded.State, a.Plan = a.Residual, a.State, &bounded
+	case task.GetBound() != nil:
+		if a.Unproven = answer.GetUnproven(); a.StandIn { // It went on from its plan, so this is the plan's residual.
+			bounded := *a.Plan
+			bounded.Residual, bounded.BoundState, a.Plan = a.Residual, a.State, &bounded
+		}
 	case task.GetPrice() != nil:
 		earlier, asked := a.Latest, m.asked(a, task.GetPrice().GetTerms())
 		m.record(a, answer)

@@ -28,7 +28,7 @@ func (*quoting) step(b *branch) event {
 	m := b.Market
 	if b.StageRounds == 0 {
 		b.ask(func(a *area) *pb.Task {
-			if b.run.Budget.wasSlow(a.Index) {
+			if b.run.Budget.wasSlow(a.Index) && !b.run.Budget.Paces[a.Index].IntegerOnly {
 				return nil
 			}
 			targetsMW := m.coupling.Exports(a.Index, m.FlowsMW)
@@ -39,10 +39,7 @@ func (*quoting) step(b *branch) event {
 	if m.TypicalPrice = m.quotedPrice(); m.TypicalPrice == 0 {
 		m.TypicalPrice = 1 // Nothing has a price, so any scale serves.
 	}
-	for _, a := range m.Areas {
-		opening := m.openingWeight(a)
-		m.setPenalty(a, func(int) (net, split float64) { return opening, m.settings.Penalty.OpeningSplitShare * opening })
-	}
+	m.openPenalties()
 	chooseStandIns(b)
 	m.clear()
 	return finished
@@ -51,6 +48,13 @@ func (*quoting) step(b *branch) event {
 func (*quoting) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
 	b.Market.record(a, answer)
 	a.Curve, a.Known = a.Latest, true
+}
+
+func (m *market) openPenalties() {
+	for _, a := range m.Areas {
+		opening := m.openingWeight(a)
+		m.setPenalty(a, func(int) (net, split float64) { return opening, m.settings.Penalty.OpeningSplitShare * opening })
+	}
 }
 
 // quotedPrice is the median size of the areas' latest multipliers, where they have any.

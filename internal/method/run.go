@@ -130,7 +130,7 @@ func (r *Run) StatesInUse(name string) (states []uint64) {
 		states = append(states, r.Best.States[i])
 	}
 	if r.Equilibrium != nil && r.Equilibrium.Market.Areas[i].Plan != nil {
-		states = append(states, r.Equilibrium.Market.Areas[i].Plan.State)
+		states = append(states, r.Equilibrium.Market.Areas[i].Plan.State, r.Equilibrium.Market.Areas[i].Plan.BoundState)
 	}
 	for _, b := range r.Branches {
 		if f, ok := b.Stage.(*fixing); ok && f.Turn > 0 {

@@ -15,6 +15,8 @@ type Settings struct {
 	Warm      WarmSettings
 	Time      TimeSettings
 	SlowAreas SlowAreaSettings
+
+	IntegerOnly IntegerOnlySettings
 }
 
 // PenaltySettings shape the weights. See journal/penalty-rule.md.
@@ -203,6 +205,21 @@ type SlowAreaSettings struct {
 	HeldRounds int
 }
 
+// IntegerOnlySettings are for areas whose engines return only whole plans. See journal/integer-only.md.
+type IntegerOnlySettings struct {
+	// This share of the weight on net export is folded into each bid.
+	NetShare float64
+	// A plan's prices count as within so many usual prices of those that were offered.
+	TemperedPrices float64
+	// Where several such areas plan at once, each curve moves by this Step, as in PriceSettings, and its
+	// weights grow by this factor. In a congested area each tie has this share of the weight on net export.
+	Step, Growth, CongestedSplitShare float64
+	// The stopping test for those areas: their estimated gap, as a share of the value traded.
+	Tolerance float64
+	// They confirm first under the soft premium, and then under the firm one. Both are in usual prices.
+	SoftPremium, FirmPremium float64
+}
+
 // DefaultSettings returns the settings that every figure in the documentation was measured with.
 func DefaultSettings() *Settings {
 	return &Settings{
@@ -234,6 +251,9 @@ func DefaultSettings() *Settings {
 			Factor: 5, BriefCall: 3 * time.Second, BriefCallsInRun: 150, RestTolerance: 4e-4, RestShare: 0.1, MostStaleness: 20,
 			MostDistance: 2e-3, MostSetbacks: 4, FirstSoftening: 0.5, SwingGrowth: 1.6, SteepestShare: 0.02, SplitShare: 0.1,
 			Premium: 30, HeldRounds: 8,
+		},
+		IntegerOnly: IntegerOnlySettings{
+			NetShare: 1, TemperedPrices: 3, Step: 0.75, Growth: 1.1, CongestedSplitShare: 1, Tolerance: 1e-3, SoftPremium: 1, FirmPremium: 3000,
 		},
 	}
 }

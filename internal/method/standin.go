@@ -35,14 +35,17 @@ func (r *Run) standInsAllowed() bool { return r.SlowCalls.Setbacks < r.Settings.
 func chooseStandIns(b *branch) {
 	m := b.Market
 	for _, a := range m.Areas {
-		a.StandIn = b.run.standInsAllowed() && b.run.Budget.wasSlow(a.Index)
+		a.IntegerOnly = b.run.Budget.Paces[a.Index].IntegerOnly
+		a.StandIn = a.IntegerOnly || b.run.standInsAllowed() && b.run.Budget.wasSlow(a.Index)
 	}
+	// An area can be told how all the others would respond only if they are there to respond.
+	alone := len(slices.DeleteFunc(slices.Clone(m.Areas), called)) == 1 && b.run.standInsAllowed()
 	others := slices.DeleteFunc(slices.Clone(m.Areas), func(a *area) bool { return a.StandIn || !a.Known || len(a.Ends) == 0 })
 	for _, a := range m.Areas {
 		if !a.Known {
 			m.guessCurve(a, others)
 		}
-		if a.StandIn {
+		if a.ByRounds = a.IntegerOnly && !alone; a.StandIn && !(a.ByRounds && a.Known) {
 			m.borrowWeights(a, others)
 		}
 	}
@@ -53,6 +56,9 @@ func chooseStandIns(b *branch) {
 func (m *market) guessCurve(a *area, others []*area) {
 	limit, zeros := m.settings.Fix.TemperedPrices*m.TypicalPrice, table.Zeros(len(a.Ends), m.coupling.Periods)
 	a.Curve = point{zeros, zeros.Map(func(_, t int) float64 {
+		if len(others) == 0 {
+			return -m.TypicalPrice
+		}
 		return table.Clamp(mean(others, func(o *area) float64 { return o.Curve.Multipliers.Net(t) / float64(len(o.Ends)) }), -limit, limit)
 	})}
 	a.Latest = a.Curve
@@ -92,8 +98,11 @@ func (m *market) distance() float64 { return m.estimatedGap(standIn) }
 // plansAreNear reports whether every slow area has made a plan that the market has not left behind.
 func (m *market) plansAreNear() bool {
 	return m.every(func(a *area) bool { return called(a) || a.Plan != nil }) &&
-		m.distance() <= m.settings.SlowAreas.MostDistance*m.valueTraded()
+		m.distance() <= m.settings.SlowAreas.MostDistance*m.valueTraded() &&
+		m.estimatedGap(byRounds) <= m.settings.IntegerOnly.Tolerance*m.valueTraded()
 }
+
+func byRounds(a *area) bool { return a.ByRounds }
 
 // readyForPlans reports whether the slow areas must be heard, and the others have come to rest.
 func (p *pricing) readyForPlans(b *branch) bool {
@@ -106,7 +115,44 @@ func (p *pricing) readyForPlans(b *branch) bool {
 func (a *area) pin() {
 	p := a.Plan
 	a.Pinned, a.Latest.ExportsMW, a.Shortfall = true, p.ExportsMW, p.Shortfall
-	a.Residual, a.State, a.Confirmed = p.Residual, p.State, p.Confirmed
+	a.Residual, a.State, a.Confirmed = p.Residual, p.BoundState, p.Confirmed
+}
+
+// confirmedState names the state that has the area's confirmed plan. That of a bound has none.
+func (a *area) confirmedState() uint64 {
+	if a.Pinned && a.Plan != nil && a.State == a.Plan.BoundState {
+		return a.Plan.State
+	}
+	return a.State
+}
+
+// pinPlans pins each plan that its neighbours can follow. Any other area must be called again to confirm,
+// so it keeps its stand-in until then.
+func (m *market) pinPlans() {
+	for _, a := range m.Areas {
+		if a.StandIn {
+			a.pin()
+			a.Pinned = !a.IntegerOnly || a.Confirmed && !m.bordersOn(a, standIn)
+		}
+	}
+}
+
+// pinStandIns presumes that the areas that still have stand-ins will meet their targets.
+func (m *market) pinStandIns() {
+	for _, a := range m.Areas {
+		if a.StandIn && !a.Pinned {
+			a.Pinned, a.Confirmed, a.Latest.ExportsMW, a.Shortfall = true, false, a.Terms.ExportsMW, nil
+		}
+	}
+}
+
+func (m *market) bordersOn(a *area, is func(*area) bool) bool {
+	for end := range a.Ends {
+		if other, _ := m.neighbour(a, end); is(other) {
+			return true
+		}
+	}
+	return false
 }
 
 func pinned(a *area) bool { return a.Pinned }

@@ -228,7 +228,7 @@ func (a *trader) remember(task *pb.Task, answer *pb.Answer) {
 	now, kind := a.memories[task.FromState], KindOf(task)
 	now.cost = now.cost || !slices.Contains([]string{"bound", "certify", "keep"}, kind)
 	now.bound = now.bound && kind != "plan" || kind == "bound" || kind == "keep" || answer.Bounded
-	now.plan = now.plan && kind == "bound" || slices.Contains([]string{"confirm", "keep", "plan"}, kind) && answer.Status == pb.Answer_STATUS_SOLVED
+	now.plan = slices.Contains([]string{"confirm", "keep", "plan"}, kind) && answer.Status == pb.Answer_STATUS_SOLVED
 	if slices.Contains([]string{"bound", "fix", "confirm"}, kind) && !(now.cost && now.bound) {
 		answer.Residual = math.Inf(1)
 	}

@@ -31,7 +31,8 @@ type warmArea struct {
 	Curve   point
 	Penalty penalty
 	// Call is how long its calls took.
-	Call time.Duration
+	Call        time.Duration
+	IntegerOnly bool
 }
 
 // An inheritance is what a run still holds of the version that it started from.
@@ -57,7 +58,7 @@ func (r *Run) warmStart() []byte {
 		warm.Prices = append(warm.Prices, warmTie{tie.Name, e.Prices[k]})
 	}
 	for _, a := range e.Market.Areas {
-		warm.Areas = append(warm.Areas, warmArea{r.Names[a.Index], r.tieNames(a), a.Curve, a.Penalty, r.Budget.Paces[a.Index].usual()})
+		warm.Areas = append(warm.Areas, warmArea{r.Names[a.Index], r.tieNames(a), a.Curve, a.Penalty, r.Budget.Paces[a.Index].usual(), a.IntegerOnly})
 	}
 	return encode(warm)
 }
@@ -93,7 +94,7 @@ func (r *Run) inherit(problem Problem, m *market) {
 	}
 	for _, was := range warm.Areas {
 		if i := slices.Index(r.Names, was.Name); i >= 0 {
-			r.Budget.Paces[i] = pace{Last: was.Call, Counted: [2]time.Duration{was.Call, was.Call}}
+			r.Budget.Paces[i] = pace{Last: was.Call, Counted: [2]time.Duration{was.Call, was.Call}, IntegerOnly: was.IntegerOnly}
 		}
 	}
 	skipped := r.FromPeriod - warm.FromPeriod

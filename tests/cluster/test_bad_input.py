@@ -37,6 +37,7 @@ def test_a_damaged_study_makes_no_cluster(tmp_path: Path, kind: str) -> None:
     [
         ("up {study} --dir {new} --replicas 2", "--replicas"),
         ("up {study} --dir {new} --solve-floor atlantis=2", "atlantis"),
+        ("up {study} --dir {new} --bids-only atlantis", "atlantis"),
         ("up {study} --dir {new} --solver no.such:Solver", "--solver"),
         ("up {new} --dir {new}", "grid.json"),
         ("run --dir {new} --deadline 1m", "--dir"),

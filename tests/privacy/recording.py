@@ -129,8 +129,6 @@ class _Script:
         runs["what-if"] = self._run(what_if=True)
         runs["shedding"] = self._run(what_if=True, scenario="shedding")
         self.recording.shedding_plan = json.loads(self.north.what_if_plan(runs["shedding"].id))
-        self.north.cap_what_ifs(WhatIfCap(most=0))
-        runs["declined"] = self._run(what_if=True)
         for scenario in ("bad-patch", "stuck-unit", "short-area", "raising-solver"):
             runs[scenario] = self._run(scenario=scenario)
         runs["lumpy-unit"] = self._run_until("lumpy-unit", "confirm")
@@ -138,6 +136,9 @@ class _Script:
         # Only now, since the runs above can start warm from a day-ahead version alone.
         runs["intraday"] = self._run(from_period=1)
         runs["killed-worker"] = self._run_past_a_death()
+        runs["bids-only"] = self._run_with_bids_only()
+        self.north.cap_what_ifs(WhatIfCap(most=0))
+        runs["declined"] = self._run(what_if=True)
         self.recording.failures = {name: self._failure(run) for name, run in runs.items()}
 
         nodes.restore(replica, backup)  # The areas must now tell what they remember.
@@ -159,6 +160,13 @@ class _Script:
         eventually(lambda: self.coordinator.runs()[0].progress.waiting_for)  # It has a checkpoint.
         nodes.up(cluster)
         return self.coordinator.follow(run)
+
+    def _run_with_bids_only(self) -> Run:
+        worker = self.recording.cluster.node("north-worker-0")
+        processes.stop(processes.find([worker]).values())
+        nodes.configure(worker, solver="bids-only")
+        nodes.up(self.recording.cluster)
+        return self._run(what_if=True)
 
     def _answered(self, run: Run, kind: str) -> bool:
         messages = [message for area, message in self.recording.messages() if area == "north"]

@@ -78,6 +78,7 @@ def test_the_recording_covers_every_kind_of_ending(recording: Recording) -> None
         "lumpy-unit": (Run.OUTCOME_REFUSED, ANY),  # cancelled, unless it gave up first
         "lying-solver": (Run.OUTCOME_REFUSED, Run.REFUSAL_CANCELLED),
         "killed-worker": (Run.OUTCOME_COMMITTED, 0),
+        "bids-only": (Run.OUTCOME_EVALUATED, 0),
     }
 
 

@@ -1,7 +1,7 @@
 """`up`, `status`, `load`, `confirm`, `down` and `worker`."""
 
 import json
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from pathlib import Path
 from typing import Annotated
 
@@ -22,6 +22,10 @@ def up(
         list[str] | None,
         Option(metavar="[AREA=]SECONDS", help="Make every solver call take at least this long."),
     ] = None,
+    bids_only: Annotated[
+        list[str] | None,
+        Option(metavar="AREA|all", help="Reach this area's solver as an integer-only engine."),
+    ] = None,
     solver: Annotated[
         str, Option(metavar="NAME", help="default, columns, plain or MODULE:CLASS.")
     ] = "default",
@@ -39,6 +43,7 @@ def up(
     most = options.time_to_improve(improve_for)
     most_s = None if most is None else most.total_seconds()
     settings = Settings(str(study.resolve()), replicas, workers, solver, floors_s, most_s)
+    settings = replace(settings, bids_only=sorted(set(bids_only or [])))
     cluster = lifecycle.up(folder, settings)
     link = login.link_to(cluster.endpoint())
     tell(

@@ -16,6 +16,7 @@ from tieline.solvers.relaxation import Terms
 from tieline.solvers.system import System
 
 FIRST_BREAKPOINT_MW = 0.004  # ADMM cannot settle much finer than this
+_MOST_STEPS = 10  # in terms that have steps
 _SHORTFALL_IN_TYPICAL_PRICES = 100  # roughly; it only picks a unit of money
 
 
@@ -50,6 +51,9 @@ class Penalty:
             tie.apply(
                 program, terms.targets_mw[index], terms.tie_weights[index], terms.pin_prices[index]
             )
+            if terms.step_edges_mw is not None and terms.step_slopes is not None:
+                edges_mw = terms.step_edges_mw[index].T - terms.targets_mw[index]
+                tie.apply_steps(program, edges_mw, terms.step_slopes[index].T)
         self._net.apply(program, terms.targets_mw.sum(axis=0), terms.net_weights, pin_price=0)
 
     def shortfall_mw(self, values: Floats) -> Floats:
@@ -61,7 +65,7 @@ class _Deviation:
     """How far a sum of exports is from its target in each period, in segments either way."""
 
     def __init__(self, builder: Builder, exports: Ints, range_mw: float) -> None:
-        doublings = np.ceil(np.log2(max(range_mw / FIRST_BREAKPOINT_MW, 1)))
+        doublings = np.ceil(np.log2(max(range_mw / FIRST_BREAKPOINT_MW, 2**_MOST_STEPS)))
         breakpoints_mw = np.append(0, FIRST_BREAKPOINT_MW * 2 ** np.arange(doublings + 1))
         self._midpoints_mw = (breakpoints_mw[:-1] + breakpoints_mw[1:])[:, None] / 2
         widths_mw = np.diff(breakpoints_mw)[:, None]
@@ -80,3 +84,11 @@ class _Deviation:
     ) -> None:
         program.set_row_bounds(self._rows, target_mw, target_mw)
         program.set_costs(self._segments, weights * self._midpoints_mw + pin_price)
+
+    def apply_steps(self, program: Program, edges_mw: Floats, slopes: Floats) -> None:
+        """Turn the segments into steps for good. Edges are [edge, period], from the target."""
+        widths_mw = np.abs(np.diff([edges_mw.clip(min=0), edges_mw.clip(max=0)], axis=1))
+        steps, unused = np.split(self._segments, [len(slopes)], axis=1)
+        program.set_bounds(unused, 0, 0)
+        program.set_bounds(steps, 0, widths_mw)
+        program.set_costs(steps, [slopes, -slopes])

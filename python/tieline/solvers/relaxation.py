@@ -36,6 +36,10 @@ class Terms:
     # The price of a MW of imbalance at a bus, either way, or of missing reserve. Allowing these
     # gives every call an answer; no plan that uses them is ever confirmed.
     shortfall_price: float
+    # If given, these take the place of `tie_weights` and `pin_price`: a convex cost that is zero at
+    # the target, and whose slope is step_slopes[tie, period, k] between edges k and k + 1.
+    step_edges_mw: Floats | None = None
+    step_slopes: Floats | None = None
 
     @property
     def pin_prices(self) -> Floats:

@@ -215,7 +215,7 @@ Global___Brief: _TypeAlias = Brief  # noqa: Y015
 
 @_typing.final
 class Task(_message.Message):
-    """Task asks an area for exactly one solver call.
+    """Task asks an area for one solver call at most.
 
     A "table" has one row for each of the area's ties, in the order of its Brief, and one column for
     each period from `from_period` on. It is flattened row by row, and signed as the area's exports.
@@ -650,6 +650,8 @@ class Answer(_message.Message):
         """The validator rejected the plan."""
         STATUS_INFEASIBLE: Answer._Status.ValueType  # 6
         """One of the area's units or ties has no schedule at all. Its own gateway has the text."""
+        STATUS_PLANS_ONLY: Answer._Status.ValueType  # 7
+        """The area is integer-only, and this task needs a relaxation or a bound that it does not have."""
 
     class Status(_Status, metaclass=_StatusEnumTypeWrapper): ...
     STATUS_UNSPECIFIED: Answer.Status.ValueType  # 0
@@ -664,6 +666,8 @@ class Answer(_message.Message):
     """The validator rejected the plan."""
     STATUS_INFEASIBLE: Answer.Status.ValueType  # 6
     """One of the area's units or ties has no schedule at all. Its own gateway has the text."""
+    STATUS_PLANS_ONLY: Answer.Status.ValueType  # 7
+    """The area is integer-only, and this task needs a relaxation or a bound that it does not have."""
 
     STATUS_FIELD_NUMBER: _builtins.int
     STATE_FIELD_NUMBER: _builtins.int
@@ -674,6 +678,10 @@ class Answer(_message.Message):
     SHORTFALL_FIELD_NUMBER: _builtins.int
     RELAXED_EXPORTS_MW_FIELD_NUMBER: _builtins.int
     BOUNDED_FIELD_NUMBER: _builtins.int
+    PLANS_ONLY_FIELD_NUMBER: _builtins.int
+    TYPICAL_PRICE_FIELD_NUMBER: _builtins.int
+    UNPROVEN_FIELD_NUMBER: _builtins.int
+    NO_SOLVER_CALL_FIELD_NUMBER: _builtins.int
     status: Global___Answer.Status.ValueType
     state: _builtins.int
     """The gateway's random name for the private state that this call left behind."""
@@ -685,6 +693,14 @@ class Answer(_message.Message):
     """For a PlanTask: the relaxation's duals have proven a lower bound at those multipliers, and the
     residual is the plan's against that bound.
     """
+    plans_only: _builtins.bool
+    """The area is integer-only: its engine takes bids and returns whole plans. It is sent no net weights."""
+    typical_price: _builtins.float
+    """With STATUS_PLANS_ONLY: about what a MW costs in the area, to one digit, in place of a quote."""
+    unproven: _builtins.bool
+    """For a BoundTask: nothing is proven. Later residuals are measured against the area's latest plan."""
+    no_solver_call: _builtins.bool
+    """The answer took no optimisation, so it says nothing of the area's pace."""
     @_builtins.property
     def exports_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables: the area's exports, and the multipliers at which they are its best answer."""
@@ -711,10 +727,14 @@ class Answer(_message.Message):
         shortfall: _abc.Iterable[_builtins.bool] | None = ...,
         relaxed_exports_mw: _abc.Iterable[_builtins.float] | None = ...,
         bounded: _builtins.bool = ...,
+        plans_only: _builtins.bool = ...,
+        typical_price: _builtins.float = ...,
+        unproven: _builtins.bool = ...,
+        no_solver_call: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bounded", b"bounded", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "shortfall", b"shortfall", "state", b"state", "status", b"status"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bounded", b"bounded", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_solver_call", b"no_solver_call", "plans_only", b"plans_only", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "shortfall", b"shortfall", "state", b"state", "status", b"status", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

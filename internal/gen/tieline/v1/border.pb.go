@@ -203,6 +203,8 @@ const (
 	Answer_STATUS_NOT_CONFIRMED Answer_Status = 5
 	// One of the area's units or ties has no schedule at all. Its own gateway has the text.
 	Answer_STATUS_INFEASIBLE Answer_Status = 6
+	// The area is integer-only, and this task needs a relaxation or a bound that it does not have.
+	Answer_STATUS_PLANS_ONLY Answer_Status = 7
 )
 
 // Enum value maps for Answer_Status.
@@ -215,6 +217,7 @@ var (
 		4: "STATUS_STATE_LOST",
 		5: "STATUS_NOT_CONFIRMED",
 		6: "STATUS_INFEASIBLE",
+		7: "STATUS_PLANS_ONLY",
 	}
 	Answer_Status_value = map[string]int32{
 		"STATUS_UNSPECIFIED":   0,
@@ -224,6 +227,7 @@ var (
 		"STATUS_STATE_LOST":    4,
 		"STATUS_NOT_CONFIRMED": 5,
 		"STATUS_INFEASIBLE":    6,
+		"STATUS_PLANS_ONLY":    7,
 	}
 )
 
@@ -665,7 +669,7 @@ func (x *Brief) GetBackToVersion() uint64 {
 	return 0
 }
 
-// Task asks an area for exactly one solver call.
+// Task asks an area for one solver call at most.
 //
 // A "table" has one row for each of the area's ties, in the order of its Brief, and one column for
 // each period from `from_period` on. It is flattened row by row, and signed as the area's exports.
@@ -1528,7 +1532,15 @@ type Answer struct {
 	RelaxedExportsMw []float64 `protobuf:"fixed64,10,rep,packed,name=relaxed_exports_mw,json=relaxedExportsMw,proto3" json:"relaxed_exports_mw,omitempty"`
 	// For a PlanTask: the relaxation's duals have proven a lower bound at those multipliers, and the
 	// residual is the plan's against that bound.
-	Bounded       bool `protobuf:"varint,11,opt,name=bounded,proto3" json:"bounded,omitempty"`
+	Bounded bool `protobuf:"varint,11,opt,name=bounded,proto3" json:"bounded,omitempty"`
+	// The area is integer-only: its engine takes bids and returns whole plans. It is sent no net weights.
+	PlansOnly bool `protobuf:"varint,20,opt,name=plans_only,json=plansOnly,proto3" json:"plans_only,omitempty"`
+	// With STATUS_PLANS_ONLY: about what a MW costs in the area, to one digit, in place of a quote.
+	TypicalPrice float64 `protobuf:"fixed64,21,opt,name=typical_price,json=typicalPrice,proto3" json:"typical_price,omitempty"`
+	// For a BoundTask: nothing is proven. Later residuals are measured against the area's latest plan.
+	Unproven bool `protobuf:"varint,22,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	// The answer took no optimisation, so it says nothing of the area's pace.
+	NoSolverCall  bool `protobuf:"varint,23,opt,name=no_solver_call,json=noSolverCall,proto3" json:"no_solver_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1622,6 +1634,34 @@ func (x *Answer) GetRelaxedExportsMw() []float64 {
 func (x *Answer) GetBounded() bool {
 	if x != nil {
 		return x.Bounded
+	}
+	return false
+}
+
+func (x *Answer) GetPlansOnly() bool {
+	if x != nil {
+		return x.PlansOnly
+	}
+	return false
+}
+
+func (x *Answer) GetTypicalPrice() float64 {
+	if x != nil {
+		return x.TypicalPrice
+	}
+	return 0
+}
+
+func (x *Answer) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
+	}
+	return false
+}
+
+func (x *Answer) GetNoSolverCall() bool {
+	if x != nil {
+		return x.NoSolverCall
 	}
 	return false
 }
@@ -3125,7 +3165,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\"O\n" +
 	"\bPlanTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x1a\n" +
-	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\"\xeb\x03\n" +
+	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\"\x88\x05\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -3137,7 +3177,12 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\tshortfall\x18\b \x03(\bR\tshortfall\x12,\n" +
 	"\x12relaxed_exports_mw\x18\n" +
 	" \x03(\x01R\x10relaxedExportsMw\x12\x18\n" +
-	"\abounded\x18\v \x01(\bR\abounded\"\xab\x01\n" +
+	"\abounded\x18\v \x01(\bR\abounded\x12\x1d\n" +
+	"\n" +
+	"plans_only\x18\x14 \x01(\bR\tplansOnly\x12#\n" +
+	"\rtypical_price\x18\x15 \x01(\x01R\ftypicalPrice\x12\x1a\n" +
+	"\bunproven\x18\x16 \x01(\bR\bunproven\x12$\n" +
+	"\x0eno_solver_call\x18\x17 \x01(\bR\fnoSolverCall\"\xc2\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATUS_SOLVED\x10\x01\x12\x14\n" +
@@ -3145,7 +3190,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x14STATUS_SOLVER_FAILED\x10\x03\x12\x15\n" +
 	"\x11STATUS_STATE_LOST\x10\x04\x12\x18\n" +
 	"\x14STATUS_NOT_CONFIRMED\x10\x05\x12\x15\n" +
-	"\x11STATUS_INFEASIBLE\x10\x06J\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"\x11STATUS_INFEASIBLE\x10\x06\x12\x15\n" +
+	"\x11STATUS_PLANS_ONLY\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
 	"\"\xad\x01\n" +
 	"\aPlanKey\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +

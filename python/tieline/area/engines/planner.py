@@ -8,7 +8,7 @@ import numpy as np
 
 from tieline.area.engines.terms import TermsReader
 from tieline.area.model.plan import Plan
-from tieline.common.arrays import Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.common.solver_interface import Bid, Call, Step
 from tieline.solvers.problem import TieEnd
 
@@ -62,6 +62,7 @@ class WholePlan:
     exports_mw: Floats  # [tie, period]
     prices: Floats | None = None  # [tie, period], at the ties' buses
     bound: float | None = None  # proven: no plan's cost less its earnings is lower
+    shortfall: Bools | None = None  # [period]. Only the built-in solvers' plans may have one.
 
 
 class Planner(Protocol):

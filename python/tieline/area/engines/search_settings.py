@@ -43,5 +43,15 @@ class SearchSettings:
     exact_search_s: float = 5
     exact_units: int = 150
 
+    # An integer-only engine's bid steps end where the terms' price has moved by these shares of
+    # the usual price. The steps are fine near the target, where agreement is decided.
+    bid_ladder: tuple[float, ...] = (0.005, 0.018, 0.06, 0.2)
+    # A MW that might break a tie's ramp costs so many usual prices more.
+    ramp_premium: float = 5
+    # The built-in stand-in for such an engine searches again where a period's rounding lost this
+    # much. With HiGHS as the engine, it stops at the second gap.
+    strained_share: float = 1e-4
+    engine_gap_share: float = 5e-4
+
 
 DEFAULT_SETTINGS = SearchSettings()

@@ -16,6 +16,9 @@ BUILT_IN = {
     "plain": "tieline.solvers.plain:PlainRelaxation",
     "columns": "tieline.solvers.columns:ColumnRelaxation",
 }
+# The built-in solvers as integer-only engines, which `tieline up --bids-only` stands in for.
+BIDS_ONLY, BIDS_ONLY_MILP = "bids-only", "bids-only-milp"
+BUILT_IN |= dict.fromkeys([BIDS_ONLY, BIDS_ONLY_MILP], BUILT_IN["default"])
 
 
 def choose_solver(name: str) -> SolverFactory:
@@ -31,7 +34,7 @@ def load_solver(name: str) -> None:
     """Pay now what the first call would: the imports, and loading the compiled code."""
     if own := _own(name):
         own.warm_up()
-    elif name in ("default", "columns"):
+    elif name in ("default", "columns", BIDS_ONLY, BIDS_ONLY_MILP):
         resolve_name("tieline.solvers.columns:fill_cache")()
 
 

@@ -32,7 +32,7 @@ class TermsReader:
     ) -> None:
         self._least_shortfall_price = least_shortfall_price
         self.shape, self.has_own_price = (len(ties), periods), own_price is not None
-        self._own_price, self._dearest_price, self._settings = own_price, dearest_price, settings
+        self.own_price, self._dearest_price, self._settings = own_price, dearest_price, settings
         limits_mw = (max(tie.maximum_mw.max(), -tie.minimum_mw.min()) for tie in ties)
         self._capacity_mw = sum(min(mw, _LARGEST_TIE_MW) for mw in limits_mw)
 
@@ -105,7 +105,7 @@ class TermsReader:
         )
 
     def _price(self, task: Task) -> float:
-        return max(task.typical_price, self._own_price or 0) or 1.0
+        return max(task.typical_price, self.own_price or 0) or 1.0
 
 
 def _relaxed_multipliers(task: Task) -> Sequence[float]:

@@ -13,7 +13,7 @@ from tieline.area.tasks.state import State
 from tieline.area.validator import validate
 from tieline.common.arrays import Floats
 from tieline.solvers.relaxation import FREE, Fixings
-from tieline.v1.border_pb2 import Answer, FixTask, Task
+from tieline.v1.border_pb2 import Answer, FixTask, KeepTask, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
 
@@ -48,12 +48,12 @@ class Tasks:
         optimum = self._engine.solve(self._terms.of_quote(task), state.fixings)
         if not self._terms.has_own_price:  # Its multipliers would be in no particular currency.
             optimum = replace(optimum, multipliers=np.zeros_like(optimum.multipliers))
-        return _solved(_after(state, optimum), _offer(optimum))
+        return solved(_after(state, optimum), _offer(optimum))
 
     def _price(self, task: Task, state: State) -> FinishJobRequest:
         state = replace(state, fixings=_nothing_fixed(state))
         optimum = self._engine.solve(self._terms.quadratic(task, task.price.terms), state.fixings)
-        return _solved(_after(state, optimum), _offer(optimum))
+        return solved(_after(state, optimum), _offer(optimum))
 
     def _bound(self, task: Task, state: State) -> FinishJobRequest:
         """The stopping test compares a relaxed answer with the relaxation's own bound. Plans are
@@ -61,13 +61,13 @@ class Tasks:
         multipliers = self._terms.table(task.bound.multipliers)
         bounds = self._engine.bounds(multipliers, self._terms.shortfall_price(task))
         state = replace(state, bound=bounds.integral, bound_multipliers=multipliers)
-        return _solved(state, Answer(residual=round_up(state.value() - bounds.relaxed)))
+        return solved(state, Answer(residual=round_up(state.value() - bounds.relaxed)))
 
     def _certify(self, task: Task, state: State) -> FinishJobRequest:
         direction = self._terms.table(task.certify.direction)
         least = self._engine.least_exports(direction, self._terms.shortfall_price(task))
         targets_mw = self._terms.table(task.certify.targets_mw)
-        return _solved(state, Answer(excess_mw=least - float(np.vdot(direction, targets_mw))))
+        return solved(state, Answer(excess_mw=least - float(np.vdot(direction, targets_mw))))
 
     def _fix(self, task: Task, state: State) -> FinishJobRequest:
         fixings, optimum = self._engine.fix(
@@ -79,12 +79,12 @@ class Tasks:
         state = _after(replace(state, fixings=fixings), optimum)
         answer = _offer(optimum)
         answer.residual = round_up(state.residual())
-        return _solved(state, answer)
+        return solved(state, answer)
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.quadratic(task, task.settle.terms)
         optimum = self._engine.solve(terms, state.on.astype(np.int8))
-        return _solved(_after(state, optimum), _offer(optimum))
+        return solved(_after(state, optimum), _offer(optimum))
 
     def _confirm(self, task: Task, state: State) -> FinishJobRequest:
         terms, search_s = self._terms.exact(task), task.search_seconds or np.inf
@@ -113,13 +113,13 @@ class Tasks:
         state, plan = _after(state, optimum), optimum.plan()
         verdict = validate(self._inputs, plan)
         if verdict.violations or verdict.cost is None:
-            reply = _solved(state, _offer(optimum))
+            reply = solved(state, _offer(optimum))
             reply.answer.status = self._engine.status_if_rejected
             reply.failure = "\n".join(map(str, verdict.violations))
             return reply
         # The validator's cost, not the solver's: the bound must hold for the plan as published.
         state = replace(state, cost=verdict.cost)
-        reply = _solved(state, _offer(optimum))
+        reply = solved(state, _offer(optimum))
         reply.answer.residual, reply.plan_json = round_up(state.residual()), plan.to_json()
         return reply
 
@@ -130,17 +130,24 @@ class Tasks:
             state = replace(state, bound=bounds.integral, bound_multipliers=multipliers)
         if (on := self._engine.base_commitment()) is not None:
             state = replace(state, on=on)
-        answer = Answer(exports_mw=task.keep.targets_mw, multipliers=task.keep.multipliers)
-        reply = _solved(state, answer)
-        if standing := standing_plan(self._inputs, self._terms.table(task.keep.targets_mw)):
-            cost, exports_mw = standing
-            reply.answer.exports_mw[:] = _flat(exports_mw)
-            kept = replace(state, cost=cost, exports_mw=exports_mw)
-            reply.answer.residual = round_up(kept.residual())
-            reply.plan_json = self._base_plan_json
-        else:
-            reply.answer.status = Answer.STATUS_NOT_CONFIRMED
-        return reply
+        return kept(self._inputs, self._base_plan_json, task.keep, state)
+
+
+def kept(
+    inputs: AreaInputs, base_plan_json: bytes, task: KeepTask, state: State
+) -> FinishJobRequest:
+    """Answer with the base version's plan if it stands, and with that plan's residual."""
+    reply = solved(state, Answer(exports_mw=task.targets_mw, multipliers=task.multipliers))
+    if standing := standing_plan(inputs, np.reshape(task.targets_mw, state.exports_mw.shape)):
+        cost, exports_mw = standing
+        reply.answer.exports_mw[:] = _flat(exports_mw)
+        reply.answer.residual = round_up(
+            replace(state, cost=cost, exports_mw=exports_mw).residual()
+        )
+        reply.plan_json = base_plan_json
+    else:
+        reply.answer.status = Answer.STATUS_NOT_CONFIRMED
+    return reply
 
 
 def round_up(residual: float) -> float:
@@ -167,7 +174,7 @@ def _offer(optimum: Optimum) -> Answer:
     )
 
 
-def _solved(state: State, answer: Answer) -> FinishJobRequest:
+def solved(state: State, answer: Answer) -> FinishJobRequest:
     answer.status = Answer.STATUS_SOLVED
     return FinishJobRequest(answer=answer, state=state.to_bytes())
 

@@ -4,15 +4,21 @@ import traceback
 from functools import cached_property
 
 from tieline.area.engines.builtin_engine import BuiltinEngine
+from tieline.area.engines.builtin_planner import BranchingPlanner, DivingPlanner
 from tieline.area.engines.engine import Engine
 from tieline.area.engines.own.engine import OwnEngine
+from tieline.area.engines.own.planner import planner_for
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
+from tieline.area.engines.solver_choice import BIDS_ONLY, BIDS_ONLY_MILP
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.tasks.answers import Tasks
+from tieline.area.tasks.plans_only import PlansOnlyTasks
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.study import InputError
 from tieline.v1.border_pb2 import Answer
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
+
+_BUILT_IN_PLANNERS = {BIDS_ONLY: DivingPlanner, BIDS_ONLY_MILP: BranchingPlanner}
 
 
 class Responder:
@@ -45,14 +51,19 @@ class Responder:
         return AreaInputs.from_message(self._message, self._solver_name)
 
     @cached_property
-    def _tasks(self) -> Tasks:
-        inputs = self._inputs
+    def _tasks(self) -> Tasks | PlansOnlyTasks:
+        inputs, base_plan_json = self._inputs, self._message.base_plan_json
+        planner = planner_for(inputs)
+        if not planner and not inputs.own and self._solver_name in _BUILT_IN_PLANNERS:
+            planner = _BUILT_IN_PLANNERS[self._solver_name](inputs, self._settings)
+        if planner:
+            return PlansOnlyTasks(inputs, planner, base_plan_json, self._settings)
         engine: Engine = (
             OwnEngine(inputs)
             if inputs.own
             else BuiltinEngine(inputs, self._solver_name, self._settings)
         )
-        return Tasks(inputs, engine, self._message.base_plan_json)
+        return Tasks(inputs, engine, base_plan_json)
 
 
 def _failure(status: Answer.Status.ValueType, text: str) -> FinishJobRequest:

@@ -94,6 +94,8 @@ class Worker:
             wait(either, return_when=FIRST_COMPLETED)
             served_s = call.served_s + time.monotonic() - started
             padding_s = max(0.0, self._config.solve_floor_s - served_s)
+            if call.solved.done() and call.solved.result()[0].answer.no_solver_call:
+                padding_s = 0.0
             if not wait([lease.lost], padding_s).done:
                 lane.abandon()  # The same job again is meant to be solved again.
                 result, solving_s = call.solved.result()

@@ -36,6 +36,7 @@ class Settings:
     solve_floor_s: dict[str, float] = field(default_factory=dict)
     # How long a run may look for a cheaper agreement, unless it names a time itself.
     improve_for_s: float | None = None
+    bids_only: list[str] = field(default_factory=list)  # areas, or "all"
 
 
 @dataclass(frozen=True)

@@ -77,6 +77,11 @@ def _checked_study(settings: Settings) -> loading.CheckedStudy:
     checked = loading.CheckedStudy.read(Path(settings.study))
     for area in settings.solve_floor_s.keys() - {"", *checked.study.grid.areas}:
         raise BadRequestError(f"--solve-floor: {area!r} is not among the areas of grid.json")
+    for area in set(settings.bids_only) - {"all"}:
+        if area not in checked.study.grid.areas:
+            raise BadRequestError(f"--bids-only: {area!r} is not among the areas of grid.json")
+        if area in checked.study.own_solvers:
+            raise BadRequestError(f"--bids-only: areas/{area}.json names a solver of its own")
     return checked
 
 

@@ -62,7 +62,8 @@ class Sources:
         """Return the curves of the variables."""
         limits_mw, weights = self.export_limits_mw, terms.tie_weights
         return Curves.stack(
-            _penalty(terms.targets_mw, limits_mw, weights, terms.pin_price, terms.multipliers),
+            _steps(terms, limits_mw)
+            or _penalty(terms.targets_mw, limits_mw, weights, terms.pin_price, terms.multipliers),
             Curves.linear(*self._site_limits_mw),
             Curves.linear(0 * self._most_relief_mw, self._most_relief_mw, self._relief_prices),
         )
@@ -113,6 +114,17 @@ def _ramps(ties: Sequence[TieEnd], periods: int) -> tuple[list[Block], Floats]:
         Block.filled(later, exports[later] - 1, -1),
     ]
     return rows, limits_mw.reshape(2, -1)[:, exports]
+
+
+def _steps(terms: Terms, limits_mw: Floats) -> Curves | None:
+    """Return the terms on the exports, if they are given as steps."""
+    if terms.step_edges_mw is None or terms.step_slopes is None or not terms.targets_mw.size:
+        return None
+    kinks_mw = np.concatenate(terms.step_edges_mw)[:, 1:-1]
+    slopes = terms.multipliers.reshape(-1, 1) + np.concatenate(terms.step_slopes)
+    curves = Curves.table(kinks_mw, slopes, limits_mw[0], limits_mw[1], terms.targets_mw)
+    at_targets = float(np.vdot(terms.multipliers, terms.targets_mw))
+    return replace(curves, constant=curves.constant + at_targets)
 
 
 def _penalty(

@@ -1,0 +1,102 @@
+"""The built-in solvers behind the interface for integer-only engines, as stand-ins for one."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from tieline.area.engines.bidding import reachable_mw
+from tieline.area.engines.dive import Diver, Node
+from tieline.area.engines.engine import NOISE_MW
+from tieline.area.engines.planner import Bids, WholePlan
+from tieline.area.engines.recommit import polish, recommit, recommit_exactly, to_release
+from tieline.area.engines.search_settings import SearchSettings
+from tieline.area.engines.terms import TermsReader
+from tieline.area.model.assemble import assemble_plan
+from tieline.area.model.build import build_problem
+from tieline.area.model.inputs import AreaInputs
+from tieline.common.arrays import Bools
+from tieline.solvers.backed import BackedRelaxation
+from tieline.solvers.plain import PlainRelaxation
+from tieline.solvers.problem import TieEnd
+from tieline.solvers.relaxation import FREE, Solution, Terms, prices_only
+from tieline.v1.border_pb2 import ConfirmTask, Task
+
+_MARGIN_PERIODS = 2  # around those in which a dive did badly, and that are searched again
+
+
+class DivingPlanner:
+    """Dives afresh in every call. It gives the prices at its ties' buses, and proves no bound."""
+
+    def __init__(self, inputs: AreaInputs, settings: SearchSettings) -> None:
+        self._inputs, self._settings, problem = inputs, settings, build_problem(inputs)
+        self.ties: Sequence[TieEnd] = problem.ties
+        self.has_network = bool(problem.lines)
+        self.terms = TermsReader.of(problem, settings)
+        self._problem = replace(problem, ties=tuple(map(_without_ramps, problem.ties)))
+        self._solver = BackedRelaxation(self._problem)
+
+    def plan(self, bids: Bids, time_limit_s: float) -> WholePlan:
+        return self._whole_plan(self._dive(self._terms_of(bids), time_limit_s).solution)
+
+    def _dive(self, terms: Terms, time_limit_s: float) -> Node:
+        diver = Diver(self._solver, self._problem, terms, 0, time_limit_s, self._settings)
+        root = diver.solve(
+            np.full((len(self._problem.units), self._problem.periods), FREE, np.int8)
+        )
+        node = polish(diver, diver.advance(root))
+        if (strained := self._strained(root, node)).any():
+            released = to_release(strained, _MARGIN_PERIODS)
+            node = recommit(diver, node, released, thorough=not diver.large)
+        if node.has_shortfall and not root.has_shortfall and diver.left_s:
+            on = recommit_exactly(diver, node.solution, released, seed=0)
+            node = diver.solve(on.astype(np.int8))
+        return node
+
+    def _strained(self, root: Node, node: Node) -> Bools:
+        """The periods in which rounding has left the area short, or taken steps at bad prices."""
+        relaxed, whole = root.solution, node.solution
+        moved_mw = whole.exports_mw - relaxed.exports_mw
+        loss = np.abs((whole.marginal_cost - relaxed.marginal_cost) * moved_mw).sum(axis=0)
+        short = whole.shortfall_mw > NOISE_MW
+        return np.asarray(short | (loss > node.share(self._settings.strained_share)))
+
+    def _terms_of(self, bids: Bids) -> Terms:
+        dearest = Task(confirm=ConfirmTask(premiums=[np.abs(bids.prices).max(initial=0)]))
+        # The solver starts from this guess at its prices. The steps' slopes are the rest.
+        at_base = np.median(bids.prices, axis=-1)
+        return replace(
+            prices_only(-at_base, self.terms.shortfall_price(dearest)),
+            targets_mw=bids.base_mw,
+            step_edges_mw=bids.edges_mw,
+            step_slopes=at_base[..., None] - bids.prices,
+        )
+
+    def _whole_plan(self, solution: Solution, bound: float | None = None) -> WholePlan:
+        plan = assemble_plan(self._inputs, self._problem, solution)
+        short = solution.shortfall_mw > NOISE_MW
+        return WholePlan(plan, solution.exports_mw, solution.marginal_cost, bound, short)
+
+
+class BranchingPlanner(DivingPlanner):
+    """Leaves the whole mixed-integer programme to HiGHS, which also proves a bound."""
+
+    def __init__(self, inputs: AreaInputs, settings: SearchSettings) -> None:
+        super().__init__(inputs, settings)
+        self._model = PlainRelaxation(self._problem)
+
+    def plan(self, bids: Bids, time_limit_s: float) -> WholePlan:
+        terms = self._terms_of(bids)
+        free = np.full((len(self._problem.units), self._problem.periods), FREE, np.int8)
+        found = self._model.commit(terms, free, time_limit_s, self._settings.engine_gap_share)
+        if found.on is None:
+            raise TimeoutError(f"HiGHS found no plan in {time_limit_s:.0f} s")
+        bound = found.bound - float(np.vdot(terms.multipliers, bids.base_mw))
+        solution = self._solver.solve(terms, found.on.astype(np.int8))
+        return self._whole_plan(solution, bound if np.isfinite(bound) else None)
+
+
+def _without_ramps(tie: TieEnd) -> TieEnd:
+    """The limits are those of every bid. An engine is told nothing else of a tie."""
+    low_mw, high_mw = reachable_mw(tie)
+    return replace(tie, minimum_mw=low_mw, maximum_mw=high_mw, ramp_mw=None, initial_mw=None)

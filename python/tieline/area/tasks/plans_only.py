@@ -1,0 +1,134 @@
+"""The answers of an integer-only area, whose engine takes bids and returns whole plans."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from tieline.area.engines.bidding import Bidding, reachable_mw
+from tieline.area.engines.own.model import NoSolutionError
+from tieline.area.engines.planner import Bids, Planner, WholePlan
+from tieline.area.engines.search_settings import SearchSettings
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.tasks.answers import kept, round_up, solved
+from tieline.area.tasks.state import State
+from tieline.area.validator import validate
+from tieline.common.arrays import Floats
+from tieline.solvers.problem import InfeasibleAreaError
+from tieline.solvers.relaxation import Terms
+from tieline.v1.border_pb2 import Answer, Task
+from tieline.v1.worker_pb2 import FinishJobRequest, Job
+
+
+@dataclass(frozen=True)
+class PlanState(State):
+    """It has no decisions, since every call decides them all afresh."""
+
+    proves: bool = False  # the engine's latest plan came with a bound
+
+
+class PlansOnlyTasks:
+    """Answers the tasks of one run. Those that need a relaxation are declined."""
+
+    def __init__(
+        self, inputs: AreaInputs, planner: Planner, base_plan_json: bytes, settings: SearchSettings
+    ) -> None:
+        self._inputs, self._planner, self._base_plan_json = inputs, planner, base_plan_json
+        self._reader, self._settings = planner.terms, settings
+
+    def do(self, job: Job) -> FinishJobRequest:
+        answer = {
+            "plan": self._plan,
+            "confirm": self._confirm,
+            "bound": self._bound,
+            "certify": self._certify,
+            "keep": self._keep,
+        }.get(job.task.WhichOneof("kind") or "")
+        blank = PlanState.blank(0, *self._reader.shape)
+        if answer is None or (job.task.HasField("keep") and not job.state):
+            reply = self._declined(blank)
+        else:
+            reply = answer(job.task, PlanState.from_bytes(job.state) if job.state else blank)
+        reply.answer.plans_only = True
+        return reply
+
+    def _declined(self, state: PlanState) -> FinishJobRequest:
+        price = float(f"{self._reader.own_price or 0:.1g}")
+        reply = solved(state, Answer(typical_price=price, no_solver_call=True))
+        reply.answer.status = Answer.STATUS_PLANS_ONLY
+        return reply
+
+    def _plan(self, task: Task, state: PlanState) -> FinishJobRequest:
+        terms = self._reader.quadratic(task, task.plan.terms)
+        terms = replace(terms, pin_price=self._reader.table(task.plan.premiums))
+        reply = self._planned(task, terms, replace(state, bound=-np.inf))
+        reply.answer.relaxed_exports_mw[:] = reply.answer.exports_mw
+        return reply
+
+    def _confirm(self, task: Task, state: PlanState) -> FinishJobRequest:
+        return self._planned(task, self._reader.exact(task), state)
+
+    def _planned(self, task: Task, terms: Terms, state: PlanState) -> FinishJobRequest:
+        bidding = Bidding(self._planner.ties, terms, task.typical_price, self._settings)
+        found = self._call(task, bidding.bids)
+        prices = bidding.prices(found, has_network=self._planner.has_network)
+        answer = Answer(exports_mw=found.exports_mw.flat, multipliers=(-prices).flat)
+        verdict = validate(self._inputs, found.plan)
+        state = replace(state, exports_mw=found.exports_mw, proves=found.bound is not None)
+        if verdict.cost is not None:
+            state = replace(state, cost=verdict.cost)
+        reply = solved(state, answer)
+        if verdict.valid:
+            reply.answer.residual = round_up(state.residual()) if state.bound > -np.inf else 0
+            reply.plan_json = found.plan.to_json()
+            return reply
+        # Other targets may cure a broken ramp or a shortfall. Anything else is the engine's fault.
+        reply.answer.status = Answer.STATUS_NOT_CONFIRMED
+        if found.shortfall is not None and found.shortfall.any():
+            reply.answer.shortfall[:] = found.shortfall.tolist()
+        elif any(violation.rule != "tie_ramp" for violation in verdict.violations):
+            reply.answer.status = Answer.STATUS_SOLVER_FAILED
+        reply.failure = "\n".join(map(str, verdict.violations))
+        return reply
+
+    def _bound(self, task: Task, state: PlanState) -> FinishJobRequest:
+        """Only a call at prices alone proves anything. If the engine cannot, its latest plan takes
+        the place of the bound, so that a later plan's residual says how much dearer that is."""
+        state = replace(state, bound_multipliers=self._reader.table(task.bound.multipliers))
+        bound = self._lowest(task, state.bound_multipliers, state) if state.proves else None
+        state = replace(state, bound=state.value() if bound is None else bound)
+        residual, unproven = round_up(state.residual()), bound is None
+        return solved(
+            state, Answer(residual=residual, unproven=unproven, no_solver_call=not state.proves)
+        )
+
+    def _certify(self, task: Task, state: PlanState) -> FinishJobRequest:
+        """The engine proves nothing of what it can export, but the ties' limits do."""
+        direction = self._reader.table(task.certify.direction)
+        least = float((direction[..., None] * self._limits_mw()).min(axis=-1).sum())
+        excess_mw = least - float(np.vdot(direction, self._reader.table(task.certify.targets_mw)))
+        return solved(state, Answer(excess_mw=excess_mw, no_solver_call=True))
+
+    def _keep(self, task: Task, state: PlanState) -> FinishJobRequest:
+        if state.bound == -np.inf:
+            return self._declined(state)
+        reply = kept(self._inputs, self._base_plan_json, task.keep, state)
+        reply.answer.no_solver_call = True
+        return reply
+
+    def _lowest(self, task: Task, multipliers: Floats, state: PlanState) -> float | None:
+        """A proven lower bound on cost + multipliers * exports, if the engine gives one."""
+        limits_mw = self._limits_mw()
+        base_mw = state.exports_mw.clip(limits_mw[..., 0], limits_mw[..., 1])
+        bound = self._call(task, Bids(limits_mw, -multipliers[..., None], base_mw)).bound
+        return None if bound is None else bound + float(np.vdot(multipliers, base_mw))
+
+    def _limits_mw(self) -> Floats:
+        """[tie, period, (least, most)]"""
+        by_tie = [np.transpose(reachable_mw(tie)) for tie in self._planner.ties]
+        return np.reshape(by_tie, (*self._reader.shape, 2))
+
+    def _call(self, task: Task, bids: Bids) -> WholePlan:
+        try:
+            return self._planner.plan(bids, task.search_seconds or np.inf)
+        except NoSolutionError:  # Every bid spans all the flows that its tie allows.
+            raise InfeasibleAreaError("its engine finds no plan at any flows") from None
