@@ -3,7 +3,7 @@
 Every row has a variable of its own, its *level*, and every limit and price is a curve on some
 variable. A balance, for example, is a level that costs the shortfall price either side of demand.
 
-    supply     the units' output, [bus, period], then their reserve, [period], in one flat array
+    supply     the units' output, [site, period], then their reserve, [period], in one flat array
     rows       balance [period]; reserve [period]; the sources' own; the watched lines
     variables  the sources'; then the levels of the rows
 """
@@ -17,6 +17,7 @@ from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.fleet import Prices
 from tieline.solvers.columns.groups import sum_by_index
 from tieline.solvers.columns.lines import WatchedLines
+from tieline.solvers.columns.network import Network
 from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.sources import Sources
 from tieline.solvers.columns.sparse import Block, Sparse
@@ -30,10 +31,12 @@ class Coupling:
     Its arrays are replaced, never changed, so a shallow copy is a snapshot.
     """
 
-    def __init__(self, problem: AreaProblem, terms: Terms, energy_prices: Floats) -> None:
+    def __init__(
+        self, problem: AreaProblem, network: Network, terms: Terms, energy_prices: Floats
+    ) -> None:
         """Start with every level basic, and `energy_prices` as the duals of the balances."""
         self.problem, self._periods = problem, problem.periods
-        self._sources, self._lines = Sources(problem), WatchedLines.none_of(problem)
+        self._sources, self._lines = Sources(problem), WatchedLines.none_of(network)
         self._first_line = 2 * self._periods + self._sources.own_row_count
         # More than any level can reach. With all variables bounded, any duals prove a bound.
         most_mw = self._sources.most_mw() + sum(unit.maximum_mw for unit in problem.units)
@@ -92,7 +95,7 @@ class Coupling:
 
     def watch_overloads(self, supply_mw: Floats) -> bool:
         """Add rows for the lines that are most overloaded. Return whether there were any."""
-        if not self.problem.lines:
+        if len(self._lines.network.limits_mw) == 0:
             return False
         sources, vertex = self._sources, self.vertex
         sources_mw = sources.sign * vertex.values[: len(sources.place)]

@@ -12,6 +12,7 @@ from tieline.common.arrays import Bools, Floats
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 from tieline.solvers.columns.master import Master
+from tieline.solvers.columns.network import Network
 from tieline.solvers.columns.predictor import Predictor
 from tieline.solvers.columns.start_cost import last_stop_decides, start_cost
 from tieline.solvers.columns.unit_dp import cheapest_schedules
@@ -63,6 +64,8 @@ class ColumnRelaxation:
 
     def __init__(self, problem: AreaProblem, tolerance: float = 1e-7) -> None:
         self._tolerance = tolerance
+        self._network, self._has_lines = Network(problem), bool(problem.lines)
+        problem = self._network.on_sites(problem)
         self._units, self._fleet = problem.units, Fleet.of(problem.units, problem.periods)
         self._own_masks = Masks.of(problem.units, problem.periods)
         self._own_price = typical_price(problem.units)
@@ -134,7 +137,9 @@ class ColumnRelaxation:
 
     def _start_cold(self, terms: Terms, masks: Masks) -> None:
         """Feed a new master with the units' answers to predicted prices."""
-        coupling = self._coupling = Coupling(self._problem, terms, self._first_prices(terms))
+        coupling = self._coupling = Coupling(
+            self._problem, self._network, terms, self._first_prices(terms)
+        )
         answers = [self._any_schedules(np.ones(len(self._units), np.bool_), masks)]
         predictor = Predictor(coupling, self._price)
         # Units without costs jump from nothing to everything at a price of zero: no curve fits.
@@ -181,7 +186,7 @@ class ColumnRelaxation:
         for passes in count(1):
             master.solve(coupling, masks, money_unit(self._price))
             mixture = master.mixture
-            is_valid = not self._problem.lines or not coupling.watch_overloads(
+            is_valid = not self._has_lines or not coupling.watch_overloads(
                 self._supply_mw(mixture.output_mw, mixture.reserve_mw)
             )
             enough = self._sufficient_bound(terms) if is_valid else np.inf
