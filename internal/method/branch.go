@@ -54,6 +54,7 @@ func (b *branch) advance() {
 		if e := b.Stage.step(b); e != pending {
 			b.follow(e)
 		}
+		b.answerForHeldAreas()
 	}
 }
 

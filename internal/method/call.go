@@ -39,7 +39,7 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 	if b == nil {
 		return fmt.Errorf("round %d is not open for this area", name.Round)
 	}
-	open := b.Calls[a.Index]
+	open, answer := b.Calls[a.Index], r.atHeldFlows(a, answer)
 	if err := b.Market.check(a, open.Task.task, answer); err != nil {
 		return err
 	}

@@ -12,6 +12,8 @@ type Problem struct {
 	Base []*pb.Flow
 	// WarmStart is an earlier Agreement's, or nil. One that does not fit the grid is ignored.
 	WarmStart []byte
+	// Held names the areas that are never called: see hold.go. The grid must fix the flows on their ties.
+	Held []string
 	// Settings is nil for the defaults.
 	Settings *Settings
 }

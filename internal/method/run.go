@@ -21,7 +21,9 @@ type Run struct {
 type shared struct {
 	Settings *Settings
 	Names    []string // of the areas
-	Coupling *coupling.Coupling
+	// HeldAreas are never called: see hold.go.
+	HeldAreas []string
+	Coupling  *coupling.Coupling
 	// PastMW has each tie's flows in the periods that the run may not change.
 	FromPeriod int
 	PastMW     table.Table
@@ -63,6 +65,8 @@ func New(problem Problem) *Run {
 	r.Branches = []*branch{main}
 	r.link()
 	r.inherit(problem, main.Market)
+	r.HeldAreas = problem.Held
+	r.forgetHeldPaces()
 	main.follow(started)
 	if slices.ContainsFunc(grid.GetTies(), func(tie *pb.Tie) bool { return tie.Reactance != nil }) {
 		r.Failure = &Failure{Refusal: pb.Run_REFUSAL_BAD_INPUT, Reason: "grid.json: ties with a reactance cannot be scheduled yet"}

@@ -10,6 +10,8 @@ import (
 type Census struct {
 	LatestVersion       uint64
 	Publishing, WhatIfs int
+	// Held has the areas that the latest version holds.
+	Held []string
 	// Queued counts the what-ifs that have yet to be taken up.
 	Queued int
 	// Urgent is the progress of the publishing run with the earliest deadline, if there is one, and
@@ -20,7 +22,7 @@ type Census struct {
 
 // Census changes nothing.
 func (l *Leader) Census() Census {
-	c := Census{LatestVersion: l.latest.Version.GetNumber()}
+	c := Census{LatestVersion: l.latest.Version.GetNumber(), Held: l.latest.Version.GetKey().GetHeld()}
 	for _, r := range l.runs {
 		if r.phase == queued {
 			c.Queued++

@@ -39,7 +39,7 @@ func (l *Leader) settingsFor(r *run) *method.Settings {
 // stateGap has a proposal say what is known of its agreement's distance from the central optimum.
 func stateGap(proposal *records.Proposal, agreement *method.Agreement) {
 	if proposal.NoGapBound = agreement.NoGapBound; proposal.NoGapBound != "" {
-		proposal.GapBound = math.Inf(1)
+		proposal.GapBound, proposal.WideGap = math.Inf(1), false
 	} else {
 		proposal.GapBound, proposal.WideGap = agreement.GapBound, agreement.WideGap
 	}

@@ -63,6 +63,8 @@ type Leader struct {
 	sequence uint64
 	// attending has every area that has attended in this term.
 	attending []string
+	// noWorkerSince has the areas whose gateways report no worker.
+	noWorkerSince map[string]time.Time
 	// latest is the latest version that this leader knows of. Its Version is nil until the ledger
 	// has been read.
 	latest publish.Base
@@ -122,6 +124,9 @@ func (l *Leader) Attend(area string) {
 func (l *Leader) Receive(area string, report *pb.Report) {
 	if report.Epoch != l.Epoch {
 		return
+	}
+	if receipt := report.GetReceipt(); receipt != nil {
+		l.noteWorkers(area, receipt)
 	}
 	for _, r := range l.runs {
 		order := r.orders.find(area, func(open *pb.Instruction) bool { return open.Sequence == report.Sequence })

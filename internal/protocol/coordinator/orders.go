@@ -49,6 +49,7 @@ func (l *Leader) orderTasks(r *run) {
 		}
 		l.order(r, call.Area, order)
 	}
+	l.askWhetherPlansStand(r, before)
 }
 
 func (l *Leader) order(r *run, area string, want *pb.Order) {
@@ -56,7 +57,7 @@ func (l *Leader) order(r *run, area string, want *pb.Order) {
 	want.Brief = &pb.Brief{
 		Run: r.Id, Scenario: r.Request.Scenario, WhatIf: r.Request.WhatIf, BaseVersion: r.base, BackToVersion: r.Request.BackToVersion,
 		Periods: r.grid.Periods, FromPeriod: r.Request.FromPeriod, Ties: publish.TiesOf(area, r.grid),
-		StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(),
+		StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(), Held: r.held,
 	}
 	r.orders[area] = append(r.orders[area], l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Order{Order: want}}))
 }

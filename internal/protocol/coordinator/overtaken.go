@@ -101,12 +101,13 @@ func (l *Leader) leftToNegotiate(r *run) time.Duration {
 
 // holdsOnLatest reports whether a negotiation on an earlier base is worth finishing. An agreement with no
 // past holds on any base and need only be prepared again, unless its files have been revised. Any other
-// was reached on the wrong past. So was one that lacks an area which has joined since.
+// was reached on the wrong past. So was one that lacks an area which has joined since, or
+// holds an area to the earlier base.
 func (l *Leader) holdsOnLatest(r *run) bool {
 	_, leadsIn := l.latest.Shift(r.horizon())
 	// A run that was publishing just as this one began again must not cost it a whole negotiation more.
 	justBegunAgain := r.renegotiated && r.ownRounds() <= 1
-	return leadsIn && !r.followsOn() && !l.outgrown(r.grid) && !justBegunAgain
+	return leadsIn && !r.followsOn() && !l.outgrown(r.grid) && !justBegunAgain && len(r.held) == 0
 }
 
 // ownRounds counts the rounds of the present negotiation.

@@ -30,6 +30,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 			},
 		}
 		stateGap(r.proposal, agreement)
+		l.stateHolding(r, r.proposal)
 		r.prepared = map[string]bool{}
 		clear(r.orders)
 	}

@@ -40,6 +40,9 @@ type run struct {
 	// backTo is zero unless the run goes back to an earlier version: see pastOf.
 	backTo publish.Base
 	overtaking
+	holding
+	// calls is kept only for a run that may hold an area.
+	calls map[string]callTimes
 
 	negotiation Negotiation
 	// inbox has the answers for its next step, which is due at nextStep if none come.
@@ -141,6 +144,7 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 		return false
 	}
 	r.negotiation, r.base, r.earlier = negotiation, checkpoint.BaseVersion, checkpoint.Earlier
+	r.held = checkpoint.Held
 	return true
 }
 
@@ -162,10 +166,14 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 		return
 	}
 	r.earlier = &pb.Progress{Round: max(r.progress.GetRound(), r.nextRound), Solves: r.progress.GetSolves()}
+	if r.base != l.latest.Version.Number {
+		r.holding = holding{}
+	}
 	r.grid, r.base, r.unsaved = grid, l.latest.Version.Number, true
 	clear(r.orders)
+	flows := past.FlowsIn(r.horizon())
 	r.negotiation = l.Method.New(method.Problem{
-		Grid: grid, FromPeriod: from, Base: past.FlowsIn(r.horizon()), WarmStart: warmStart, Settings: l.settingsFor(r),
+		Grid: r.withHeldFlows(grid, flows), Held: r.held, FromPeriod: from, Base: flows, WarmStart: warmStart, Settings: l.settingsFor(r),
 	})
 }
 
@@ -192,6 +200,8 @@ func (l *Leader) receive(r *run, area string, open *pb.Instruction, report *pb.R
 		r.inbox = append(r.inbox, arrival{call, report.GetAnswer(), l.leftToNegotiate(r)})
 		l.step(r)
 		return
+	case r.isAboutHolding(area, open, report.GetVote()):
+		r.countHoldVote(area, open, report.GetVote())
 	case order.GetPrepare() != nil:
 		r.count(area, report.GetVote())
 	}
@@ -207,12 +217,15 @@ func (l *Leader) advance(r *run) {
 	if r.asksAreas() || r.phase == publishing {
 		l.followBase(r)
 	}
+	if !l.awaitsGrid(r) {
+		l.reviewHolding(r)
+	}
 	if r.asksAreas() && !l.awaitsGrid(r) {
 		l.askAreas(r)
 		l.refuseForMismatch(r)
 	}
 	if r.phase != refusing && !l.timeOfDay().Before(r.Deadline.AsTime()) {
-		r.refuse(pb.Run_REFUSAL_DEADLINE, missedDeadline(r.progress))
+		r.refuse(pb.Run_REFUSAL_DEADLINE, missedDeadline(r.progress, r.stuck))
 	}
 	switch r.phase {
 	case refusing:
@@ -238,7 +251,7 @@ func (l *Leader) askAreas(r *run) {
 	}
 	r.progress = progress
 	switch {
-	case failure != nil:
+	case failure != nil && !r.awaitsHoldVote(failure):
 		r.refuse(failure.Refusal, failure.Reason, failure.Areas...)
 	case agreement != nil && l.waitsItsTurn(r):
 		r.withdraw()
@@ -265,7 +278,7 @@ func (r *run) total(current *pb.Progress) *pb.Progress {
 // cut off before an area's operator sees the reason.
 const WaitingForClause = ", waiting for "
 
-func missedDeadline(progress *pb.Progress) string {
+func missedDeadline(progress *pb.Progress, stuck string) string {
 	if progress.GetStage() == pb.Progress_STAGE_QUEUED {
 		return "the deadline passed while the run was queued"
 	}
@@ -274,6 +287,9 @@ func missedDeadline(progress *pb.Progress) string {
 		stage, progress.GetRound(), progress.GetMismatchMw())
 	if waiting := progress.GetWaitingFor(); len(waiting) > 0 {
 		reason += WaitingForClause + strings.Join(waiting, ", ")
+		if stuck != "" {
+			reason += "; " + stuck
+		}
 	}
 	return reason
 }
@@ -283,7 +299,7 @@ func (l *Leader) save(r *run, interval time.Duration) {
 	if !r.unsaved || !r.saving.Due(l.Host.Now()) {
 		return
 	}
-	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier}
+	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier, Held: r.held}
 	interval = max(interval, interval*time.Duration(len(checkpoint.Negotiation))/usualCheckpointBytes)
 	progress, page := r.progress, nextPage(r.progress.GetHistory(), r.pagedLines)
 	checkpoint.PagedLines, r.unsaved = max(r.pagedLines, lastLine(page)), false

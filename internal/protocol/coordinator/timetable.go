@@ -159,7 +159,9 @@ type Followed struct {
 
 func (d Frontend) draftSlot(ctx context.Context, rules *pb.Timetable, slot *pb.Slot, now time.Time) (*publish.Work, error) {
 	t := timetable.From(rules)
-	request := &pb.SubmitRunRequest{Deadline: durationpb.New(slot.Closes.AsTime().Sub(now)), Improvement: rules.Improvement}
+	request := &pb.SubmitRunRequest{
+		Deadline: durationpb.New(slot.Closes.AsTime().Sub(now)), Improvement: rules.Improvement, AllowHold: rules.AllowHold,
+	}
 	grid, _, err := d.gridFor(ctx, request)
 	if err != nil {
 		return nil, err

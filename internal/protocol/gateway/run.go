@@ -65,6 +65,8 @@ func (l *Leader) advance(r *run) {
 			l.recordShortages(r, b)
 		case order.GetPrepare() != nil:
 			l.prepare(r, b)
+		case order.GetHold() != nil:
+			l.sayWhetherPlanStands(r, b)
 		case order.GetTask() != nil:
 			l.solve(r, b)
 		}
@@ -147,7 +149,9 @@ func jobID(order *pb.Order) string {
 	return fmt.Sprintf("%s/%x", inputsName(order.Brief), sum[:12])
 }
 
-func inputsName(brief *pb.Brief) string { return fmt.Sprintf("%s/%d", brief.Run, brief.BaseVersion) }
+func inputsName(brief *pb.Brief) string {
+	return fmt.Sprintf("%s/%d%s", brief.Run, brief.BaseVersion, publish.HeldSuffix(brief.Held))
+}
 
 // jobOf names what the workers are offered. Two branches may have the same task, and each has it solved.
 func jobOf(result *records.Result) string { return fmt.Sprintf("%s/%d", result.Job, result.Branch) }
@@ -277,6 +281,9 @@ func (l *Leader) prepare(r *run, b *branch) {
 
 // vote checks the confirmed plan against the agreed flows, and prepares it. It is part of an effect.
 func (l *Leader) vote(ctx context.Context, brief *pb.Brief, order *pb.Prepare, recorded Shortages) (pb.Vote, error) {
+	if slices.Contains(brief.Held, l.Name) {
+		return l.voteToHold(ctx, brief, order, recorded)
+	}
 	var result *records.Result
 	var plan []byte
 	err := store.Read(ctx, l.Area.Store,
@@ -298,6 +305,11 @@ func (l *Leader) vote(ctx context.Context, brief *pb.Brief, order *pb.Prepare, r
 			return pb.Vote_VOTE_FILES_REVISED, err
 		}
 	}
+	return l.voteFor(ctx, brief, order, plan, planJSON, recorded)
+}
+
+// voteFor prepares a plan that has passed the checks, once its shortages are on record.
+func (l *Leader) voteFor(ctx context.Context, brief *pb.Brief, order *pb.Prepare, plan, planJSON []byte, recorded Shortages) (pb.Vote, error) {
 	if shortages := shortagesOf(planJSON, brief.FromPeriod); !shortages.equal(recorded) {
 		return pb.Vote_VOTE_UNSPECIFIED, unrecordedError{shortages}
 	}

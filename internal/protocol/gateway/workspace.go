@@ -86,7 +86,11 @@ func readInputs(ctx context.Context, area publish.Area, name string, brief *pb.B
 	if inputs == nil {
 		return nil, fmt.Errorf("the inputs of run %q: %w", brief.Run, publish.ErrNotFound)
 	}
-	return unpack(ctx, area, name, brief, inputs)
+	response, err := unpack(ctx, area, name, brief, inputs)
+	if err == nil && len(brief.Held) > 0 {
+		err = fixHeldTies(ctx, area, response)
+	}
+	return response, err
 }
 
 func unpack(ctx context.Context, area publish.Area, name string, brief *pb.Brief, inputs *records.Inputs) (*pb.GetInputsResponse, error) {

@@ -56,7 +56,7 @@ func JoinAs(brief *pb.Brief) store.Change {
 func Joined(run string) store.Condition { return store.Exists(joinedPrefix + run) }
 
 func preparedKey(key *pb.PlanKey) string {
-	return fmt.Sprintf("%s%s/%d-%016x-%d", preparedPrefix, key.GetRun(), key.GetEpoch(), key.GetDigest(), key.GetBaseVersion())
+	return fmt.Sprintf("%s%s/%d-%016x-%d%s", preparedPrefix, key.GetRun(), key.GetEpoch(), key.GetDigest(), key.GetBaseVersion(), HeldSuffix(key.GetHeld()))
 }
 
 // candidateKey is preparedKey for a what-if, which can leave no doubt about the latest version.

@@ -51,7 +51,7 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 		return l.Refuse(ctx, run, Refusal{Kind: pb.Run_REFUSAL_DEADLINE, Reason: reason}, now)
 	}
 	run.Decided, run.Flows, run.GapBound = timestamppb.New(durable), proposal.Flows, proposal.GapBound
-	run.NoGapBound, run.WideGap = proposal.NoGapBound, proposal.WideGap
+	run.NoGapBound, run.WideGap, run.Held = proposal.NoGapBound, proposal.WideGap, proposal.Key.Held
 	if run.Request.WhatIf {
 		run.Outcome = pb.Run_OUTCOME_EVALUATED
 		basis := &records.Basis{Grid: proposal.Basis.GetGrid(), Prices: proposal.Basis.GetPrices()}

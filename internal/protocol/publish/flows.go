@@ -52,12 +52,8 @@ func FlowsOn(ties []*pb.Tie, flows []*pb.Flow) []*pb.Flow {
 // ToleranceMW of the agreed flows. The table has only the open periods. The plan has the kept ones too,
 // which the coordinator and the worker each take from their own records, and may take wrongly.
 func Meets(area string, brief *pb.Brief, exportsMW []float64, planJSON []byte, agreed []*pb.Flow) bool {
-	var plan struct {
-		FlowsMW map[string][]float64 `json:"flows"`
-	}
-	from, periods := int(brief.FromPeriod), int(brief.Periods)
-	width := periods - from
-	if len(agreed) != len(brief.Ties) || len(exportsMW) != len(agreed)*width || json.Unmarshal(planJSON, &plan) != nil {
+	from, width := int(brief.FromPeriod), int(brief.Periods-brief.FromPeriod)
+	if len(exportsMW) != len(agreed)*width || !Carries(brief, planJSON, agreed) {
 		return false
 	}
 	for row, tie := range brief.Ties {
@@ -65,13 +61,30 @@ func Meets(area string, brief *pb.Brief, exportsMW []float64, planJSON []byte, a
 		if tie.ToArea == area {
 			sign = -1
 		}
-		mw := agreed[row].Mw
-		if agreed[row].Tie != tie.Name || len(mw) != periods ||
-			!within(1, plan.FlowsMW[tie.Name], mw) || !within(sign, exportsMW[row*width:][:width], mw[from:]) {
+		if !within(sign, exportsMW[row*width:][:width], agreed[row].Mw[from:]) {
 			return false
 		}
 	}
 	return true
+}
+
+// Carries reports whether a plan is within ToleranceMW of the agreed flows, on every tie of a brief.
+func Carries(brief *pb.Brief, planJSON []byte, agreed []*pb.Flow) bool {
+	planned := PlannedFlows(planJSON)
+	return planned != nil && slices.EqualFunc(brief.Ties, agreed, func(tie *pb.Tie, flow *pb.Flow) bool {
+		return flow.Tie == tie.Name && len(flow.Mw) == int(brief.Periods) && within(1, planned[tie.Name], flow.Mw)
+	})
+}
+
+// PlannedFlows returns a plan's own flows by tie, or nil if it cannot be read.
+func PlannedFlows(planJSON []byte) map[string][]float64 {
+	plan := struct {
+		FlowsMW map[string][]float64 `json:"flows"`
+	}{map[string][]float64{}}
+	if json.Unmarshal(planJSON, &plan) != nil {
+		return nil
+	}
+	return plan.FlowsMW
 }
 
 // within is written so that a NaN fails.

@@ -130,7 +130,7 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recolle
 		return err
 	}
 	run.Decided, run.Flows, run.GapBound = timestamppb.New(read.Latest), version.Flows, math.Inf(1)
-	run.NoGapBound = "it was lost when the coordinator was restored from a backup"
+	run.Held, run.NoGapBound = version.Key.Held, "it was lost when the coordinator was restored from a backup"
 	_, err = l.commit(ctx, run, &records.Proposal{Key: version.Key, Flows: version.Flows, Basis: base.Basis})
 	return err
 }

@@ -79,7 +79,10 @@ func readSchedule(ctx context.Context, s store.Store, number uint64) (*pb.Schedu
 	case version.Void:
 		return nil, fmt.Errorf("version %d: %w: its number was given up when the coordinator was restored", number, ErrNotFound)
 	}
-	return &pb.Schedule{Version: number, Flows: version.Flows, Start: StartOf(version.Key), PeriodMinutes: periodMinutes(version.Key), Absent: version.Absent}, nil
+	return &pb.Schedule{
+		Version: number, Flows: version.Flows, Start: StartOf(version.Key), PeriodMinutes: periodMinutes(version.Key),
+		Absent: version.Absent, Held: version.Key.GetHeld(),
+	}, nil
 }
 
 // Decisions answers an area's inquiry.

@@ -81,6 +81,10 @@ func redactReason(area string, run *pb.Run) {
 	case pb.Run_REFUSAL_NO_AGREEMENT:
 		run.Reason = "the areas found no flows that all of them can meet"
 		run.AreasAtFault = slices.DeleteFunc(run.AreasAtFault, func(name string) bool { return name != area })
+	case pb.Run_REFUSAL_AREA_FAILED:
+		if cause, _, unheld := strings.Cut(run.Reason, coordinator.CannotHoldClause); unheld && !slices.Contains(run.AreasAtFault, area) {
+			run.Reason = cause + coordinator.CannotHoldClause
+		}
 	case pb.Run_REFUSAL_DEADLINE:
 		var waited bool
 		run.Reason, _, waited = strings.Cut(run.Reason, coordinator.WaitingForClause)

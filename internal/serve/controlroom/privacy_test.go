@@ -34,6 +34,16 @@ func TestAnAreaSeesOnlyItsOwnEntries(t *testing.T) {
 	}
 }
 
+func TestOnlyAnAreaItselfIsToldWhyItCannotBeHeld(t *testing.T) {
+	for _, area := range []string{"north", "south"} {
+		reason := "south has no worker" + coordinator.CannotHoldClause + ": other files"
+		run := &pb.Run{Refusal: pb.Run_REFUSAL_AREA_FAILED, Reason: reason, AreasAtFault: []string{"south"}}
+		if redact(area, run); (run.Reason == reason) != (area == "south") {
+			t.Errorf("the %s is told: %s", area, run.Reason)
+		}
+	}
+}
+
 func TestAnAreaSeesNoSumOverTheAreasInATrace(t *testing.T) {
 	gap := float32(3)
 	line := &pb.Progress_Sample{Round: 7, MismatchMw: 1, PrimalResidual: 3, DualResidual: 3, GapBound: &gap, NetWeight: 3, TieWeight: 3, WaitedFor: "north"}

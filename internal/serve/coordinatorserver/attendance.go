@@ -2,12 +2,14 @@ package coordinatorserver
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/platform/identity"
+	"tieline/internal/protocol/coordinator"
 )
 
 // longestSilence is eight unanswered agendas.
@@ -48,6 +50,9 @@ func (s *session) describe(area *pb.GetHealthResponse_Area) {
 		area.Replica, area.LastHeard = last.replica, timestamppb.New(last.at)
 	}
 	area.State, area.RelayedBy = s.state(area.Name), s.relayOf(area.Name)
+	if leader, reconciled := s.machine.(*coordinator.Leader); reconciled {
+		area.Held = slices.Contains(leader.Census().Held, area.Name)
+	}
 	if err := s.mismatch(area.Name); err != nil {
 		area.Mismatch = err.Error()
 	}

@@ -83,6 +83,9 @@ func (s *session) gauges(gauge monitor.Gauge, areas []string) {
 	}
 	c := leader.Census()
 	gauge("latest_version", "The latest committed version.", float64(c.LatestVersion))
+	for _, area := range areas {
+		gauge("area_held", "Whether the latest version holds the area at its earlier plan.", monitor.Flag(slices.Contains(c.Held, area)), "area", area)
+	}
 	gauge("open_runs", "Runs without an outcome.", float64(c.Publishing), "kind", publishing)
 	gauge("open_runs", "Runs without an outcome.", float64(c.WhatIfs), "kind", whatIf)
 	gauge("queued_what_ifs", "Open what-ifs that wait for a place among those that run.", float64(c.Queued))

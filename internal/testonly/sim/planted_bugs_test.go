@@ -56,6 +56,10 @@ var plantedBugs = []struct {
 		"if result.Job == wanted.Job && (same || reusable) || result.Epoch == wanted.Epoch && result.Round == wanted.Round {", ownAnswer,
 	},
 	{
+		"a gateway holds a plan from other files", "protocol/gateway/hold.go",
+		"!bytes.Equal(then.AreaGzip, today.GetAreaGzip()) || ", "", heldAsItWas,
+	},
+	{
 		"a slot is started without comparing the timetable", "protocol/publish/slots.go",
 		"If: []store.Condition{unchanged}", "If: []store.Condition{unchanged}[:0]", onceASlot,
 	},
@@ -71,6 +75,8 @@ func TestTheSchedulesCatchPlantedBugs(t *testing.T) {
 			test := "^TestSchedules$"
 			if bug.breaks == onceASlot {
 				test = "^TestSchedulesWithATimetable$"
+			} else if bug.breaks == heldAsItWas {
+				test = "^TestSchedulesWithSolversDown$"
 			} else if bug.breaks == ownAnswer {
 				test = "^TestSchedulesWithSideBranches$"
 			} else if strings.Contains(bug.name, "clock") {

@@ -269,6 +269,13 @@ func (p *promises) auditVersion(version uint64, members map[string]bool) {
 		if len(schedule.Flows) != len(plan.FlowsMW) {
 			p.broken(wholeVersions, "version %d at %s has %v", version, g.area, schedule.Flows)
 		}
+		if !slices.Equal(schedule.Held, whole.Held) {
+			p.broken(wholeVersions, "version %d holds %q, but %q at %s", version, whole.Held, schedule.Held, g.area)
+		}
+		if slices.Contains(whole.Held, g.area) {
+			p.auditHeld(g, version, plan)
+			continue
+		}
 		run := p.outcomes[plan.Run]
 		if run.GetOutcome() == pb.Run_OUTCOME_REFUSED || run.GetVersion() != version && !amnesia(w.coordinator) {
 			p.broken(inTime, "version %d has the plan of %v", version, run)

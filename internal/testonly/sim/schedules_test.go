@@ -35,6 +35,8 @@ type schedule struct {
 	restore func()
 	// aftermath is when the last restore is due.
 	aftermath time.Duration
+	// longer is added to the storm by a twist that needs the time.
+	longer time.Duration
 	// alsoOnStep, if a twist sets it, is called at each step during a storm.
 	alsoOnStep func(step)
 }
@@ -70,7 +72,7 @@ func simulate(seed uint64, twist func(*schedule), trace func(string, ...any)) *s
 	if s.isADMM {
 		s.weather.solverErrors = 0 // It rightly gives up on an area that keeps failing.
 	}
-	s.runFor(storm)
+	s.runFor(storm + s.longer)
 	s.weather, s.onStep = weather{}, nil
 	if s.aftermath > s.now {
 		s.runFor(s.aftermath - s.now)

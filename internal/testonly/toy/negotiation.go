@@ -29,7 +29,9 @@ func Method(rounds int) coordinator.Method {
 func newNegotiation(problem method.Problem, rounds int) *negotiation {
 	n := &negotiation{Grid: problem.Grid, From: problem.FromPeriod, Past: problem.Base, RoundsLeft: rounds}
 	for _, name := range problem.Grid.Areas {
-		n.Areas = append(n.Areas, &area{Name: name})
+		if !slices.Contains(problem.Held, name) {
+			n.Areas = append(n.Areas, &area{Name: name})
+		}
 	}
 	n.askAll()
 	return n
@@ -72,7 +74,7 @@ func (n *negotiation) flows(ties []*pb.Tie) (flows []*pb.Flow) {
 			copy(flow.Mw, past.Mw[:n.From])
 		}
 		for period := n.From; period < len(flow.Mw); period++ {
-			flow.Mw[period] = min(n.LevelMW+float64(period), tie.LimitMw[period])
+			flow.Mw[period] = min(max(n.LevelMW+float64(period), -tie.ReverseLimitMw[period]), tie.LimitMw[period])
 		}
 		flows = append(flows, flow)
 	}

@@ -59,6 +59,7 @@ class Client:
         scenario: str = "",
         from_period: int | None = None,
         what_if: bool = False,
+        allow_hold: bool = False,
         key: str = "",
         start: datetime | None = None,
         good_enough_gap: float | str | None = None,
@@ -80,6 +81,7 @@ class Client:
                 key=key,
                 start=start,
                 improvement=wanted,
+                allow_hold=allow_hold,
             )
             decided = coordinator.follow(submitted)
         if decided.outcome == Run.OUTCOME_REFUSED:

@@ -35,6 +35,7 @@ class ScheduleData:
     flows_mw: Mapping[str, Sequence[float]]
     prices_per_mwh: Mapping[str, Sequence[float]]  # an area gets its own ties' only
     gap_note: str | None = None  # says so if the gap is wide, or why it has no bound
+    held: Sequence[str] = ()  # the areas that kept their plans and flows of the version before
 
     @classmethod
     def from_message(cls, detail: GetDetailResponse) -> Self:
@@ -47,6 +48,7 @@ class ScheduleData:
             decided=run.decided.ToDatetime(UTC),
             gap_bound=gap_bound_of(run),
             gap_note=gap_note_of(run),
+            held=tuple(run.held),
             start=grid.start.ToDatetime(UTC) if grid.HasField("start") else None,
             periods=grid.periods,
             period_minutes=grid.period_minutes,

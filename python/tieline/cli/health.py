@@ -65,11 +65,15 @@ class Health:
     def warn_of_mismatches(self, texts: Iterable[str]) -> None:
         self.warnings += [text for text in dict.fromkeys(texts) if text not in self.obstacles]
 
-    def warn_of_relays(self, seen: GetHealthResponse) -> None:
+    def warn_of_areas(self, seen: GetHealthResponse) -> None:
         self.warnings += [
             f"{area.name} reaches the coordinator's leader through {area.relayed_by}"
             for area in seen.areas
             if area.relayed_by
+        ]
+        held = (area.name for area in seen.areas if area.held)
+        self.warnings += [
+            f"{name} is held at an earlier plan in the latest version" for name in held
         ]
 
     def warn_of_expiries(self, reported: Iterable[Expiry]) -> None:
@@ -117,7 +121,7 @@ def of_local(cluster: Cluster) -> Health:
     if coordinator and coordinator.leader in seen.statuses:
         leader = cluster.endpoint().only(coordinator.leader)
         with suppress(UnavailableError), ControlRoom(leader, _PATIENCE_S) as room:
-            health.warn_of_relays(room.health())
+            health.warn_of_areas(room.health())
     return health
 
 
@@ -167,7 +171,7 @@ def _add_coordinators_view(health: Health, seen: GetHealthResponse, access: Acce
                 health.obstacles.append(awaits_confirmation(area.name))
         elif area.state != _Area.STATE_ATTENDING:
             health.obstacles.append(f"{area.name} is {state} at the coordinator")
-    health.warn_of_relays(seen)
+    health.warn_of_areas(seen)
 
 
 def _add_own_area(health: Health, area: str, endpoint: Endpoint, *, coordinator: bool) -> None:

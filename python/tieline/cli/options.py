@@ -25,6 +25,10 @@ StudyFolder = Annotated[Path, Argument(metavar="STUDY", help="A study's folder."
 Scenario = Annotated[str, Option(metavar="NAME", help="Apply this scenario's patches.")]
 Out = Annotated[Path | None, Option(metavar="RESULT", help="Write the result folder here.")]
 Json = Annotated[bool, Option("--json", help="Print one JSON object.")]
+AllowHold = Annotated[
+    bool,
+    Option("--allow-hold", help="Go on around an area whose solver is down, at its last plan."),
+]
 GoodEnoughGap = Annotated[
     str | None,
     Option(

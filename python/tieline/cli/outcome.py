@@ -1,5 +1,7 @@
 """A run, told to a program and to a person."""
 
+from collections.abc import Sequence
+
 from tieline.client.coordinator import seconds_taken
 from tieline.client.improving import gap_bound_of, gap_note_of
 from tieline.v1.coordinator_pb2 import Progress, Run
@@ -36,6 +38,7 @@ def report_of(run: Run) -> dict[str, object]:
         "seconds": round(seconds_taken(run), 3),
         "rounds": run.progress.round,
         "solves": dict(sorted(run.progress.solves.items())),
+        "held": list(run.held),
         "gap_bound": gap_bound_of(run) if has_schedule else None,
         "wide_gap": run.wide_gap,
         "gap_note": gap_note_of(run),
@@ -57,8 +60,12 @@ def summary_of(run: Run) -> str:
         else f"Evaluated. Nothing was published; {latest} is in force."
     )
     bound = f"The schedule costs at most {run.gap_bound:,.2f} more than the central optimum."
-    lines = [headline, None if gap_bound_of(run) is None else bound, gap_note_of(run), effort]
-    return "\n".join(filter(None, lines))
+    gap = [None if gap_bound_of(run) is None else bound, gap_note_of(run)]
+    return "\n".join(filter(None, [headline, held_note(run.held), *gap, effort]))
+
+
+def held_note(held: Sequence[str]) -> str | None:
+    return f"Held at the plan and flows of the version before: {', '.join(held)}." if held else None
 
 
 def _word(enum_name: str) -> str:

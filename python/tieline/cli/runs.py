@@ -37,6 +37,7 @@ def run(
         ),
     ] = None,
     what_if: Annotated[bool, Option("--what-if", help="Evaluate, and publish nothing.")] = False,
+    allow_hold: options.AllowHold = False,
     key: Annotated[str, Option(help="The same key again follows the same run.")] = "",
     start: Annotated[
         str,
@@ -75,6 +76,7 @@ def run(
             start=options.time("--start", start) if start else None,
             back_to_version=back_to or 0,
             improvement=wanted,
+            allow_hold=allow_hold,
         )
         decided = _see_through(coordinator, submitted, out)
     _conclude(decided, *_collect(access, decided, out), as_json=as_json)

@@ -7,6 +7,7 @@ from typing import Annotated
 from typer import Option
 
 from tieline.cli import options
+from tieline.cli.outcome import held_note
 from tieline.client import Access, Coordinator, Gateway, results
 
 # A reader is promised an answer within 10 s, and Python may be slow to start on a busy machine.
@@ -39,8 +40,11 @@ def schedule(
     if as_json or not sys.stdout.isatty():
         start = {"start": found.start.ToJsonString()} if found.HasField("start") else {}
         flows = results.flows_by_tie(found.flows)
-        print(json.dumps({"version": found.version, **start, "flows": flows}))
+        held = {"held": list(found.held)} if found.held else {}
+        print(json.dumps({"version": found.version, **start, **held, "flows": flows}))
     else:
         from tieline.cli import screen
 
         screen.show_schedule(found)
+        if found.held:
+            print(held_note(found.held))

@@ -27,6 +27,7 @@ def timetable(
     every: Annotated[
         str, Option(metavar="TIME", help="Set intraday runs this often, such as 15m.")
     ] = "",
+    allow_hold: options.AllowHold = False,
     good_enough_gap: options.GoodEnoughGap = None,
     improve_for: options.ImproveFor = None,
     stop: Annotated[bool, Option("--stop", help="Start no more runs.")] = False,
@@ -38,7 +39,7 @@ def timetable(
     if stop and (day_ahead or every):
         raise BadRequestError("--stop: goes with neither --day-ahead nor --every")
     improving = improvement(good_enough_gap, options.time_to_improve(improve_for))
-    wanted = Timetable(day_ahead_zone=zone, improvement=improving)
+    wanted = Timetable(day_ahead_zone=zone, improvement=improving, allow_hold=allow_hold)
     if wanted.ListFields() and not (day_ahead or every):
         raise BadRequestError(
             "--day-ahead or --every: is needed too, because a timetable is replaced whole"
@@ -89,7 +90,7 @@ def _report_of(found: GetTimetableResponse) -> dict[str, object]:
 def _run_options(rules: Timetable) -> dict[str, object]:
     """What the timetable sets for its runs, under the names of their options."""
     wanted = rules.improvement
-    given: dict[str, object] = {}
+    given: dict[str, object] = {"allow_hold": True} if rules.allow_hold else {}
     if wanted.HasField("good_enough"):
         share = f"{100 * wanted.gap_share:g}%"
         given["good_enough_gap"] = wanted.gap if wanted.HasField("gap") else share

@@ -74,6 +74,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         start: datetime | None = None,
         back_to_version: int = 0,
         improvement: pb.Improvement | None = None,
+        allow_hold: bool = False,
     ) -> pb.Run:
         """Starts a run, or returns the run that was started with the same `key`.
 
@@ -88,6 +89,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
             rewrite_past=from_period == 0,
             back_to_version=back_to_version,
             improvement=improvement,
+            allow_hold=allow_hold,
         )
         request.deadline.FromTimedelta(deadline)
         if start:

@@ -45,9 +45,8 @@ def start_of(horizon: Run | Schedule) -> datetime | None:
 
 def save_run(access: Access, run: Run, out: Path) -> None:
     """Writes the result folder of a committed or evaluated run."""
-    schedule = Schedule(
-        version=run.version, flows=run.flows, start=run.start if start_of(run) else None
-    )
+    start = run.start if start_of(run) else None
+    schedule = Schedule(version=run.version, flows=run.flows, start=start, held=run.held)
     if run.version:
         save_version(access, schedule, access.areas, out, run.request.from_period)
     else:
@@ -85,10 +84,13 @@ def failures(access: Access, run: Run) -> dict[str, str]:
     def failure(gateway: Gateway, _: str) -> str:
         try:
             return gateway.failure(run.id)
-        except (BadRequestError, UnavailableError) as error:
+        except BadRequestError:
+            return ""  # No worker has reported anything, as when the area has none.
+        except UnavailableError as error:
             return f"its gateway gives no details ({error})"
 
-    return ask_gateways(access, [a for a in run.areas_at_fault if a in access.areas], failure)
+    texts = ask_gateways(access, [a for a in run.areas_at_fault if a in access.areas], failure)
+    return {area: text for area, text in texts.items() if text}
 
 
 def warn_of_own_shortages(access: Access, run: Run) -> None:
@@ -110,6 +112,7 @@ def _write(
 ) -> None:
     from tieline.study import Result, write_result  # slow to import
 
-    write_result(out, Result(version, flows_by_tie(schedule.flows), plans, start_of(schedule)))
+    flows_mw = flows_by_tie(schedule.flows)
+    write_result(out, Result(version, flows_mw, plans, start_of(schedule), tuple(schedule.held)))
     for area, plan_json in plans.items():
         shortages.warn(area, shortages.of_document(plan_json, from_period))

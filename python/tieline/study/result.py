@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
 
+from pydantic import Field
+
 from tieline.common.arrays import Floats
 from tieline.study.documents import Source, parse, write_json, write_whole
 from tieline.study.errors import InputError
@@ -21,6 +23,7 @@ class Result:
     flows_mw: Mapping[str, Sequence[float] | Floats]  # by tie
     plan_json: Mapping[str, bytes]  # by area, as its gateway serves it
     start: datetime | None = None  # of period 0, in a study with times
+    held: Sequence[str] = ()  # the areas that kept their plans of the version before
 
 
 class _Versioned(Model):
@@ -30,6 +33,7 @@ class _Versioned(Model):
 class _Schedule(_Versioned):
     flows: dict[str, list[Number]]
     start: Time | None = None
+    held: list[str] = Field(default_factory=list)
 
 
 def write_result(folder: Path, result: Result) -> None:
@@ -43,7 +47,9 @@ def write_result(folder: Path, result: Result) -> None:
         write_whole(folder / file, document)
     flows = {tie: [float(mw) for mw in flow] for tie, flow in result.flows_mw.items()}
     start = {"start": time_text(result.start)} if result.start else {}
-    write_json(folder / "schedule.json", {"version": result.version, **start, "flows": flows})
+    held = {"held": list(result.held)} if result.held else {}
+    schedule = {"version": result.version, **start, **held, "flows": flows}
+    write_json(folder / "schedule.json", schedule)
 
 
 def _with_version(plan: Source, version: int | None) -> bytes:
@@ -63,4 +69,4 @@ def read_result(folder: Path) -> Result:
         if parse(_Versioned.model_validate, plan).version != schedule.version:
             raise InputError(plan.name, "version", "differs from the version of schedule.json")
     plan_json = {area: plan.content for area, plan in plans.items()}
-    return Result(schedule.version, schedule.flows, plan_json, schedule.start)
+    return Result(schedule.version, schedule.flows, plan_json, schedule.start, tuple(schedule.held))

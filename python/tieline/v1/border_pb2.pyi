@@ -40,10 +40,15 @@ class _VoteEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[_Vote.ValueType],
     VOTE_FILES_REVISED: _Vote.ValueType  # 4
     """Another version has overtaken the run, and the area's files have been revised since the plan was
     made. The run must negotiate again. Which file, and how often, stays in the area.
+    From an area that is to be held: its plan was confirmed on other files than this run's.
     """
+    VOTE_PLAN_STANDS: _Vote.ValueType  # 20
+    """The area can be held. Or else it cannot, because its plan is for another horizon or other tie limits."""
+    VOTE_OTHER_PERIODS: _Vote.ValueType  # 21
+    VOTE_OTHER_TIES: _Vote.ValueType  # 22
 
 class Vote(_Vote, metaclass=_VoteEnumTypeWrapper):
-    """Vote replies to a Prepare."""
+    """Vote replies to a Prepare, or to a HoldQuestion."""
 
 VOTE_UNSPECIFIED: Vote.ValueType  # 0
 VOTE_PREPARED: Vote.ValueType  # 1
@@ -55,7 +60,12 @@ VOTE_PLAN_DIFFERS: Vote.ValueType  # 3
 VOTE_FILES_REVISED: Vote.ValueType  # 4
 """Another version has overtaken the run, and the area's files have been revised since the plan was
 made. The run must negotiate again. Which file, and how often, stays in the area.
+From an area that is to be held: its plan was confirmed on other files than this run's.
 """
+VOTE_PLAN_STANDS: Vote.ValueType  # 20
+"""The area can be held. Or else it cannot, because its plan is for another horizon or other tie limits."""
+VOTE_OTHER_PERIODS: Vote.ValueType  # 21
+VOTE_OTHER_TIES: Vote.ValueType  # 22
 Global___Vote: _TypeAlias = Vote  # noqa: Y015
 
 @_typing.final
@@ -174,6 +184,7 @@ class Brief(_message.Message):
     START_UNIX_MS_FIELD_NUMBER: _builtins.int
     PERIOD_MS_FIELD_NUMBER: _builtins.int
     BACK_TO_VERSION_FIELD_NUMBER: _builtins.int
+    HELD_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     scenario: _builtins.str
     """The scenario's name, or empty. Each area applies its own private patch, if it has one."""
@@ -191,6 +202,10 @@ class Brief(_message.Message):
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
         """The area's own ties, sorted by name."""
 
+    @_builtins.property
+    def held(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The areas that keep their plans of that version, sorted. Their ties keep their flows."""
+
     def __init__(
         self,
         *,
@@ -204,10 +219,11 @@ class Brief(_message.Message):
         start_unix_ms: _builtins.int = ...,
         period_ms: _builtins.int = ...,
         back_to_version: _builtins.int = ...,
+        held: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["back_to_version", b"back_to_version", "base_version", b"base_version", "from_period", b"from_period", "period_ms", b"period_ms", "periods", b"periods", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "ties", b"ties", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["back_to_version", b"back_to_version", "base_version", b"base_version", "from_period", b"from_period", "held", b"held", "period_ms", b"period_ms", "periods", b"periods", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "ties", b"ties", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -752,6 +768,7 @@ class PlanKey(_message.Message):
     BASE_VERSION_FIELD_NUMBER: _builtins.int
     START_UNIX_MS_FIELD_NUMBER: _builtins.int
     PERIOD_MS_FIELD_NUMBER: _builtins.int
+    HELD_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     epoch: _builtins.int
     digest: _builtins.int
@@ -761,6 +778,10 @@ class PlanKey(_message.Message):
     start_unix_ms: _builtins.int
     """The horizon that the flows are for, as in the Brief."""
     period_ms: _builtins.int
+    @_builtins.property
+    def held(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """As in the Brief."""
+
     def __init__(
         self,
         *,
@@ -770,10 +791,11 @@ class PlanKey(_message.Message):
         base_version: _builtins.int = ...,
         start_unix_ms: _builtins.int = ...,
         period_ms: _builtins.int = ...,
+        held: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_version", b"base_version", "digest", b"digest", "epoch", b"epoch", "period_ms", b"period_ms", "run", b"run", "start_unix_ms", b"start_unix_ms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_version", b"base_version", "digest", b"digest", "epoch", b"epoch", "held", b"held", "period_ms", b"period_ms", "run", b"run", "start_unix_ms", b"start_unix_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -893,6 +915,7 @@ class Order(_message.Message):
     KEEP_STATES_FIELD_NUMBER: _builtins.int
     TASK_FIELD_NUMBER: _builtins.int
     PREPARE_FIELD_NUMBER: _builtins.int
+    HOLD_FIELD_NUMBER: _builtins.int
     deadline_unix_ms: _builtins.int
     """It only ranks the run among others. For a slot's run it is earlier than the true one."""
     round: _builtins.int
@@ -913,6 +936,8 @@ class Order(_message.Message):
     def task(self) -> Global___Task: ...
     @_builtins.property
     def prepare(self) -> Global___Prepare: ...
+    @_builtins.property
+    def hold(self) -> Global___HoldQuestion: ...
     def __init__(
         self,
         *,
@@ -923,16 +948,36 @@ class Order(_message.Message):
         keep_states: _abc.Iterable[_builtins.int] | None = ...,
         task: Global___Task | None = ...,
         prepare: Global___Prepare | None = ...,
+        hold: Global___HoldQuestion | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["brief", b"brief", "prepare", b"prepare", "task", b"task", "want", b"want"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["brief", b"brief", "hold", b"hold", "prepare", b"prepare", "task", b"task", "want", b"want"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["branch", b"branch", "brief", b"brief", "deadline_unix_ms", b"deadline_unix_ms", "keep_states", b"keep_states", "prepare", b"prepare", "round", b"round", "task", b"task", "want", b"want"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["branch", b"branch", "brief", b"brief", "deadline_unix_ms", b"deadline_unix_ms", "hold", b"hold", "keep_states", b"keep_states", "prepare", b"prepare", "round", b"round", "task", b"task", "want", b"want"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_want: _TypeAlias = _typing.Literal["task", "prepare"]  # noqa: Y015
+    _WhichOneofReturnType_want: _TypeAlias = _typing.Literal["task", "prepare", "hold"]  # noqa: Y015
     _WhichOneofArgType_want: _TypeAlias = _typing.Literal["want", b"want"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_want) -> _WhichOneofReturnType_want | None: ...
 
 Global___Order: _TypeAlias = Order  # noqa: Y015
+
+@_typing.final
+class HoldQuestion(_message.Message):
+    """HoldQuestion asks an area whose solver is down whether it could keep its plan of the base version.
+    The gateway replies with a Vote, without a worker, and promises nothing by it.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___HoldQuestion: _TypeAlias = HoldQuestion  # noqa: Y015
 
 @_typing.final
 class Prepare(_message.Message):

@@ -404,6 +404,7 @@ class GetHealthResponse(_message.Message):
         MISMATCH_FIELD_NUMBER: _builtins.int
         STORE_FILLING_FIELD_NUMBER: _builtins.int
         STORE_FULL_FIELD_NUMBER: _builtins.int
+        HELD_FIELD_NUMBER: _builtins.int
         name: _builtins.str
         state: Global___GetHealthResponse.Area.State.ValueType
         replica: _builtins.str
@@ -418,6 +419,8 @@ class GetHealthResponse(_message.Message):
         """Its store needs room within months. Other areas are not shown this."""
         store_full: _builtins.bool
         """Its store is full, so it joins no run."""
+        held: _builtins.bool
+        """The latest version holds it at an earlier plan."""
         @_builtins.property
         def last_heard(self) -> _timestamp_pb2.Timestamp: ...
         @_builtins.property
@@ -437,10 +440,11 @@ class GetHealthResponse(_message.Message):
             mismatch: _builtins.str = ...,
             store_filling: _builtins.bool = ...,
             store_full: _builtins.bool = ...,
+            held: _builtins.bool = ...,
         ) -> None: ...
         _HasFieldArgType: _TypeAlias = _typing.Literal["last_heard", b"last_heard"]  # noqa: Y015
         def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate_expiring", b"certificate_expiring", "gateways", b"gateways", "last_heard", b"last_heard", "mismatch", b"mismatch", "name", b"name", "relayed_by", b"relayed_by", "replica", b"replica", "state", b"state", "store_filling", b"store_filling", "store_full", b"store_full"]  # noqa: Y015
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate_expiring", b"certificate_expiring", "gateways", b"gateways", "held", b"held", "last_heard", b"last_heard", "mismatch", b"mismatch", "name", b"name", "relayed_by", b"relayed_by", "replica", b"replica", "state", b"state", "store_filling", b"store_filling", "store_full", b"store_full"]  # noqa: Y015
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -176,6 +176,7 @@ class Schedule(_message.Message):
     START_FIELD_NUMBER: _builtins.int
     PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
     ABSENT_FIELD_NUMBER: _builtins.int
+    HELD_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     period_minutes: _builtins.float
     absent: _builtins.bool
@@ -186,6 +187,10 @@ class Schedule(_message.Message):
     def start(self) -> _timestamp_pb2.Timestamp:
         """When period 0 begins. Unset in a study without times."""
 
+    @_builtins.property
+    def held(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The areas whose solvers were down, and which kept their plans and flows of the version before."""
+
     def __init__(
         self,
         *,
@@ -194,10 +199,11 @@ class Schedule(_message.Message):
         start: _timestamp_pb2.Timestamp | None = ...,
         period_minutes: _builtins.float = ...,
         absent: _builtins.bool = ...,
+        held: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "period_minutes", b"period_minutes", "start", b"start", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "held", b"held", "period_minutes", b"period_minutes", "start", b"start", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -447,6 +453,7 @@ class Run(_message.Message):
     GAP_BOUND_FIELD_NUMBER: _builtins.int
     NO_GAP_BOUND_FIELD_NUMBER: _builtins.int
     WIDE_GAP_FIELD_NUMBER: _builtins.int
+    HELD_FIELD_NUMBER: _builtins.int
     FLOWS_FIELD_NUMBER: _builtins.int
     START_FIELD_NUMBER: _builtins.int
     PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
@@ -494,6 +501,10 @@ class Run(_message.Message):
     @_builtins.property
     def areas_at_fault(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
+    def held(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The areas that kept their plans and flows of the version before. Empty unless the run has a schedule."""
+
+    @_builtins.property
     def flows(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Flow]:
         """The agreed flows of a committed or evaluated run. ListRuns leaves them out."""
 
@@ -527,6 +538,7 @@ class Run(_message.Message):
         gap_bound: _builtins.float = ...,
         no_gap_bound: _builtins.str = ...,
         wide_gap: _builtins.bool = ...,
+        held: _abc.Iterable[_builtins.str] | None = ...,
         flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
         start: _timestamp_pb2.Timestamp | None = ...,
         period_minutes: _builtins.float = ...,
@@ -539,7 +551,7 @@ class Run(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "decided", b"decided", "progress", b"progress", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas_at_fault", b"areas_at_fault", "cancelled_by", b"cancelled_by", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "gap_bound", b"gap_bound", "grid_revision", b"grid_revision", "id", b"id", "latest_version", b"latest_version", "no_gap_bound", b"no_gap_bound", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted", "submitted_by", b"submitted_by", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas_at_fault", b"areas_at_fault", "cancelled_by", b"cancelled_by", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "gap_bound", b"gap_bound", "grid_revision", b"grid_revision", "held", b"held", "id", b"id", "latest_version", b"latest_version", "no_gap_bound", b"no_gap_bound", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted", "submitted_by", b"submitted_by", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -592,7 +604,9 @@ class Timetable(_message.Message):
     INTRADAY_EVERY_FIELD_NUMBER: _builtins.int
     DAY_FIELD_NUMBER: _builtins.int
     IMPROVEMENT_FIELD_NUMBER: _builtins.int
+    ALLOW_HOLD_FIELD_NUMBER: _builtins.int
     DAY_AHEAD_ZONE_FIELD_NUMBER: _builtins.int
+    allow_hold: _builtins.bool
     day_ahead_zone: _builtins.str
     """The time zone of `day_ahead_closes` by its IANA name, such as Europe/Berlin. Empty for UTC."""
     @_builtins.property
@@ -621,11 +635,12 @@ class Timetable(_message.Message):
         intraday_every: _duration_pb2.Duration | None = ...,
         day: _duration_pb2.Duration | None = ...,
         improvement: Global___Improvement | None = ...,
+        allow_hold: _builtins.bool = ...,
         day_ahead_zone: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "day_ahead_closes", b"day_ahead_closes", "day_ahead_takes", b"day_ahead_takes", "improvement", b"improvement", "intraday_every", b"intraday_every"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "day_ahead_closes", b"day_ahead_closes", "day_ahead_takes", b"day_ahead_takes", "day_ahead_zone", b"day_ahead_zone", "improvement", b"improvement", "intraday_every", b"intraday_every"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["allow_hold", b"allow_hold", "day", b"day", "day_ahead_closes", b"day_ahead_closes", "day_ahead_takes", b"day_ahead_takes", "day_ahead_zone", b"day_ahead_zone", "improvement", b"improvement", "intraday_every", b"intraday_every"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1006,6 +1021,7 @@ class SubmitRunRequest(_message.Message):
     REWRITE_PAST_FIELD_NUMBER: _builtins.int
     BACK_TO_VERSION_FIELD_NUMBER: _builtins.int
     IMPROVEMENT_FIELD_NUMBER: _builtins.int
+    ALLOW_HOLD_FIELD_NUMBER: _builtins.int
     key: _builtins.str
     scenario: _builtins.str
     from_period: _builtins.int
@@ -1019,6 +1035,8 @@ class SubmitRunRequest(_message.Message):
     """Unless 0, the run takes its horizon and its past from this version instead of the latest. That is
     the way back from a horizon that was rolled by mistake.
     """
+    allow_hold: _builtins.bool
+    """Let the run go on around an area whose solver is down or hopelessly late, if its last plan still stands."""
     @_builtins.property
     def deadline(self) -> _duration_pb2.Duration:
         """Counted from submission."""
@@ -1043,10 +1061,11 @@ class SubmitRunRequest(_message.Message):
         rewrite_past: _builtins.bool = ...,
         back_to_version: _builtins.int = ...,
         improvement: Global___Improvement | None = ...,
+        allow_hold: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "improvement", b"improvement", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["back_to_version", b"back_to_version", "deadline", b"deadline", "from_period", b"from_period", "improvement", b"improvement", "key", b"key", "rewrite_past", b"rewrite_past", "scenario", b"scenario", "start", b"start", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["allow_hold", b"allow_hold", "back_to_version", b"back_to_version", "deadline", b"deadline", "from_period", b"from_period", "improvement", b"improvement", "key", b"key", "rewrite_past", b"rewrite_past", "scenario", b"scenario", "start", b"start", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -27,7 +27,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Vote replies to a Prepare.
+// Vote replies to a Prepare, or to a HoldQuestion.
 type Vote int32
 
 const (
@@ -40,17 +40,25 @@ const (
 	Vote_VOTE_PLAN_DIFFERS Vote = 3
 	// Another version has overtaken the run, and the area's files have been revised since the plan was
 	// made. The run must negotiate again. Which file, and how often, stays in the area.
+	// From an area that is to be held: its plan was confirmed on other files than this run's.
 	Vote_VOTE_FILES_REVISED Vote = 4
+	// The area can be held. Or else it cannot, because its plan is for another horizon or other tie limits.
+	Vote_VOTE_PLAN_STANDS   Vote = 20
+	Vote_VOTE_OTHER_PERIODS Vote = 21
+	Vote_VOTE_OTHER_TIES    Vote = 22
 )
 
 // Enum value maps for Vote.
 var (
 	Vote_name = map[int32]string{
-		0: "VOTE_UNSPECIFIED",
-		1: "VOTE_PREPARED",
-		2: "VOTE_PLAN_LOST",
-		3: "VOTE_PLAN_DIFFERS",
-		4: "VOTE_FILES_REVISED",
+		0:  "VOTE_UNSPECIFIED",
+		1:  "VOTE_PREPARED",
+		2:  "VOTE_PLAN_LOST",
+		3:  "VOTE_PLAN_DIFFERS",
+		4:  "VOTE_FILES_REVISED",
+		20: "VOTE_PLAN_STANDS",
+		21: "VOTE_OTHER_PERIODS",
+		22: "VOTE_OTHER_TIES",
 	}
 	Vote_value = map[string]int32{
 		"VOTE_UNSPECIFIED":   0,
@@ -58,6 +66,9 @@ var (
 		"VOTE_PLAN_LOST":     2,
 		"VOTE_PLAN_DIFFERS":  3,
 		"VOTE_FILES_REVISED": 4,
+		"VOTE_PLAN_STANDS":   20,
+		"VOTE_OTHER_PERIODS": 21,
+		"VOTE_OTHER_TIES":    22,
 	}
 )
 
@@ -329,7 +340,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -379,7 +390,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -565,6 +576,8 @@ type Brief struct {
 	PeriodMs    int64 `protobuf:"varint,9,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
 	// Unless 0, the run takes its past from this earlier version instead of `base_version`.
 	BackToVersion uint64 `protobuf:"varint,15,opt,name=back_to_version,json=backToVersion,proto3" json:"back_to_version,omitempty"`
+	// The areas that keep their plans of that version, sorted. Their ties keep their flows.
+	Held          []string `protobuf:"bytes,20,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,6 +680,13 @@ func (x *Brief) GetBackToVersion() uint64 {
 		return x.BackToVersion
 	}
 	return 0
+}
+
+func (x *Brief) GetHeld() []string {
+	if x != nil {
+		return x.Held
+	}
+	return nil
 }
 
 // Task asks an area for one solver call at most.
@@ -1676,8 +1696,10 @@ type PlanKey struct {
 	// The version that the plans would follow.
 	BaseVersion uint64 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	// The horizon that the flows are for, as in the Brief.
-	StartUnixMs   int64 `protobuf:"varint,5,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
-	PeriodMs      int64 `protobuf:"varint,6,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
+	StartUnixMs int64 `protobuf:"varint,5,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	PeriodMs    int64 `protobuf:"varint,6,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
+	// As in the Brief.
+	Held          []string `protobuf:"bytes,20,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1752,6 +1774,13 @@ func (x *PlanKey) GetPeriodMs() int64 {
 		return x.PeriodMs
 	}
 	return 0
+}
+
+func (x *PlanKey) GetHeld() []string {
+	if x != nil {
+		return x.Held
+	}
+	return nil
 }
 
 // Instruction is a message from the coordinator's leader.
@@ -1969,6 +1998,7 @@ type Order struct {
 	//
 	//	*Order_Task
 	//	*Order_Prepare
+	//	*Order_Hold
 	Want          isOrder_Want `protobuf_oneof:"want"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2064,6 +2094,15 @@ func (x *Order) GetPrepare() *Prepare {
 	return nil
 }
 
+func (x *Order) GetHold() *HoldQuestion {
+	if x != nil {
+		if x, ok := x.Want.(*Order_Hold); ok {
+			return x.Hold
+		}
+	}
+	return nil
+}
+
 type isOrder_Want interface {
 	isOrder_Want()
 }
@@ -2076,9 +2115,53 @@ type Order_Prepare struct {
 	Prepare *Prepare `protobuf:"bytes,5,opt,name=prepare,proto3,oneof"`
 }
 
+type Order_Hold struct {
+	Hold *HoldQuestion `protobuf:"bytes,20,opt,name=hold,proto3,oneof"`
+}
+
 func (*Order_Task) isOrder_Want() {}
 
 func (*Order_Prepare) isOrder_Want() {}
+
+func (*Order_Hold) isOrder_Want() {}
+
+// HoldQuestion asks an area whose solver is down whether it could keep its plan of the base version.
+// The gateway replies with a Vote, without a worker, and promises nothing by it.
+type HoldQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldQuestion) Reset() {
+	*x = HoldQuestion{}
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldQuestion) ProtoMessage() {}
+
+func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldQuestion.ProtoReflect.Descriptor instead.
+func (*HoldQuestion) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
+}
 
 // Prepare asks the area to store the plan that it confirmed, until the run is decided.
 type Prepare struct {
@@ -2094,7 +2177,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2189,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2202,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -2163,7 +2246,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2258,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2271,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -2304,7 +2387,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2399,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2412,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -2366,7 +2449,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2461,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2474,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -2446,7 +2529,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2541,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2554,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -2515,7 +2598,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2610,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2623,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -2575,7 +2658,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2670,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2683,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -2632,7 +2715,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2727,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2740,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -2706,7 +2789,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2801,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2814,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -2787,7 +2870,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2882,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2895,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -2839,7 +2922,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2934,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2947,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -2913,7 +2996,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3008,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3021,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -2966,7 +3049,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3061,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3103,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3115,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3128,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -3088,7 +3171,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"_reactance\"(\n" +
 	"\x04Flow\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x0e\n" +
-	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\xba\x02\n" +
+	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\xce\x02\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -3100,7 +3183,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\awhat_if\x18\a \x01(\bR\x06whatIf\x12\"\n" +
 	"\rstart_unix_ms\x18\b \x01(\x03R\vstartUnixMs\x12\x1b\n" +
 	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\x12&\n" +
-	"\x0fback_to_version\x18\x0f \x01(\x04R\rbackToVersion\"\xb5\x04\n" +
+	"\x0fback_to_version\x18\x0f \x01(\x04R\rbackToVersion\x12\x12\n" +
+	"\x04held\x18\x14 \x03(\tR\x04held\"\xb5\x04\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
@@ -3192,14 +3276,15 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x14STATUS_NOT_CONFIRMED\x10\x05\x12\x15\n" +
 	"\x11STATUS_INFEASIBLE\x10\x06\x12\x15\n" +
 	"\x11STATUS_PLANS_ONLY\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
-	"\"\xad\x01\n" +
+	"\"\xc1\x01\n" +
 	"\aPlanKey\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12!\n" +
 	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x12\"\n" +
 	"\rstart_unix_ms\x18\x05 \x01(\x03R\vstartUnixMs\x12\x1b\n" +
-	"\tperiod_ms\x18\x06 \x01(\x03R\bperiodMs\"\x85\x02\n" +
+	"\tperiod_ms\x18\x06 \x01(\x03R\bperiodMs\x12\x12\n" +
+	"\x04held\x18\x14 \x03(\tR\x04held\"\x85\x02\n" +
 	"\vInstruction\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +
@@ -3215,7 +3300,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"openOrders\x1a5\n" +
 	"\tOpenOrder\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
-	"\x06branch\x18\x02 \x01(\rR\x06branch\"\x8a\x02\n" +
+	"\x06branch\x18\x02 \x01(\rR\x06branch\"\xba\x02\n" +
 	"\x05Order\x12'\n" +
 	"\x05brief\x18\x01 \x01(\v2\x11.tieline.v1.BriefR\x05brief\x12(\n" +
 	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x14\n" +
@@ -3224,8 +3309,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vkeep_states\x18\a \x03(\x06R\n" +
 	"keepStates\x12&\n" +
 	"\x04task\x18\x04 \x01(\v2\x10.tieline.v1.TaskH\x00R\x04task\x12/\n" +
-	"\aprepare\x18\x05 \x01(\v2\x13.tieline.v1.PrepareH\x00R\aprepareB\x06\n" +
-	"\x04want\"n\n" +
+	"\aprepare\x18\x05 \x01(\v2\x13.tieline.v1.PrepareH\x00R\aprepare\x12.\n" +
+	"\x04hold\x18\x14 \x01(\v2\x18.tieline.v1.HoldQuestionH\x00R\x04holdB\x06\n" +
+	"\x04want\"\x0e\n" +
+	"\fHoldQuestion\"n\n" +
 	"\aPrepare\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12&\n" +
@@ -3302,13 +3389,16 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\brestored\x18\x05 \x01(\bR\brestored\"]\n" +
 	"\aHolding\x12-\n" +
 	"\aversion\x18\x01 \x01(\v2\x13.tieline.v1.VersionR\aversion\x12#\n" +
-	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties*r\n" +
+	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties*\xb5\x01\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x10VOTE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rVOTE_PREPARED\x10\x01\x12\x12\n" +
 	"\x0eVOTE_PLAN_LOST\x10\x02\x12\x15\n" +
 	"\x11VOTE_PLAN_DIFFERS\x10\x03\x12\x16\n" +
-	"\x12VOTE_FILES_REVISED\x10\x042\xfc\x01\n" +
+	"\x12VOTE_FILES_REVISED\x10\x04\x12\x14\n" +
+	"\x10VOTE_PLAN_STANDS\x10\x14\x12\x16\n" +
+	"\x12VOTE_OTHER_PERIODS\x10\x15\x12\x13\n" +
+	"\x0fVOTE_OTHER_TIES\x10\x162\xfc\x01\n" +
 	"\rBorderService\x129\n" +
 	"\x06Attend\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x128\n" +
 	"\x05Relay\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x12?\n" +
@@ -3331,7 +3421,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
@@ -3358,20 +3448,21 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*Instruction)(nil),      // 22: tieline.v1.Instruction
 	(*Agenda)(nil),           // 23: tieline.v1.Agenda
 	(*Order)(nil),            // 24: tieline.v1.Order
-	(*Prepare)(nil),          // 25: tieline.v1.Prepare
-	(*Report)(nil),           // 26: tieline.v1.Report
-	(*Decline)(nil),          // 27: tieline.v1.Decline
-	(*Receipt)(nil),          // 28: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 29: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 30: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 31: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 32: tieline.v1.Decisions
-	(*Version)(nil),          // 33: tieline.v1.Version
-	(*Recall)(nil),           // 34: tieline.v1.Recall
-	(*Recollection)(nil),     // 35: tieline.v1.Recollection
-	(*Holding)(nil),          // 36: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 37: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 38: tieline.v1.Decisions.Ending
+	(*HoldQuestion)(nil),     // 25: tieline.v1.HoldQuestion
+	(*Prepare)(nil),          // 26: tieline.v1.Prepare
+	(*Report)(nil),           // 27: tieline.v1.Report
+	(*Decline)(nil),          // 28: tieline.v1.Decline
+	(*Receipt)(nil),          // 29: tieline.v1.Receipt
+	(*LocateRequest)(nil),    // 30: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 31: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 32: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 33: tieline.v1.Decisions
+	(*Version)(nil),          // 34: tieline.v1.Version
+	(*Recall)(nil),           // 35: tieline.v1.Recall
+	(*Recollection)(nil),     // 36: tieline.v1.Recollection
+	(*Holding)(nil),          // 37: tieline.v1.Holding
+	(*Agenda_OpenOrder)(nil), // 38: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil), // 39: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
@@ -3393,43 +3484,44 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	3,  // 16: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
 	23, // 17: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
 	24, // 18: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	32, // 19: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	34, // 20: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	37, // 21: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	33, // 19: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	35, // 20: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	38, // 21: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
 	8,  // 22: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
 	9,  // 23: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	25, // 24: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	21, // 25: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	7,  // 26: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	28, // 27: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	20, // 28: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 29: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	35, // 30: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	27, // 31: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	4,  // 32: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	5,  // 33: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	33, // 34: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	38, // 35: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	21, // 36: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	7,  // 37: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	36, // 38: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	36, // 39: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	33, // 40: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	6,  // 41: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	21, // 42: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	26, // 43: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	26, // 44: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	29, // 45: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	31, // 46: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	22, // 47: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	22, // 48: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	30, // 49: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	32, // 50: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	47, // [47:51] is the sub-list for method output_type
-	43, // [43:47] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	26, // 24: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	25, // 25: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	21, // 26: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	7,  // 27: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	29, // 28: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	20, // 29: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 30: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	36, // 31: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	28, // 32: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	4,  // 33: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	5,  // 34: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	34, // 35: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	39, // 36: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	21, // 37: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	7,  // 38: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	37, // 39: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	37, // 40: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	34, // 41: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	6,  // 42: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	21, // 43: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	27, // 44: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	27, // 45: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	30, // 46: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	32, // 47: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	22, // 48: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	22, // 49: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	31, // 50: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	33, // 51: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	48, // [48:52] is the sub-list for method output_type
+	44, // [44:48] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -3458,8 +3550,9 @@ func file_tieline_v1_border_proto_init() {
 	file_tieline_v1_border_proto_msgTypes[18].OneofWrappers = []any{
 		(*Order_Task)(nil),
 		(*Order_Prepare)(nil),
+		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[20].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[21].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
@@ -3472,7 +3565,7 @@ func file_tieline_v1_border_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

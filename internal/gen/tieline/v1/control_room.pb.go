@@ -926,7 +926,9 @@ type GetHealthResponse_Area struct {
 	// Its store needs room within months. Other areas are not shown this.
 	StoreFilling bool `protobuf:"varint,30,opt,name=store_filling,json=storeFilling,proto3" json:"store_filling,omitempty"`
 	// Its store is full, so it joins no run.
-	StoreFull     bool `protobuf:"varint,31,opt,name=store_full,json=storeFull,proto3" json:"store_full,omitempty"`
+	StoreFull bool `protobuf:"varint,31,opt,name=store_full,json=storeFull,proto3" json:"store_full,omitempty"`
+	// The latest version holds it at an earlier plan.
+	Held          bool `protobuf:"varint,40,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1033,13 @@ func (x *GetHealthResponse_Area) GetStoreFull() bool {
 	return false
 }
 
+func (x *GetHealthResponse_Area) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
 // Gateway is one of the area's replicas.
 type GetHealthResponse_Area_Gateway struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1120,7 +1129,7 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12)\n" +
 	"\x06prices\x18\x04 \x03(\v2\x11.tieline.v1.PriceR\x06prices\"\x12\n" +
-	"\x10GetHealthRequest\"\xb8\t\n" +
+	"\x10GetHealthRequest\"\xcc\t\n" +
 	"\x11GetHealthResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12A\n" +
@@ -1139,7 +1148,7 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x0fSTATE_FOLLOWING\x10\x02\x12\x11\n" +
 	"\rSTATE_JOINING\x10\x03\x12\x15\n" +
 	"\x11STATE_UNREACHABLE\x10\x04\x12\x18\n" +
-	"\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\xfb\x04\n" +
+	"\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\x8f\x05\n" +
 	"\x04Area\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\x05state\x18\x02 \x01(\x0e2(.tieline.v1.GetHealthResponse.Area.StateR\x05state\x12\x18\n" +
@@ -1154,7 +1163,8 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	" \x01(\tR\bmismatch\x12#\n" +
 	"\rstore_filling\x18\x1e \x01(\bR\fstoreFilling\x12\x1d\n" +
 	"\n" +
-	"store_full\x18\x1f \x01(\bR\tstoreFull\x1a3\n" +
+	"store_full\x18\x1f \x01(\bR\tstoreFull\x12\x12\n" +
+	"\x04held\x18( \x01(\bR\x04held\x1a3\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\"\x9a\x01\n" +

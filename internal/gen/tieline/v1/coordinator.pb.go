@@ -618,7 +618,9 @@ type Schedule struct {
 	Start         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	PeriodMinutes float64                `protobuf:"fixed64,4,opt,name=period_minutes,json=periodMinutes,proto3" json:"period_minutes,omitempty"`
 	// At a gateway: the area had yet to join, and has no plan for this version.
-	Absent        bool `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
+	Absent bool `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
+	// The areas whose solvers were down, and which kept their plans and flows of the version before.
+	Held          []string `protobuf:"bytes,20,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +688,13 @@ func (x *Schedule) GetAbsent() bool {
 		return x.Absent
 	}
 	return false
+}
+
+func (x *Schedule) GetHeld() []string {
+	if x != nil {
+		return x.Held
+	}
+	return nil
 }
 
 // Progress is where an unfinished run stands.
@@ -810,6 +819,8 @@ type Run struct {
 	NoGapBound string  `protobuf:"bytes,30,opt,name=no_gap_bound,json=noGapBound,proto3" json:"no_gap_bound,omitempty"`
 	// The run ended with its `gap_bound` still above the gap that would have been good enough.
 	WideGap bool `protobuf:"varint,31,opt,name=wide_gap,json=wideGap,proto3" json:"wide_gap,omitempty"`
+	// The areas that kept their plans and flows of the version before. Empty unless the run has a schedule.
+	Held []string `protobuf:"bytes,32,rep,name=held,proto3" json:"held,omitempty"`
 	// The agreed flows of a committed or evaluated run. ListRuns leaves them out.
 	Flows []*Flow `protobuf:"bytes,14,rep,name=flows,proto3" json:"flows,omitempty"`
 	// When period 0 begins. Unset in a study without times.
@@ -964,6 +975,13 @@ func (x *Run) GetWideGap() bool {
 		return x.WideGap
 	}
 	return false
+}
+
+func (x *Run) GetHeld() []string {
+	if x != nil {
+		return x.Held
+	}
+	return nil
 }
 
 func (x *Run) GetFlows() []*Flow {
@@ -1138,6 +1156,7 @@ type Timetable struct {
 	Day *durationpb.Duration `protobuf:"bytes,4,opt,name=day,proto3" json:"day,omitempty"`
 	// For every slot's run, as in SubmitRunRequest.
 	Improvement *Improvement `protobuf:"bytes,20,opt,name=improvement,proto3" json:"improvement,omitempty"`
+	AllowHold   bool         `protobuf:"varint,21,opt,name=allow_hold,json=allowHold,proto3" json:"allow_hold,omitempty"`
 	// The time zone of `day_ahead_closes` by its IANA name, such as Europe/Berlin. Empty for UTC.
 	DayAheadZone  string `protobuf:"bytes,5,opt,name=day_ahead_zone,json=dayAheadZone,proto3" json:"day_ahead_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1207,6 +1226,13 @@ func (x *Timetable) GetImprovement() *Improvement {
 		return x.Improvement
 	}
 	return nil
+}
+
+func (x *Timetable) GetAllowHold() bool {
+	if x != nil {
+		return x.AllowHold
+	}
+	return false
 }
 
 func (x *Timetable) GetDayAheadZone() string {
@@ -1947,6 +1973,8 @@ type SubmitRunRequest struct {
 	// the way back from a horizon that was rolled by mistake.
 	BackToVersion uint64       `protobuf:"varint,15,opt,name=back_to_version,json=backToVersion,proto3" json:"back_to_version,omitempty"`
 	Improvement   *Improvement `protobuf:"bytes,20,opt,name=improvement,proto3" json:"improvement,omitempty"`
+	// Let the run go on around an area whose solver is down or hopelessly late, if its last plan still stands.
+	AllowHold     bool `protobuf:"varint,21,opt,name=allow_hold,json=allowHold,proto3" json:"allow_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2042,6 +2070,13 @@ func (x *SubmitRunRequest) GetImprovement() *Improvement {
 		return x.Improvement
 	}
 	return nil
+}
+
+func (x *SubmitRunRequest) GetAllowHold() bool {
+	if x != nil {
+		return x.AllowHold
+	}
+	return false
 }
 
 type SubmitRunResponse struct {
@@ -3249,13 +3284,14 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\bTiePatch\x12!\n" +
 	"\x03tie\x18\x01 \x01(\v2\x0f.tieline.v1.TieR\x03tie\x12\x16\n" +
 	"\x06fields\x18\x02 \x03(\tR\x06fields\x12\x16\n" +
-	"\x06remove\x18\x03 \x01(\bR\x06remove\"\xbd\x01\n" +
+	"\x06remove\x18\x03 \x01(\bR\x06remove\"\xd1\x01\n" +
 	"\bSchedule\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\x12\x16\n" +
-	"\x06absent\x18\x05 \x01(\bR\x06absent\"\x8b\a\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x12\n" +
+	"\x04held\x18\x14 \x03(\tR\x04held\"\x8b\a\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +
@@ -3297,7 +3333,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\tSTAGE_FIX\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
-	"\rSTAGE_PUBLISH\x10\x06\"\xd1\n" +
+	"\rSTAGE_PUBLISH\x10\x06\"\xe5\n" +
 	"\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
@@ -3316,7 +3352,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\tgap_bound\x18\r \x01(\x01R\bgapBound\x12 \n" +
 	"\fno_gap_bound\x18\x1e \x01(\tR\n" +
 	"noGapBound\x12\x19\n" +
-	"\bwide_gap\x18\x1f \x01(\bR\awideGap\x12&\n" +
+	"\bwide_gap\x18\x1f \x01(\bR\awideGap\x12\x12\n" +
+	"\x04held\x18  \x03(\tR\x04held\x12&\n" +
 	"\x05flows\x18\x0e \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
 	"\x05start\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x10 \x01(\x01R\rperiodMinutes\x12$\n" +
@@ -3347,13 +3384,15 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x03gap\x18\x01 \x01(\x01H\x00R\x03gap\x12\x1d\n" +
 	"\tgap_share\x18\x02 \x01(\x01H\x00R\bgapShare\x126\n" +
 	"\tmost_time\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bmostTimeB\r\n" +
-	"\vgood_enough\"\xe3\x02\n" +
+	"\vgood_enough\"\x82\x03\n" +
 	"\tTimetable\x12C\n" +
 	"\x10day_ahead_closes\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x0edayAheadCloses\x12A\n" +
 	"\x0fday_ahead_takes\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rdayAheadTakes\x12@\n" +
 	"\x0eintraday_every\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\rintradayEvery\x12+\n" +
 	"\x03day\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03day\x129\n" +
-	"\vimprovement\x18\x14 \x01(\v2\x17.tieline.v1.ImprovementR\vimprovement\x12$\n" +
+	"\vimprovement\x18\x14 \x01(\v2\x17.tieline.v1.ImprovementR\vimprovement\x12\x1d\n" +
+	"\n" +
+	"allow_hold\x18\x15 \x01(\bR\tallowHold\x12$\n" +
 	"\x0eday_ahead_zone\x18\x05 \x01(\tR\fdayAheadZone\"\xbb\x03\n" +
 	"\x04Slot\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.tieline.v1.Slot.KindR\x04kind\x120\n" +
@@ -3399,7 +3438,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\"\x15\n" +
 	"\x13ConfirmFilesRequest\"\x16\n" +
-	"\x14ConfirmFilesResponse\"\xe9\x02\n" +
+	"\x14ConfirmFilesResponse\"\x88\x03\n" +
 	"\x10SubmitRunRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1a\n" +
@@ -3411,7 +3450,9 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\frewrite_past\x18\n" +
 	" \x01(\bR\vrewritePast\x12&\n" +
 	"\x0fback_to_version\x18\x0f \x01(\x04R\rbackToVersion\x129\n" +
-	"\vimprovement\x18\x14 \x01(\v2\x17.tieline.v1.ImprovementR\vimprovement\"6\n" +
+	"\vimprovement\x18\x14 \x01(\v2\x17.tieline.v1.ImprovementR\vimprovement\x12\x1d\n" +
+	"\n" +
+	"allow_hold\x18\x15 \x01(\bR\tallowHold\"6\n" +
 	"\x11SubmitRunResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\"P\n" +
 	"\rGetRunRequest\x12\x10\n" +

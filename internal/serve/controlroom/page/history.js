@@ -3,7 +3,7 @@
 import { readOlderVersions } from "./feed.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { latestVersion, now, state, update } from "./state.js";
-import { moment, nameOf, runKind, slotKind, withScenario } from "./words.js";
+import { few, moment, nameOf, runKind, slotKind, withScenario } from "./words.js";
 
 export function history() {
   const { refusals = [], whatIfs = [], missedSlots = [] } = state.overview ?? {};
@@ -34,7 +34,7 @@ function versionEntry(run) {
   return {
     name,
     title: `Version ${run.version}`,
-    text: withScenario(runKind(run), run),
+    text: withScenario(runKind(run), run) + (run.held?.length ? ` · ${few(run.held, 2)} held` : ""),
     at: run.decided,
     choice: { shown, inspected: shown, compared: null },
   };

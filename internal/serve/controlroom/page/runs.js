@@ -49,6 +49,7 @@ function runView(run) {
       Round ${round}${history.length ? ` · mismatch ${rough(mismatchMw < FLOOR_MW ? 0 : mismatchMw)} MW` : ""}
       ${Number.isFinite(run.gapBound) ? gap(run) : nothing}
     </p>
+    ${run.held?.length ? html`<p class="refused">Held at the plan and flows of the version before: ${run.held.join(", ")}.</p>` : nothing}
     ${run.noGapBound ? html`<p>There is no gap bound, because ${run.noGapBound}.</p>` : nothing}
     ${run.wideGap ? html`<p>The gap stayed wider than is good enough, so a cheaper schedule may exist.</p>` : nothing}
     ${history.length > 1 ? html`<line-chart .chart=${convergence(history)}></line-chart>` : nothing}

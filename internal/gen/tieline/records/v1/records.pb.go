@@ -403,7 +403,9 @@ type Checkpoint struct {
 	// The rounds and solves of the run's earlier negotiations, whose base version moved.
 	Earlier *v1.Progress `protobuf:"bytes,3,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	// The run's trace is stored in pages up to this line.
-	PagedLines    uint32 `protobuf:"varint,4,opt,name=paged_lines,json=pagedLines,proto3" json:"paged_lines,omitempty"`
+	PagedLines uint32 `protobuf:"varint,4,opt,name=paged_lines,json=pagedLines,proto3" json:"paged_lines,omitempty"`
+	// The areas that the negotiation holds.
+	Held          []string `protobuf:"bytes,10,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +466,13 @@ func (x *Checkpoint) GetPagedLines() uint32 {
 		return x.PagedLines
 	}
 	return 0
+}
+
+func (x *Checkpoint) GetHeld() []string {
+	if x != nil {
+		return x.Held
+	}
+	return nil
 }
 
 // TracePage has consecutive lines of a long run's trace. It never changes.
@@ -860,14 +869,16 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\fno_gap_bound\x18\n" +
 	" \x01(\tR\n" +
 	"noGapBound\x12\x19\n" +
-	"\bwide_gap\x18\v \x01(\bR\awideGap\"\xa2\x01\n" +
+	"\bwide_gap\x18\v \x01(\bR\awideGap\"\xb6\x01\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12 \n" +
 	"\vnegotiation\x18\x02 \x01(\fR\vnegotiation\x12.\n" +
 	"\aearlier\x18\x03 \x01(\v2\x14.tieline.v1.ProgressR\aearlier\x12\x1f\n" +
 	"\vpaged_lines\x18\x04 \x01(\rR\n" +
-	"pagedLines\"B\n" +
+	"pagedLines\x12\x12\n" +
+	"\x04held\x18\n" +
+	" \x03(\tR\x04held\"B\n" +
 	"\tTracePage\x125\n" +
 	"\asamples\x18\x01 \x03(\v2\x1b.tieline.v1.Progress.SampleR\asamples\"h\n" +
 	"\x05Login\x12)\n" +

@@ -1,0 +1,99 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
+)
+
+// When an area's solver counts as down, for a run that may hold it. journal/holding-an-area.md has the reasons.
+const (
+	// An area is down once its gateway has reported no worker for so long.
+	noWorkerDown = 3 * time.Second
+	// If it cannot be held, a run by hand is refused after so long. A slot's run waits until its deadline,
+	// since nobody is there to submit it again.
+	noWorkerRefused = 30 * time.Second
+	// An area is hopelessly late if one call takes longer than the run has left. That call must also be
+	// longer than leastLateCall, and lateFactor times as long as any of the quickest area's.
+	leastLateCall = 3 * time.Second
+	lateFactor    = 5
+)
+
+// A downArea is one that a run waits for in vain.
+type downArea struct {
+	area  string
+	cause string
+	// final says that the run is not to wait for it any longer, even if it cannot be held.
+	final bool
+}
+
+// callTimes is what this leader has seen of an area's calls in a run's main line.
+type callTimes struct {
+	// open is the call that has been awaited since the given time, or nil.
+	open  *pb.Instruction
+	since time.Time
+	// Both count the open call for as long as it has taken.
+	last, longest time.Duration
+}
+
+// noteWorkers records since when an area's receipts have said that it has no worker.
+func (l *Leader) noteWorkers(area string, receipt *pb.Receipt) {
+	if l.noWorkerSince == nil {
+		l.noWorkerSince = map[string]time.Time{}
+	}
+	if _, known := l.noWorkerSince[area]; !receipt.NoWorker {
+		delete(l.noWorkerSince, area)
+	} else if !known {
+		l.noWorkerSince[area] = l.Host.Now()
+	}
+}
+
+// downAreas returns those that hold up a run, which has failed or else is under way.
+func (l *Leader) downAreas(r *run, failure *method.Failure) (down []downArea) {
+	if failure != nil {
+		if failure.Refusal == pb.Run_REFUSAL_AREA_FAILED && len(failure.Areas) == 1 {
+			down = append(down, downArea{failure.Areas[0], failure.Reason, true})
+		}
+		return down
+	}
+	now := l.Host.Now()
+	quickest := r.timeCalls(now)
+	for _, area := range r.grid.Areas {
+		calls := r.calls[area]
+		since, lacksWorkers := l.noWorkerSince[area]
+		switch {
+		case calls.open == nil:
+		case lacksWorkers && now.Sub(since) >= noWorkerDown:
+			down = append(down, downArea{area, area + " has no worker", r.Slot == nil && now.Sub(since) >= noWorkerRefused})
+		case calls.last > max(l.left(r), leastLateCall) && calls.last/lateFactor > quickest:
+			down = append(down, downArea{area, "the solver of " + area + " is too late", false})
+		}
+	}
+	return down
+}
+
+// timeCalls brings the areas' call times up to date, and returns the least of their longest calls.
+func (r *run) timeCalls(now time.Time) (quickest time.Duration) {
+	if r.calls == nil {
+		r.calls = map[string]callTimes{}
+	}
+	quickest = maxDeadline
+	for _, area := range r.grid.Areas {
+		c := r.calls[area]
+		open := r.orders.find(area, func(order *pb.Instruction) bool { return order.GetOrder().Branch == 0 })
+		if taken := now.Sub(c.since); c.open != nil && open == c.open {
+			c.last = max(c.last, taken)
+		} else if c.open != nil {
+			c.last = taken
+		}
+		if c.longest = max(c.longest, c.last); open != c.open {
+			c.open, c.since = open, now
+		}
+		if r.calls[area] = c; c.longest > 0 && !slices.Contains(r.held, area) {
+			quickest = min(quickest, c.longest)
+		}
+	}
+	return quickest
+}

@@ -1,0 +1,218 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/publish"
+	"tieline/internal/testonly/toy"
+)
+
+const heldAsItWas = "a held area keeps a plan and flows that were confirmed on the run's own files and ties"
+
+// auditHeld checks an area that a version names as held against the version before.
+func (p *promises) auditHeld(g *group, version uint64, plan *toy.Plan) {
+	w := p.world
+	read := func(version uint64) (*pb.GetPlanResponse, publish.Base) {
+		request := &pb.GetPlanRequest{Of: &pb.GetPlanRequest_Version{Version: version}, WithInputs: true}
+		response, _ := gateway.ReadPlan(ctx, w.gateway(g), g.area, request)
+		base, _ := w.ledger().Base(ctx, version)
+		return response, base
+	}
+	now, base := read(version)
+	if base.Version.Repeats != 0 || now.GetInputs() == nil && amnesia(g) {
+		return
+	}
+	before, earlier := read(version - 1)
+	ties := publish.TiesOf(g.area, base.Basis.Grid)
+	part := func(b publish.Base) *pb.Holding {
+		return &pb.Holding{Version: &pb.Version{Flows: publish.FlowsOn(ties, b.Version.Flows)}}
+	}
+	if !bytes.Equal(now.GetJson(), before.GetJson()) || !proto.Equal(part(base), part(earlier)) {
+		p.broken(heldAsItWas, "version %d has %s for %s, after %s", version, now.GetJson(), g.area, before.GetJson())
+	}
+	if files := string(now.GetInputs().GetAreaJson()) + string(now.GetInputs().GetPatchJson()); files != plan.Data {
+		p.broken(heldAsItWas, "version %d was run on %s, and holds %s at a plan for %s", version, files, g.area, plan.Data)
+	}
+	marked := now.GetInputs().GetBrief().GetFromPeriod() == 0 && g.area != "west" // See reviseGrid.
+	if marked && gridContent(base.Basis.Grid) != gridContent(earlier.Basis.Grid) {
+		p.broken(heldAsItWas, "version %d holds %s although its ties have changed", version, g.area)
+	}
+}
+
+func mayHold(request *pb.SubmitRunRequest) *pb.SubmitRunRequest {
+	request.AllowHold = true
+	return request
+}
+
+// dismiss ends every worker of some areas.
+func (w *world) dismiss(groups ...*group) {
+	for _, k := range w.workers {
+		k.dead = k.dead || slices.Contains(groups, k.group)
+	}
+}
+
+// solversDown has areas lose their workers before or during the storm, under runs that may hold them.
+func solversDown(s *schedule) {
+	for _, g := range s.areas {
+		if s.chance(0.45) {
+			s.after(pick(&s.scheduler, 0, 0, 0, 5*time.Second+s.upTo(storm)), nil, func() { s.dismiss(g) })
+			s.after(7*time.Second+s.upTo(4*storm), nil, func() { s.hire(g, 10*ms) })
+		}
+	}
+	s.after(4*time.Second+s.upTo(time.Second), nil, func() { // By then the first have been missed.
+		for range 2 + s.IntN(4) {
+			s.sometime(storm, func() {
+				request := mayHold(pick(&s.scheduler, dayAhead, dayAhead, intraday, whatIf)(time.Minute))
+				s.submissions = append(s.submissions, s.submit(request))
+			})
+		}
+		for range s.IntN(3) {
+			s.after(s.upTo(storm), nil, s.strike)
+			s.sometime(storm, func() {
+				_ = pick(&s.scheduler, s.reviseGrid, func() error { return s.loadArea(pick(&s.scheduler, s.areas...)) })()
+			})
+		}
+		seldomRestore(s)
+	})
+	s.longer = 5 * time.Second
+}
+
+func TestSchedulesWithSolversDown(t *testing.T) { simulateAll(t, *schedules/20, simulate, solversDown) }
+
+// newHolding is a story with the real method, in which version 1 has been committed.
+func newHolding(t *testing.T) *story {
+	s := newStory(t, 0)
+	s.method = coordinator.ADMM
+	s.kill(s.coordinator.leader())
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+	return s
+}
+
+func (s *story) wantHeld(submitted *submission, within time.Duration, areas ...string) {
+	s.t.Helper()
+	run := s.await(submitted)
+	took := run.GetDecided().AsTime().Sub(run.GetSubmitted().AsTime())
+	if run.GetOutcome() == pb.Run_OUTCOME_REFUSED || !slices.Equal(run.GetHeld(), areas) || took > within || (run.NoGapBound == "") != (areas == nil) {
+		s.t.Fatalf("want %q held within %v, got this after %v: %v (%v)", areas, within, took, run, submitted.err)
+	}
+	for _, g := range s.groups() {
+		if schedule, _ := s.latest(g); run.Version != 0 && !slices.Equal(schedule.GetHeld(), areas) {
+			s.t.Errorf("at %q the version is %v", g.area, schedule)
+		}
+	}
+}
+
+func (s *story) wantNotHeld(submitted *submission, why string) {
+	s.t.Helper()
+	if run := s.await(submitted); run.GetOutcome() != pb.Run_OUTCOME_REFUSED || !strings.Contains(run.Reason, why) {
+		s.t.Fatalf("want a refusal because %q, got %v (%v)", why, run, submitted.err)
+	}
+}
+
+func TestAreasWithoutWorkersAreHeldUntilTheyReturn(t *testing.T) {
+	s := newHolding(t)
+	s.dismiss(s.north)
+	s.wantRefused(s.submit(dayAhead(10*time.Second)), pb.Run_REFUSAL_DEADLINE, 1)
+	s.must(func() error { return s.loadArea(s.west) })
+	s.wantHeld(s.submit(mayHold(intraday(15*time.Minute))), 2*time.Second, "north")
+	s.wantHeld(s.submit(mayHold(whatIf(15*time.Minute))), 5*time.Second, "north")
+	s.dismiss(s.south) // Its last plan was made with its tie to north fixed, and for fewer periods.
+	s.wantHeld(s.submit(mayHold(dayAhead(15*time.Minute))), 8*time.Second, "north", "south")
+	s.dismiss(s.west)
+	s.runFor(10 * time.Second)
+	s.wantNotHeld(s.submit(mayHold(dayAhead(15*time.Minute))), "no other area is left")
+	for _, g := range s.areas {
+		s.hire(g, 10*ms)
+	}
+	s.runFor(time.Second)
+	s.wantHeld(s.submit(mayHold(dayAhead(time.Minute))), time.Second)
+}
+
+func TestAnAreaIsHeldOnlyIfItsPlanStands(t *testing.T) {
+	for why, change := range map[string]func(*story, *pb.SubmitRunRequest){
+		"other files (a": func(s *story, _ *pb.SubmitRunRequest) { s.must(func() error { return s.loadArea(s.south) }) },
+		"or a scenario": func(s *story, request *pb.SubmitRunRequest) {
+			s.must(func() error { return s.frontend(&process{}).LoadScenario(ctx, gale, nil) })
+			s.must(func() error { return s.revisePatch(s.south) })
+			request.Scenario = gale
+		},
+		"other tie limits": func(s *story, _ *pb.SubmitRunRequest) {
+			outage := &pb.ChangeTieOutagesRequest{Add: []*pb.TieOutage{{Tie: "south-west", FromPeriod: 2}}}
+			s.must(func() error { return s.frontend(&process{}).ChangeTieOutages(ctx, outage) })
+		},
+		"does not cover this run's periods": func(_ *story, request *pb.SubmitRunRequest) { request.Start = timestamppb.New(dawn) },
+		"version 2 was confirmed on other files": func(s *story, _ *pb.SubmitRunRequest) { // In the periods that it kept.
+			s.must(func() error { return s.loadArea(s.south) })
+			s.wantCommitted(s.submit(intraday(time.Minute)), 2)
+		},
+	} {
+		t.Run(why, func(t *testing.T) {
+			s, request := newHolding(t), mayHold(dayAhead(15*time.Minute))
+			change(s, request)
+			s.dismiss(s.south)
+			s.wantNotHeld(s.submit(request), why)
+		})
+	}
+}
+
+func TestWithoutAVersionNoAreaIsHeld(t *testing.T) {
+	s := newStory(t, 2)
+	s.dismiss(s.north)
+	s.wantNotHeld(s.submit(mayHold(dayAhead(10*time.Second))), "north has no worker, and cannot be held: no version")
+}
+
+func TestARunThatCannotHoldAnAreaGoesOnWhenItsWorkerReturns(t *testing.T) {
+	s := newHolding(t)
+	s.must(func() error { return s.loadArea(s.north) })
+	s.dismiss(s.north)
+	s.after(20*time.Second, nil, func() { s.hire(s.north, 10*ms) })
+	s.wantHeld(s.submit(mayHold(dayAhead(15*time.Minute))), 25*time.Second)
+}
+
+func TestAnAreaThatIsCutOffIsNotHeld(t *testing.T) {
+	s := newHolding(t)
+	s.dismiss(s.north)
+	s.runFor(10 * time.Second)
+	s.cutOff(s.north, 21*time.Second, 21*time.Second)
+	s.wantRefused(s.submit(mayHold(dayAhead(20*time.Second))), pb.Run_REFUSAL_DEADLINE, 1)
+}
+
+func TestAnAreaWhoseSolverKeepsFailingIsHeld(t *testing.T) {
+	s := newHolding(t)
+	s.workers[0].tamper = func(result *pb.FinishJobRequest) { result.Answer.Status = pb.Answer_STATUS_SOLVER_FAILED }
+	s.wantHeld(s.submit(mayHold(dayAhead(15*time.Minute))), time.Second, "north")
+	s.must(func() error { return s.loadArea(s.north) })
+	s.wantNotHeld(s.submit(mayHold(dayAhead(15*time.Minute))), "north keeps failing, and cannot be held")
+}
+
+func TestASlowAreaIsHeldOnlyIfItIsHopelesslyLate(t *testing.T) {
+	s := newHolding(t)
+	s.must(func() error { return s.loadArea(s.west) })
+	s.workers[0].solveTime = 40 * time.Second
+	s.wantHeld(s.submit(mayHold(dayAhead(15*time.Minute))), 5*time.Minute)
+	s.workers[0].solveTime = time.Hour
+	s.wantHeld(s.submit(mayHold(dayAhead(time.Minute))), 35*time.Second, "north")
+}
+
+func TestAHeldRunGoesOnAfterAFailover(t *testing.T) {
+	s := newHolding(t)
+	s.must(func() error { return s.loadArea(s.west) })
+	s.dismiss(s.north)
+	s.workers[2].solveTime = time.Second
+	run := s.submit(mayHold(dayAhead(time.Minute)))
+	s.until(func(at step) bool { return len(at.instruction.GetOrder().GetBrief().GetHeld()) > 0 }, carryOn)
+	s.runFor(700 * ms)
+	s.hire(s.north, 10*ms) // Only the checkpoint can say that it is held.
+	s.kill(s.coordinator.leader())
+	s.wantHeld(run, 20*time.Second, "north")
+}
