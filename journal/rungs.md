@@ -28,7 +28,7 @@ studies of 5 to 40 units an area took 125 rounds in the median, against 70, and 
   It now rounds away from the side on which the areas erred together.
 - **Polishing large fleets.** It took 90 s of processor time and gained nothing, so areas of 200 units or more skip it.
 - **Ramps in the clearing.** We guessed that pricing was slow because the clearing ignores the ties' ramps. A study with its ramps
-  removed priced no faster, so we did not build that.
+  removed priced no faster, so we did not build that then. [It tightens the bounds](clearing.md), though.
 
 ## When taking turns does no better
 

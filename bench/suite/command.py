@@ -36,6 +36,7 @@ from bench.suite.cases import (
     in_parallel,
     study_key,
 )
+from bench.suite.circulation import circulating_percent
 
 # A quicker call counts as this long, so that the order of answers does not depend on the machine.
 LEAST_CALL_S = 0.25
@@ -137,7 +138,8 @@ def _checked(
         with TemporaryDirectory(prefix="tieline-suite-") as out:
             write_result(Path(out), result)
             faults += objections(checker, folder, Path(out), study.scenario)
-    figures = {"cost": verdict.cost, "faults": faults}
+    circulating = circulating_percent(study, result, setting.from_period)
+    figures = {"cost": verdict.cost, "faults": faults, "circulating_percent": circulating}
     if not base:
         return figures
     moved_mw = sum(

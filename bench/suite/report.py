@@ -27,6 +27,7 @@ COLUMNS = {
     "over_best": ("Over best, %", ".3f"),
     "over_bound": ("Over bound, %", ".3f"),
     "moved_mwh": ("Moved, MWh", ".0f"),
+    "circulating_percent": ("Circulating, %", ".2f"),
     "processor_seconds": ("Processor, s", ".0f"),
 }
 

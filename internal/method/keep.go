@@ -132,7 +132,7 @@ func (r *Run) standingFlows(base []*pb.Flow) table.Table {
 	const noiseMW = 1e-6
 	var flowsMW table.Table
 	for _, tie := range r.Coupling.Ties {
-		whole := flowOn(tie, base)
+		whole := tie.FlowIn(base)
 		if len(whole) != r.FromPeriod+r.Coupling.Periods {
 			return nil
 		}

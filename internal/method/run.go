@@ -54,12 +54,12 @@ type shared struct {
 func New(problem Problem) *Run {
 	grid, settings := problem.Grid, cmp.Or(problem.Settings, DefaultSettings())
 	r := &Run{shared: shared{
-		Settings: settings, Names: grid.GetAreas(), Coupling: coupling.New(grid, problem.FromPeriod),
+		Settings: settings, Names: grid.GetAreas(), Coupling: coupling.New(grid, problem.FromPeriod, problem.Base...),
 		FromPeriod: problem.FromPeriod, PastMW: table.Zeros(len(grid.GetTies()), problem.FromPeriod),
 		Budget: &budget{Paces: make([]pace, len(grid.GetAreas()))}, Solves: make([]uint32, len(grid.GetAreas())),
 	}}
 	for k, tie := range r.Coupling.Ties {
-		copy(r.PastMW[k], flowOn(tie, problem.Base))
+		copy(r.PastMW[k], tie.FlowIn(problem.Base))
 	}
 	main := &branch{Market: newMarket(r.Coupling)}
 	r.Branches = []*branch{main}
@@ -73,13 +73,6 @@ func New(problem Problem) *Run {
 	}
 	r.advance()
 	return r
-}
-
-func flowOn(tie coupling.Tie, flows []*pb.Flow) []float64 {
-	if k := slices.IndexFunc(flows, func(flow *pb.Flow) bool { return flow.GetTie() == tie.Name }); k >= 0 {
-		return flows[k].GetMw()
-	}
-	return nil
 }
 
 // Tick tells the run how long is left. Call it a few times a second; it may open calls.

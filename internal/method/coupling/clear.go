@@ -17,9 +17,20 @@ func (c Curve) MultipliersAt(exportsMW table.Table) table.Table {
 }
 
 // Clear finds the flows at which the areas' curves meet. They minimise the sum over areas of
-// −λ·(z−x) + ½(z−x)ᵀW(z−x) within the ties' limits. The ties' ramps are left to the areas. The
-// search begins at startMW, which must be within the limits.
+// −λ·(z−x) + ½(z−x)ᵀW(z−x) within the ties' limits and ramps. The search begins at startMW, which
+// must be within the limits.
 func (c *Coupling) Clear(curves []Curve, startMW table.Table) table.Table {
+	flowsMW := c.clearPeriods(curves, startMW, func(*periodProblem, int) {})
+	for k, tie := range c.Ties {
+		if tie.breaksRamps(flowsMW[k]) {
+			return c.clearOverRamps(curves, startMW)
+		}
+	}
+	return flowsMW
+}
+
+// clearPeriods clears each period by itself, once the caller has adjusted its problem.
+func (c *Coupling) clearPeriods(curves []Curve, startMW table.Table, adjust func(p *periodProblem, t int)) table.Table {
 	flowsMW := table.Zeros(len(c.Ties), c.Periods)
 	if len(c.Ties) == 0 {
 		return flowsMW
@@ -30,6 +41,7 @@ func (c *Coupling) Clear(curves []Curve, startMW table.Table) table.Table {
 			z[k] = startMW[k][t]
 		}
 		c.fill(problem, curves, t)
+		adjust(problem, t)
 		problem.solve(z)
 		for k := range z {
 			flowsMW[k][t] = z[k]

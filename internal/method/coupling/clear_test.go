@@ -101,6 +101,7 @@ func BenchmarkClear(b *testing.B) {
 		areas, periods := size[0], size[1]
 		b.Run(fmt.Sprintf("%d ties×%d periods", 5*areas/2, periods), func(b *testing.B) {
 			c, curves := lattice(rand.New(rand.NewPCG(1, 2)), areas, periods, 2)
+			withRamps(c)
 			for b.Loop() {
 				c.Clear(curves, table.Zeros(len(c.Ties), periods))
 			}

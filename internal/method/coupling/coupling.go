@@ -31,8 +31,9 @@ type Tie struct {
 	Sides         [2]Side
 	LowMW, HighMW []float64
 	// RampMW bounds the change into each period from the one before, and is infinite where nothing
-	// does. The change into the first period is left to the areas, which know their own past.
-	RampMW []float64
+	// does. InitialMW is the flow before the first period.
+	RampMW    []float64
+	InitialMW float64
 }
 
 // Side finds one of a tie's two ends: the area, and the end among that area's own.
@@ -44,11 +45,12 @@ type End struct {
 	Sign float64
 }
 
-// New reads the grid from a period on.
-func New(grid *pb.Grid, fromPeriod int) *Coupling {
+// New reads the grid from a period on. The base has the flows before that period, in which a tie that
+// it lacks carried nothing.
+func New(grid *pb.Grid, fromPeriod int, base ...*pb.Flow) *Coupling {
 	c := &Coupling{Periods: int(grid.GetPeriods()) - fromPeriod, Ends: make([][]End, len(grid.GetAreas()))}
 	for k, public := range grid.GetTies() {
-		tie := readTie(public, fromPeriod)
+		tie := readTie(public, fromPeriod, base)
 		for n, name := range []string{public.GetFromArea(), public.GetToArea()} {
 			area := slices.Index(grid.GetAreas(), name)
 			tie.Sides[n] = Side{area, len(c.Ends[area])}
@@ -59,17 +61,34 @@ func New(grid *pb.Grid, fromPeriod int) *Coupling {
 	return c
 }
 
-func readTie(public *pb.Tie, fromPeriod int) Tie {
+func readTie(public *pb.Tie, fromPeriod int, base []*pb.Flow) Tie {
 	tie := Tie{Name: public.GetName(), HighMW: slices.Clone(public.GetLimitMw()[fromPeriod:])}
 	for _, limit := range public.GetReverseLimitMw()[fromPeriod:] {
 		tie.LowMW = append(tie.LowMW, -limit)
 	}
 	tie.RampMW = slices.Repeat([]float64{math.Inf(1)}, len(tie.HighMW))
-	if len(public.GetRampMw()) > 0 {
-		copy(tie.RampMW[1:], public.GetRampMw()[fromPeriod+1:])
-		tie.dropUnreachableRamps()
+	if len(public.GetRampMw()) == 0 {
+		return tie
 	}
+	copy(tie.RampMW, public.GetRampMw()[fromPeriod:])
+	switch past := tie.FlowIn(base); {
+	case fromPeriod == 0 && public.FlowT0Mw == nil:
+		tie.RampMW[0] = math.Inf(1)
+	case fromPeriod == 0:
+		tie.InitialMW = public.GetFlowT0Mw()
+	case fromPeriod <= len(past):
+		tie.InitialMW = past[fromPeriod-1]
+	}
+	tie.dropUnreachableRamps()
 	return tie
+}
+
+// FlowIn returns the tie's own among a version's flows, or nil.
+func (tie Tie) FlowIn(flows []*pb.Flow) []float64 {
+	if k := slices.IndexFunc(flows, func(flow *pb.Flow) bool { return flow.GetTie() == tie.Name }); k >= 0 {
+		return flows[k].GetMw()
+	}
+	return nil
 }
 
 // CapacityMW sums, over an area's ties, the most that each ever carries either way. It is a measure of
@@ -104,11 +123,9 @@ func (c *Coupling) Rows(area int, byTie table.Table) table.Table {
 
 // Project returns the flows within the ties' limits and ramps that are nearest to the wanted ones.
 func (c *Coupling) Project(wantedMW table.Table) table.Table {
-	flowsMW := wantedMW.Map(func(k, t int) float64 { return table.Clamp(wantedMW[k][t], c.Ties[k].LowMW[t], c.Ties[k].HighMW[t]) })
+	var flowsMW table.Table
 	for k, tie := range c.Ties {
-		if tie.breaksRamps(flowsMW[k]) {
-			flowsMW[k] = tie.minimise(slices.Repeat([]float64{1}, c.Periods), wantedMW[k])
-		}
+		flowsMW = append(flowsMW, tie.nearest(wantedMW[k], slices.Repeat([]float64{1}, c.Periods)))
 	}
 	return flowsMW
 }

@@ -10,7 +10,7 @@ import (
 // dropUnreachableRamps makes sure that the tie has some allowed flows. A tie that trips goes to zero
 // at once, whatever its ramp. If the ramp is instead a mistake in the files, the areas say so.
 func (tie Tie) dropUnreachableRamps() {
-	low, high := math.Inf(-1), math.Inf(1)
+	low, high := tie.InitialMW, tie.InitialMW
 	for t, ramp := range tie.RampMW {
 		if low, high = max(low-ramp, tie.LowMW[t]), min(high+ramp, tie.HighMW[t]); low > high {
 			tie.RampMW[t], low, high = math.Inf(1), tie.LowMW[t], tie.HighMW[t]
@@ -21,12 +21,27 @@ func (tie Tie) dropUnreachableRamps() {
 // breaksRamps allows for a solver's tolerance, since the flows may be an area's own.
 func (tie Tie) breaksRamps(flowsMW []float64) bool {
 	const noiseMW = 1e-5
-	for t := 1; t < len(flowsMW); t++ {
-		if math.Abs(flowsMW[t]-flowsMW[t-1]) > tie.RampMW[t]+noiseMW {
+	beforeMW := tie.InitialMW
+	for t, mw := range flowsMW {
+		if math.Abs(mw-beforeMW) > tie.RampMW[t]+noiseMW {
 			return true
 		}
+		beforeMW = mw
 	}
 	return false
+}
+
+// nearest returns the flows within the tie's limits and ramps that have the least weighted sum of squared
+// distances from the wanted ones.
+func (tie Tie) nearest(wantedMW, weights []float64) []float64 {
+	flowsMW, gains := make([]float64, len(wantedMW)), make([]float64, len(wantedMW))
+	for t, mw := range wantedMW {
+		flowsMW[t], gains[t] = table.Clamp(mw, tie.LowMW[t], tie.HighMW[t]), weights[t]*mw
+	}
+	if tie.breaksRamps(flowsMW) {
+		return tie.minimise(weights, gains)
+	}
+	return flowsMW
 }
 
 // minimise returns the flows z, within the tie's limits and ramps, that minimise the sum over periods
@@ -34,17 +49,19 @@ func (tie Tie) breaksRamps(flowsMW []float64) bool {
 // period, which is piecewise linear in that period's flow (as in Johnson 2013, for the fused lasso).
 func (tie Tie) minimise(weights, gains []float64) []float64 {
 	flowsMW := make([]float64, len(gains))
-	var cost derivative
+	cost, spare, beforeMW := derivative{{tie.InitialMW, 0}, {tie.InitialMW, 0}}, derivative{}, tie.InitialMW
 	for t, ramp := range tie.RampMW {
 		if math.IsInf(ramp, 1) {
-			cost = derivative{{tie.LowMW[t], 0}, {tie.HighMW[t], 0}}
+			cost = append(cost[:0], vertex{tie.LowMW[t], 0}, vertex{tie.HighMW[t], 0})
 		} else {
-			cost = cost.widened(flowsMW[t-1], ramp).within(tie.LowMW[t], tie.HighMW[t])
+			spare = cost.widened(beforeMW, ramp, spare[:0])
+			cost = spare.within(tie.LowMW[t], tie.HighMW[t], cost[:0])
 		}
 		for i, v := range cost {
 			cost[i].slope += weights[t]*v.mw - gains[t]
 		}
 		flowsMW[t] = cost.minimiser()
+		beforeMW = flowsMW[t]
 	}
 	for t := len(flowsMW) - 1; t > 0; t-- {
 		flowsMW[t-1] = table.Clamp(flowsMW[t-1], flowsMW[t]-tie.RampMW[t], flowsMW[t]+tie.RampMW[t])
@@ -71,22 +88,20 @@ func (d derivative) minimiser() float64 {
 	return below.mw - below.slope*(above.mw-below.mw)/(above.slope-below.slope)
 }
 
-// widened is the derivative of the least cost within one ramp of a flow.
-func (d derivative) widened(minimiserMW, rampMW float64) derivative {
-	var below, above derivative
-	for _, v := range d {
-		if v.slope < 0 {
-			below = append(below, vertex{v.mw - rampMW, v.slope})
-		} else {
-			above = append(above, vertex{v.mw + rampMW, v.slope})
-		}
+// widened appends to an empty derivative that of the least cost within one ramp of a flow.
+func (d derivative) widened(minimiserMW, rampMW float64, wide derivative) derivative {
+	for len(d) > 0 && d[0].slope < 0 {
+		wide, d = append(wide, vertex{d[0].mw - rampMW, d[0].slope}), d[1:]
 	}
-	return slices.Concat(below, derivative{{minimiserMW - rampMW, 0}, {minimiserMW + rampMW, 0}}, above)
+	wide = append(wide, vertex{minimiserMW - rampMW, 0}, vertex{minimiserMW + rampMW, 0})
+	for _, v := range d {
+		wide = append(wide, vertex{v.mw + rampMW, v.slope})
+	}
+	return wide
 }
 
-// within narrows the domain.
-func (d derivative) within(lowMW, highMW float64) derivative {
-	var kept derivative
+// within appends to an empty derivative this one on a narrower domain.
+func (d derivative) within(lowMW, highMW float64, kept derivative) derivative {
 	for i, to := range d[1:] {
 		from := d[i]
 		if to.mw < lowMW || from.mw > highMW {

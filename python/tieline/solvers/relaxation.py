@@ -65,8 +65,8 @@ class Solution:
     objective: float  # cost, shortfall and terms together
     cost: float  # production, start-ups and reliefs alone
     exports_mw: Floats  # [tie, period], within the ties' limits and ramps
-    # [tie, period]: what one more MW of export would cost: the price at the tie's bus plus the
-    # duals of the tie's ramp rows, but not of its limits.
+    # [tie, period]: what one more MW of export would cost: the price at the tie's bus, without
+    # the rent of the tie's limits or ramps.
     marginal_cost: Floats
     on: Floats  # [unit, period]
     output_mw: Floats  # [unit, period], minimum included

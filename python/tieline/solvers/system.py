@@ -29,11 +29,9 @@ class System:
         self._renewables = self._add_injections(builder, problem.renewables, sign=1)
         self.exports = self._add_injections(builder, problem.ties, sign=-1)
         self._reliefs = [self._add_relief(builder, relief) for relief in problem.reliefs]
-        self._ramps = {
-            index: _add_ramp(builder, self.exports[index], tie.ramp_mw, tie.initial_mw)
-            for index, tie in enumerate(problem.ties)
-            if tie.ramp_mw is not None
-        }
+        for exports, tie in zip(self.exports, problem.ties, strict=True):
+            if tie.ramp_mw is not None:
+                _add_ramp(builder, exports, tie.ramp_mw, tie.initial_mw)
 
     def renewable_mw(self, values: Floats) -> Floats:
         """Return the output of the renewables, [renewable, period]."""
@@ -45,12 +43,7 @@ class System:
 
     def marginal_cost(self, optimum: Optimum) -> Floats:
         """Return what one more MW of export would cost, [tie, period]."""
-        cost = optimum.duals[self.balances[[tie.bus for tie in self.problem.ties]]]
-        for index, rows in self._ramps.items():
-            duals = optimum.duals[rows]
-            cost[index] -= duals
-            cost[index, :-1] += duals[1:]
-        return cost
+        return optimum.duals[self.balances[[tie.bus for tie in self.problem.ties]]]
 
     def _add_injections(
         self, builder: Builder, items: Sequence[Renewable | TieEnd], sign: int
@@ -73,7 +66,7 @@ class System:
         return used
 
 
-def _add_ramp(builder: Builder, exports: Ints, ramp_mw: Floats, initial_mw: float | None) -> Ints:
+def _add_ramp(builder: Builder, exports: Ints, ramp_mw: Floats, initial_mw: float | None) -> None:
     """Bound the change into each period. The first is unbounded if nothing is known before it."""
     lower, upper = -1.0 * ramp_mw, 1.0 * ramp_mw
     if initial_mw is None:
@@ -84,4 +77,3 @@ def _add_ramp(builder: Builder, exports: Ints, ramp_mw: Floats, initial_mw: floa
     rows = builder.rows(len(exports), lower, upper)
     builder.add(rows, exports)
     builder.add(rows[1:], exports[:-1], -1)
-    return rows

@@ -169,10 +169,14 @@ def test_prices_balance_the_slope_of_the_terms(seed: int) -> None:
     pulls = terms.tie_weights * off_mw, terms.net_weights * off_mw.sum(axis=0)
     # A segment's slope is at most half off the square's, but for the first.
     slack = (abs(pulls[0]) + abs(pulls[1])) / 2 + (terms.tie_weights + terms.net_weights) * 0.05
-    # What is left over is the rent of the tie's limit, so the tie must be at that limit.
+    # What is left over is the rent of the tie's limit or ramp, so the tie must be at one.
     left = -(solution.marginal_cost + terms.multipliers + sum(pulls))
     rents = left - np.clip(left, -slack, slack)
     for tie, mw, rent in zip(problem.ties, solution.exports_mw, rents, strict=True):
+        if tie.ramp_mw is not None:
+            before_mw = mw[0] if tie.initial_mw is None else tie.initial_mw
+            ramping = np.abs(np.diff(mw, prepend=before_mw)) > tie.ramp_mw - 1e-6
+            rent[ramping | np.append(ramping[1:], False)] = 0
         assert mw[rent > 1e-4] == pytest.approx(tie.maximum_mw[rent > 1e-4], abs=1e-6)
         assert mw[rent < -1e-4] == pytest.approx(tie.minimum_mw[rent < -1e-4], abs=1e-6)
 

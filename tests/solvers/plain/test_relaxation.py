@@ -66,8 +66,8 @@ def test_marginal_cost_and_rent_balance_the_multipliers(tmp_path: Path) -> None:
     rent = (-multipliers - solution.marginal_cost)[0].round(6)
     assert rent.min() < 0 < rent.max()
     assert rent * solution.exports_mw[0] == pytest.approx(abs(rent) * 30)
-    # Both ties are at one bus, but the second's ramp binds.
-    assert solution.marginal_cost[1] != pytest.approx(solution.marginal_cost[0])
+    # Both ties are at one bus, and the rent of the second's ramp is no part of its price.
+    assert solution.marginal_cost[1] == pytest.approx(solution.marginal_cost[0])
 
 
 def test_no_answer_depends_on_earlier_calls(tmp_path: Path) -> None:

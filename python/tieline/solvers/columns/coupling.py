@@ -129,12 +129,13 @@ class Coupling:
         return np.clip(self._sources.by_tie(self.vertex.values), *self._sources.export_limits_mw)
 
     def marginal_cost(self, duals: Floats) -> Floats:
-        return -self._sources.by_tie(self.variable_prices(self.without_net_duals(duals)))
+        return -self._sources.by_tie(self.variable_prices(self.without_tie_duals(duals)))
 
-    def without_net_duals(self, duals: Floats) -> Floats:
-        """The rows of net export only carry a penalty, so their duals are no cost of the area's."""
+    def without_tie_duals(self, duals: Floats) -> Floats:
+        """The rows of net export only carry a penalty, and the coordinator prices the ties' ramps.
+        So their duals are no cost of the area's."""
         duals = duals.copy()
-        duals[2 * self._periods : 3 * self._periods] = 0
+        duals[2 * self._periods : self._first_line] = 0
         return duals
 
     def renewable_mw(self) -> Floats:

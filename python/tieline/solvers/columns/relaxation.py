@@ -107,7 +107,7 @@ class ColumnRelaxation:
         coupling = copy(self._coupling)
         multipliers = -coupling.marginal_cost(self._best_duals)
         coupling.set_terms(prices_only(multipliers, self._terms.shortfall_price))
-        duals = coupling.without_net_duals(self._best_duals)
+        duals = coupling.without_tie_duals(self._best_duals)
         return Tangent(multipliers, self._dual_value(coupling, duals))
 
     def _dual_value(self, coupling: Coupling, duals: Floats) -> float:

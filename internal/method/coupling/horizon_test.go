@@ -1,0 +1,80 @@
+package coupling
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
+)
+
+// withRamps gives every third tie a ramp.
+func withRamps(c *Coupling) {
+	for k := 0; k < len(c.Ties); k += 3 {
+		for t, mw := range c.Ties[k].HighMW {
+			c.Ties[k].RampMW[t] = 0.4 * mw
+		}
+	}
+}
+
+func TestClearingSharesARampByThePricesOnBothSidesOfIt(t *testing.T) {
+	// Alone, the periods would clear at 0 and 200 MW. The second's curves are three times as steep.
+	curves := []Curve{
+		{table.Zeros(1, 2), table.Table{{-20, -20}}, []float64{0, 0}, []float64{0.05, 0.15}},
+		{table.Zeros(1, 2), table.Table{{-20, -80}}, []float64{0, 0}, []float64{0.05, 0.15}},
+	}
+	flowsMW := oneTie([]float64{500, 500}, []float64{40, 40}).Clear(curves, table.Zeros(1, 2))[0]
+	if math.Abs(flowsMW[0]-120) > 1 || math.Abs(flowsMW[1]-160) > 1 {
+		t.Errorf("got %v", flowsMW)
+	}
+}
+
+// The flows are the best if no allowed flows earn more than they do at their own prices.
+func TestRepeatedClearingsEndAtTheBestFlowsWithinTheRamps(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	for trial := range 20 {
+		c, curves := lattice(random, 9+random.IntN(20), 12, 4)
+		withRamps(c)
+		flowsMW := table.Zeros(len(c.Ties), c.Periods)
+		for range 5 {
+			flowsMW = c.Clear(curves, flowsMW)
+			if !near(flowsMW.Flatten(), c.Project(flowsMW).Flatten()) {
+				t.Fatalf("trial %d: the flows are not allowed", trial)
+			}
+		}
+		earned, multipliers := 0.0, make([]table.Table, len(curves))
+		for area, curve := range curves {
+			multipliers[area] = curve.MultipliersAt(c.Exports(area, flowsMW))
+			earned += multipliers[area].Dot(c.Exports(area, flowsMW))
+		}
+		if most := c.Bound(multipliers); most-earned > 1e-4*most {
+			t.Errorf("trial %d: the flows earn %g, and others %g", trial, earned, most)
+		}
+	}
+}
+
+func TestTheFirstRampStartsFromTheFlowBeforeIt(t *testing.T) {
+	limitsMW, rampsMW := []float64{100, 100, 0}, []float64{30, 30, 100}
+	tie := &pb.Tie{Name: "t", FromArea: "east", ToArea: "hub", LimitMw: limitsMW, ReverseLimitMw: limitsMW, RampMw: rampsMW}
+	grid := &pb.Grid{Periods: 3, Areas: []string{"east", "hub"}, Ties: []*pb.Tie{tie}}
+	for _, c := range []struct {
+		name           string
+		flowT0MW       *float64
+		fromPeriod     int
+		pastMW, wantMW float64
+	}{
+		{"an unknown flow", nil, 0, 0, 0},
+		{"flow_t0_mw", proto.Float64(-80), 0, 0, -50},
+		{"the base version's flow", proto.Float64(-80), 1, 70, 40},
+		{"a flow that no ramp brings within today's limits", nil, 1, 500, 0},
+	} {
+		tie.FlowT0Mw = c.flowT0MW
+		coupling := New(grid, c.fromPeriod, &pb.Flow{Tie: "t", Mw: []float64{c.pastMW, 0, 0}})
+		if got := coupling.Project(table.Zeros(1, coupling.Periods))[0][0]; got != c.wantMW {
+			t.Errorf("after %s the least flow is %g", c.name, got)
+		}
+	}
+}
