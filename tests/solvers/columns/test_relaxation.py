@@ -130,7 +130,7 @@ def with_costs_scaled(problem: AreaProblem, scale: float) -> AreaProblem:
 
 
 def scaled(terms: Terms, scale: float) -> Terms:
-    prices = (getattr(terms, field.name) * scale for field in fields(Terms)[1:])
+    prices = (getattr(terms, field.name) * scale for field in fields(Terms)[1:6])
     return Terms(terms.targets_mw, *prices)
 
 
