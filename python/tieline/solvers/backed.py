@@ -1,7 +1,9 @@
 """The default solver: the fast one, with the plain one behind it."""
 
 import logging
+from copy import copy
 from functools import cached_property
+from typing import Self
 
 from tieline.common.arrays import Floats
 from tieline.solvers.columns import ColumnRelaxation
@@ -40,6 +42,12 @@ class BackedRelaxation:
         except Exception:
             self._start_afresh()
             return self._plain.bound(multipliers, shortfall_price)
+
+    def twin(self) -> Self:
+        twin = copy(self)
+        twin._fast = self._fast.twin()
+        vars(twin).pop("_plain", None)
+        return twin
 
     @cached_property
     def _plain(self) -> PlainRelaxation:

@@ -102,3 +102,12 @@ class ProvesTangents(Protocol):
     def tangent(self) -> Tangent | None:
         """Return it without optimising again. That solve must have had nothing fixed."""
         ...
+
+
+@runtime_checkable
+class HasTwins(Protocol):
+    """A Relaxation may also pass its warm state on."""
+
+    def twin(self) -> Relaxation:
+        """Return another for the same problem. Neither is changed by the other's later solves."""
+        ...

@@ -94,6 +94,8 @@ def parse(
 
 def check_removals(model: type[BaseModel] | None, source: Source, patch: Source) -> None:
     """Raise InputError if a null in the patch is misspelt, and so would remove nothing."""
+    if b"null" not in patch.content:  # This spares most patches a second reading of the file.
+        return
     for fault in mistaken_removals(model, source.decode(), patch.decode()):
         raise InputError(patch.name, dotted(fault.path), fault.reason)
 

@@ -1,6 +1,8 @@
 """The engine for an area whose file is in the pglib-uc format."""
 
+from copy import copy
 from functools import cached_property
+from typing import Self
 
 import numpy as np
 
@@ -20,6 +22,7 @@ from tieline.solvers.relaxation import (
     OFF,
     ON,
     Fixings,
+    HasTwins,
     ImpossibleFixingsError,
     ProvesTangents,
     Relaxation,
@@ -44,6 +47,13 @@ class BuiltinEngine:
         self._problem = build_problem(inputs)
         self.terms = TermsReader.of(self._problem, settings)
         self.decisions = len(self._problem.units)
+
+    def twin(self) -> Self:
+        """An engine that shares this one's model, and has a solver of its own."""
+        twin = copy(self)
+        if isinstance(solver := vars(twin).pop("_solver", None), HasTwins):
+            twin._solver = solver.twin()
+        return twin
 
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
         return self._optimum(terms, self._solver.solve(terms, fixings))

@@ -1,6 +1,7 @@
 """All that an area knows about one run."""
 
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import Self
 
 import numpy as np
@@ -13,6 +14,9 @@ from tieline.study import AreaFile, InputError, OwnFile, Study, parse_area
 from tieline.study.documents import validated
 from tieline.study.placing import place
 from tieline.v1 import border_pb2, worker_pb2
+
+# Every run that follows a version reads the same plan, which has a hundred thousand numbers.
+_read_base_plan = lru_cache(maxsize=1)(Plan.from_json)
 
 
 @dataclass(frozen=True)
@@ -59,7 +63,7 @@ class AreaInputs:
         if not inputs.base_plan_json:
             return cls.over_horizon(name, file, brief)
         try:
-            base = Plan.from_json(name, brief.periods, inputs.base_plan_json)
+            base = _read_base_plan(name, brief.periods, inputs.base_plan_json)
         except InputError:
             if brief.from_period > 0:
                 raise

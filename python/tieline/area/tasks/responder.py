@@ -1,11 +1,12 @@
 """An area's side of a run: one answer for each job, whatever goes wrong."""
 
 import traceback
+from copy import copy
 from functools import cached_property
+from typing import Self
 
 from tieline.area.engines.builtin_engine import BuiltinEngine
 from tieline.area.engines.builtin_planner import BranchingPlanner, DivingPlanner
-from tieline.area.engines.engine import Engine
 from tieline.area.engines.own.engine import OwnEngine
 from tieline.area.engines.own.planner import planner_for
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
@@ -31,6 +32,19 @@ class Responder:
         settings: SearchSettings = DEFAULT_SETTINGS,
     ) -> None:
         self._message, self._solver_name, self._settings = inputs, solver, settings
+        self._builtin: BuiltinEngine | None = None
+
+    def twin(self) -> Self | None:
+        """A responder for another run on the same inputs, whose solver starts where this one's is.
+
+        There is none unless the built-in engine has been set up, and has not failed.
+        """
+        if self._builtin is None:
+            return None
+        twin = copy(self)
+        twin._builtin = self._builtin.twin()
+        twin._tasks = Tasks(self._inputs, twin._builtin, self._message.base_plan_json)
+        return twin
 
     def answer(self, job: Job) -> FinishJobRequest:
         """Do the job. An error becomes a bare status; its text goes only to the gateway."""
@@ -43,6 +57,7 @@ class Responder:
         except Exception:  # an operator's own solver may raise anything
             reply = _failure(Answer.STATUS_SOLVER_FAILED, traceback.format_exc())
             vars(self).pop("_tasks", None)  # its warm state may be what failed
+            self._builtin = None
         reply.job = job.id
         return reply
 
@@ -58,12 +73,10 @@ class Responder:
             planner = _BUILT_IN_PLANNERS[self._solver_name](inputs, self._settings)
         if planner:
             return PlansOnlyTasks(inputs, planner, base_plan_json, self._settings)
-        engine: Engine = (
-            OwnEngine(inputs)
-            if inputs.own
-            else BuiltinEngine(inputs, self._solver_name, self._settings)
-        )
-        return Tasks(inputs, engine, base_plan_json)
+        if inputs.own:
+            return Tasks(inputs, OwnEngine(inputs), base_plan_json)
+        self._builtin = BuiltinEngine(inputs, self._solver_name, self._settings)
+        return Tasks(inputs, self._builtin, base_plan_json)
 
 
 def _failure(status: Answer.Status.ValueType, text: str) -> FinishJobRequest:

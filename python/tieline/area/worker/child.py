@@ -29,6 +29,7 @@ def main(descriptor: int, solver: str, priority: Priority) -> None:
     # Imported here because they are slow, and because the worker imports this module too.
     from tieline.area.engines.solver_choice import load_solver
     from tieline.area.model.overhead import overhead
+    from tieline.area.tasks.recent_models import RecentModels
     from tieline.area.tasks.responder import Responder
 
     # A worker whose solver cannot be loaded must never say that it is ready.
@@ -36,15 +37,18 @@ def main(descriptor: int, solver: str, priority: Priority) -> None:
     # Or each full collection would spend a tenth of a second on what has been imported.
     gc.freeze()
     warm: dict[str, Responder] = {}
+    models = RecentModels(solver)
     worker.send(READY)
     while True:
         job, inputs, keep = worker.recv()
         warm = {name: responder for name, responder in warm.items() if name in keep}
         if inputs is not None:
-            warm[job.inputs] = Responder(inputs, solver)
+            warm[job.inputs] = models.responder(inputs)
         started, overhead.seconds = time.monotonic(), 0.0
         result = warm[job.inputs].answer(job)
         worker.send((result, time.monotonic() - started - overhead.seconds))
+        if inputs is not None and not job.state:
+            models.keep(inputs, warm[job.inputs])
 
 
 def _die_with_parent() -> None:

@@ -4,7 +4,7 @@ from collections import deque
 from copy import copy, deepcopy
 from dataclasses import fields
 from itertools import count
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 
@@ -109,6 +109,12 @@ class ColumnRelaxation:
         coupling.set_terms(prices_only(multipliers, self._terms.shortfall_price))
         duals = coupling.without_tie_duals(self._best_duals)
         return Tangent(multipliers, self._dual_value(coupling, duals))
+
+    def twin(self) -> Self:
+        """Return a solver with the same snapshots, which every solve copies before it starts."""
+        twin = copy(self)
+        twin._snapshots = copy(self._snapshots)
+        return twin
 
     def _dual_value(self, coupling: Coupling, duals: Floats) -> float:
         prices = coupling.prices(duals)
