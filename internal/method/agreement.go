@@ -21,21 +21,27 @@ type agreement struct {
 
 // consider reads an agreement off the confirmed answers in a market, and makes it the run's best unless
 // it has a better one. It takes the mean of each tie's two ends: both keep the tie's limits and ramps, so
-// their mean does.
-func (r *Run) consider(b *branch, m *market) {
+// their mean does. It reports false if that schedule is not yet known to be deliverable, and may then have
+// opened a round.
+func (r *Run) consider(b *branch, m *market) bool {
 	found := &agreement{GapBound: m.gap(), MismatchMW: m.mismatchMW(), Held: holding(b)}
 	found.Score = found.GapBound + r.Settings.Improve.MismatchPrices*m.TypicalPrice*m.totalMismatchMW()
-	found.FlowsMW = m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] / 2 })
+	found.FlowsMW = m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] * a.share(i) })
 	for _, a := range m.Areas {
 		found.States = append(found.States, a.confirmedState())
 	}
 	if holding(b) {
 		// The base's flows yield only for a saving that is worth it, whatever the rounding of the residuals.
 		found.Score = min(found.GapBound/roundingFactor, found.GapBound-r.Settings.Warm.GoodEnoughGap/2*r.Equilibrium.ValueTraded)
-		if b.Stage.name() == keepStage || m.FlowsMW.Map(func(k, t int) float64 { return found.FlowsMW[k][t] - r.Base.FlowsMW[k][t] }).Largest() <= exactMW {
-			found.FlowsMW = r.Base.FlowsMW
+		baseMW := r.Base.FlowsMW[:len(r.Coupling.RealTies())]
+		if b.Stage.name() == keepStage || baseMW.Map(func(k, t int) float64 { return found.FlowsMW[k][t] - baseMW[k][t] }).Largest() <= exactMW {
+			found.FlowsMW = slices.Concat(baseMW, found.FlowsMW[len(baseMW):])
 		}
-	} else {
+	}
+	if !b.deliverable(m, found.FlowsMW) {
+		return false
+	}
+	if !holding(b) {
 		r.Budget.noteAgreement()
 	}
 	if r.Best == nil || found.GapBound < r.LeastGap {
@@ -44,6 +50,7 @@ func (r *Run) consider(b *branch, m *market) {
 	if r.Best == nil || found.Score < r.Best.Score {
 		r.Best = found
 	}
+	return true
 }
 
 // publishable extends the best agreement over the past, and adds what later runs and readers need.
@@ -58,7 +65,7 @@ func (r *Run) publishable() *Agreement {
 	e := r.Equilibrium
 	middles := e.Prices.Map(func(k, t int) float64 { return -e.Prices[k][t] })
 	spreads := e.Market.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Curve.Multipliers[i][t] })
-	for k, tie := range r.Coupling.Ties {
+	for k, tie := range r.Coupling.RealTies() {
 		result.Flows = append(result.Flows, &pb.Flow{Tie: tie.Name, Mw: slices.Concat(r.PastMW[k], r.Best.FlowsMW[k])})
 		result.Prices[tie.Name] = TiePrices{Middle: middles[k], Spread: spreads[k]}
 	}

@@ -23,6 +23,10 @@ type branch struct {
 	Tracing *pb.Progress_Sample
 
 	Attempt attempt
+	// With reactances: the areas' latest verdicts on their lines, by area, and the periods for which the
+	// latest confirmed plans broke the physical tolerances.
+	LineChecks    map[int]lineCheck
+	Undeliverable []bool
 }
 
 // A call is a task that an area has yet to answer.

@@ -57,6 +57,10 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 	}
 	switch answer.GetStatus() {
 	case pb.Answer_STATUS_SOLVED, pb.Answer_STATUS_NOT_CONFIRMED:
+		if open.Task.task.GetCheck() != nil {
+			b.learnLineCheck(a, answer)
+			break
+		}
 		a.State, a.Residual = answer.GetState(), answer.GetResidual()
 		b.noteKind(a, open.Task.task, answer)
 		b.Stage.learn(b, a, open.Task.task, answer)
@@ -120,8 +124,12 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 
 	periods := m.coupling.Periods
 	size := len(a.Ends) * periods
-	if task.GetBound() != nil || task.GetCertify() != nil {
+	if task.GetBound() != nil || task.GetCertify() != nil || task.GetSurvey() != nil || task.GetCheck() != nil {
 		size = 0
+	}
+	theveninSize := 0
+	if task.GetSurvey() != nil && len(answer.GetThevenin()) > 0 {
+		theveninSize = (len(a.Ends) - a.Ties) * (len(a.Ends) - a.Ties)
 	}
 	relaxedSize := 0
 	if task.GetPlan() != nil {
@@ -137,6 +145,7 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 		checkNumbers("exports_mw", answer.GetExportsMw(), size),
 		checkNumbers("relaxed_exports_mw", answer.GetRelaxedExportsMw(), relaxedSize),
 		checkNumbers("multipliers", answer.GetMultipliers(), size),
+		checkNumbers("thevenin", answer.GetThevenin(), theveninSize),
 		checkNumbers("residual", []float64{answer.GetResidual()}, 1),
 		checkNumbers("typical_price", []float64{answer.GetTypicalPrice()}, 1),
 		checkNumbers("excess_mw", []float64{answer.GetExcessMw()}, 1),

@@ -70,7 +70,7 @@ func (c *certificate) describe(r *Run, m *market) string {
 		return math.Abs(c.Direction[a.Ends[i].Tie][t])
 	})
 	var ties, short []string
-	for k, tie := range r.Coupling.Ties {
+	for k, tie := range r.Coupling.RealTies() {
 		if slices.Max(blamed[k]) > 0 {
 			ties = append(ties, tie.Name)
 		}

@@ -16,7 +16,7 @@ import (
 const checkpointFormat = "tieline method 3\n"
 
 func init() {
-	for _, s := range []stage{&quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &settling{}, &confirming{}, &feasibilityCheck{}} {
+	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &settling{}, &confirming{}, &feasibilityCheck{}} {
 		gob.Register(s)
 	}
 }

@@ -37,11 +37,11 @@ func (*confirming) name() stageName { return confirmStage }
 func (c *confirming) step(b *branch) event {
 	m := b.Market
 	if b.StageRounds > 0 {
-		if m.every(confirmed) && m.mismatchMW() <= toleratedMW {
-			b.run.consider(b, m)
-			if closeEnough(b) {
-				return finished
-			}
+		if m.every(confirmed) && m.mismatchMW() <= toleratedMW && b.run.consider(b, m) && closeEnough(b) {
+			return finished
+		}
+		if len(b.Calls) > 0 { // The areas are checking their lines.
+			return pending
 		}
 		if c.Pump.inVain(b) {
 			return stuck
@@ -55,8 +55,10 @@ func (c *confirming) step(b *branch) event {
 		b.ask(taskFor)
 	}
 	if len(b.Calls) == 0 { // Every plan is at its targets.
-		b.run.consider(b, m)
-		return finished
+		if b.run.consider(b, m) {
+			return finished
+		}
+		b.StageRounds++
 	}
 	return pending
 }
@@ -101,7 +103,9 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	least = max(least, s.NegligibleShare*r.Budget.haste()*r.Equilibrium.ValueTraded/(b.Market.TypicalPrice*max(c.MismatchMW, toleratedMW)))
 	beyond := func(i, t int) float64 {
 		premium := max(math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t])), least)
-		if other, _ := b.Market.neighbour(a, i); other.Pinned && !a.Pinned {
+		if i >= a.Ties { // A market flow need only be near its target.
+			premium = r.Settings.Kirchhoff.PremiumShare * math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t]))
+		} else if other, _ := b.Market.neighbour(a, i); other.Pinned && !a.Pinned {
 			// To call that area again would be dear. But if the others cannot close a gap, it must take it.
 			if premium *= r.Settings.SlowAreas.Premium; b.StageRounds > c.Pump.HeldUntil {
 				premium = 1

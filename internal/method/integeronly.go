@@ -32,7 +32,7 @@ func (b *branch) noteKind(a *area, task *pb.Task, answer *pb.Answer) (startOver 
 func (m *market) foldNetWeights(a *area, terms *pb.Terms) {
 	periods := m.coupling.Periods
 	for n := range terms.TieWeights {
-		terms.TieWeights[n] += m.settings.IntegerOnly.NetShare * float64(len(a.Ends)) * terms.NetWeights[n%periods]
+		terms.TieWeights[n] += m.settings.IntegerOnly.NetShare * float64(a.Ties) * terms.NetWeights[n%periods]
 	}
 	clear(terms.NetWeights)
 }
@@ -66,7 +66,7 @@ func (m *market) learnByRounds(a *area, earlier, asked point, calls int) {
 
 // splitHasAPrice reports whether the area's latest prices differed between its ties in any period.
 func (m *market) splitHasAPrice(a *area) bool {
-	prices := a.Latest.Multipliers
+	prices := a.Latest.Multipliers[:a.Ties]
 	return prices.Map(func(i, t int) float64 { return prices[i][t] - prices[0][t] }).Largest() > m.settings.Price.ZoneSpread*m.TypicalPrice
 }
 

@@ -46,8 +46,11 @@ func (k *keeping) step(b *branch) event {
 	case b.Attempt.Repairing:
 		return planFell
 	case standing && everyoneAsked:
-		r.consider(b, plans)
-		return finished
+		if r.consider(b, plans) {
+			return finished
+		} else if len(b.Calls) == 0 { // The networks have changed, so the same dispatch causes other flows.
+			return planFell
+		}
 	case standing && (pricesHaveConverged(b) || plans.optimalityResidual() <= r.goodEnoughToKeep()):
 		// A slow area's call is dear, so it is asked only once the others' plans stand, and either the run
 		// may end on them or a new schedule is about to be compared with them.
@@ -131,7 +134,7 @@ func negotiate(b *branch) stage {
 func (r *Run) standingFlows(base []*pb.Flow) table.Table {
 	const noiseMW = 1e-6
 	var flowsMW table.Table
-	for _, tie := range r.Coupling.Ties {
+	for _, tie := range r.Coupling.RealTies() {
 		whole := tie.FlowIn(base)
 		if len(whole) != r.FromPeriod+r.Coupling.Periods {
 			return nil

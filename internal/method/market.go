@@ -24,13 +24,17 @@ type market struct {
 
 // An area is all that a market knows of one. Its tables are signed as its exports.
 type area struct {
-	Index      int
+	Index int
+	// Ends has one for each row of its tables. The first Ties of them are ties, and any others market flows.
 	Ends       []coupling.End
+	Ties       int
 	CapacityMW float64
 
 	Penalty penalty
-	Terms   point // its targets and multipliers from the latest clearing
-	Curve   point // its damped answers. The penalty is the slope of the curve through this point.
+	// Steering is, for each period, the weight on its market flows over that on its net export.
+	Steering []float64
+	Terms    point // its targets and multipliers from the latest clearing
+	Curve    point // its damped answers. The penalty is the slope of the curve through this point.
 
 	// The rest is from its latest answer.
 	Latest    point
@@ -72,7 +76,7 @@ func (p point) toward(other point, share float64) point {
 func newMarket(c *coupling.Coupling) *market {
 	m := &market{coupling: c, FlowsMW: c.Project(table.Zeros(len(c.Ties), c.Periods))}
 	for index, ends := range c.Ends {
-		m.Areas = append(m.Areas, &area{Index: index, Ends: ends, CapacityMW: c.CapacityMW(index)})
+		m.Areas = append(m.Areas, &area{Index: index, Ends: ends, Ties: len(ends) - len(c.Meshes[index].Ends), CapacityMW: c.CapacityMW(index)})
 	}
 	return m
 }
@@ -112,6 +116,9 @@ func (m *market) clear() {
 
 // curve is the area's supply curve. A pinned area's is vertical at its latest exports.
 func (m *market) curve(a *area) coupling.Curve {
+	if a.meshed() {
+		return m.meshedCurve(a)
+	}
 	if !a.Pinned {
 		return coupling.Curve{ExportsMW: a.Curve.ExportsMW, Multipliers: a.Curve.Multipliers, Net: a.Penalty.Net, Split: a.Penalty.Split}
 	}
@@ -133,7 +140,7 @@ func (m *market) setFlows(flowsMW table.Table) {
 func (a *area) terms() *pb.Terms {
 	return &pb.Terms{
 		TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: a.Terms.Multipliers.Flatten(),
-		TieWeights: slices.Repeat(a.Penalty.Split, len(a.Ends)), NetWeights: slices.Clone(a.Penalty.Net),
+		TieWeights: a.weights().Flatten(), NetWeights: slices.Clone(a.Penalty.Net),
 	}
 }
 
@@ -194,5 +201,13 @@ func (m *market) sumByTie(term func(a *area, i, t int) float64) table.Table {
 
 // meanMultipliers gives each tie the mean of its two ends' multipliers.
 func (m *market) meanMultipliers() table.Table {
-	return m.sumByTie(func(a *area, i, t int) float64 { return a.Terms.Multipliers[i][t] / 2 })
+	return m.sumByTie(func(a *area, i, t int) float64 { return a.Terms.Multipliers[i][t] * a.share(i) })
+}
+
+// share is the weight of one of the area's rows in a mean over the ends of its tie. A market flow has only one.
+func (a *area) share(i int) float64 {
+	if i < a.Ties {
+		return 0.5
+	}
+	return 1
 }

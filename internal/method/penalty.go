@@ -2,6 +2,7 @@ package method
 
 import (
 	"math"
+	"slices"
 
 	"tieline/internal/method/table"
 )
@@ -27,7 +28,9 @@ func (m *market) setPenalty(a *area, weights func(t int) (net, split float64)) {
 		p.Net[t] = table.Clamp(net, s.Softest*opening, s.Stiffest*opening)
 		p.Split[t] = table.Clamp(split, s.LeastSplitShare*p.Net[t], s.Stiffest*opening)
 	}
-	a.Penalty = p
+	if a.Penalty = p; a.meshed() && a.Steering == nil {
+		a.Steering = slices.Repeat([]float64{m.settings.Kirchhoff.OpeningSteering}, m.coupling.Periods)
+	}
 }
 
 // rescale multiplies both of an area's weights by a factor for each period.
@@ -66,11 +69,14 @@ func (m *market) stiffenWhereStuck(a *area, earlier, asked point) {
 		}
 		return 1
 	}
+	defer m.steer(a, a.Penalty.Net, func(weight float64, t int) float64 {
+		return weight * factor(func(x, y table.Table) float64 { return a.overMarketFlows(x, y, t) })
+	})
 	m.setPenalty(a, func(t int) (net, split float64) {
-		ofNets := func(x, y table.Table) float64 { return x.Net(t) * y.Net(t) }
+		ofNets := func(x, y table.Table) float64 { return x[:a.Ties].Net(t) * y[:a.Ties].Net(t) }
 		ofSplits := func(x, y table.Table) float64 {
-			sum := -ofNets(x, y) / float64(len(x))
-			for i := range x {
+			sum := -ofNets(x, y) / float64(a.Ties)
+			for i := range a.Ties {
 				sum += x[i][t] * y[i][t]
 			}
 			return sum
@@ -91,8 +97,17 @@ func (m *market) followSecants(a *area, earlier point, answers uint32) {
 		ratio = table.Clamp(ratio, 1/s.StuckGrowth, s.StuckGrowth)
 		return weight * math.Pow(ratio, s.Trust/(1+float64(answers)/s.FadingAnswers))
 	}
+	if a.meshed() {
+		change := func(from, to table.Table) table.Table {
+			return to.Map(func(i, t int) float64 { return to[i][t] - from[i][t] })
+		}
+		prices, mw := change(earlier.Multipliers, a.Latest.Multipliers), change(earlier.ExportsMW, a.Latest.ExportsMW)
+		defer m.steer(a, a.Penalty.Net, func(weight float64, t int) float64 {
+			return moved(weight, a.overMarketFlows(prices, prices, t), a.overMarketFlows(mw, mw, t))
+		})
+	}
 	m.setPenalty(a, func(t int) (net, split float64) {
-		move := movementBetween(earlier, a.Latest, t)
+		move := movementBetween(a.onTies(earlier), a.onTies(a.Latest), t)
 		return moved(a.Penalty.Net[t], move.meanPrice, move.netMW), moved(a.Penalty.Split[t], move.splitPrice, move.splitMW)
 	})
 }

@@ -23,7 +23,7 @@ func TestSecantFactors(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			m := &market{coupling: &coupling.Coupling{Periods: 1}, settings: DefaultSettings(), TypicalPrice: 200}
 			m.settings.Penalty.Trust = 1
-			a := &area{Ends: make([]coupling.End, 2), CapacityMW: 1000, Latest: point{c.exportsMW, c.prices}}
+			a := &area{Ends: make([]coupling.End, 2), Ties: 2, CapacityMW: 1000, Latest: point{c.exportsMW, c.prices}}
 			a.Penalty = penalty{Net: []float64{0.1}, Split: []float64{0.1}}
 			m.followSecants(a, point{table.Zeros(2, 1), table.Zeros(2, 1)}, 0)
 			net, split := a.Penalty.Net[0]/0.1, a.Penalty.Split[0]/0.1

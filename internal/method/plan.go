@@ -68,7 +68,7 @@ func (p *planning) step(b *branch) event {
 		}
 		// Two slow neighbours plan at the same moment, so neither can follow the other.
 		premiums := a.Terms.ExportsMW.Map(func(i, _ int) float64 {
-			if other, _ := m.neighbour(a, i); other.StandIn && a.Known && other.Known && !a.ByRounds && !other.ByRounds {
+			if other, _ := m.neighbour(a, i); other != a && other.StandIn && a.Known && other.Known && !a.ByRounds && !other.ByRounds {
 				return m.settings.SlowAreas.Premium * m.TypicalPrice
 			}
 			return 0
@@ -90,7 +90,7 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	m.record(a, answer)
 	p := &plan{
 		ExportsMW: a.Latest.ExportsMW, Shortfall: a.Shortfall, Residual: a.Residual, State: a.State, BoundState: a.State,
-		Confirmed: answer.GetStatus() == pb.Answer_STATUS_SOLVED, Bounded: answer.GetBounded(),
+		Confirmed: answer.GetStatus() == pb.Answer_STATUS_SOLVED, Bounded: answer.GetBounded() && !a.meshed(),
 	}
 	a.Latest = m.readPoint(a, answer.GetRelaxedExportsMw(), answer.GetMultipliers())
 	asked := m.asked(a, task.GetPlan().GetTerms())
@@ -119,8 +119,10 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 // would respond to its exports.
 func (m *market) planTerms(a *area) *pb.Terms {
 	s := m.settings.SlowAreas
-	multipliers := m.neighboursAt(a, a.Terms.ExportsMW)
-	own, cross := m.neighbourSlopes(a, multipliers)
+	multipliers := a.Terms.Multipliers
+	if !a.meshed() {
+		multipliers = m.neighboursAt(a, a.Terms.ExportsMW)
+	}
 	weight := func(slope float64, t int) float64 {
 		stiffness := 1.0
 		if !a.Known {
@@ -130,6 +132,10 @@ func (m *market) planTerms(a *area) *pb.Terms {
 		}
 		return stiffness * table.Clamp(slope, m.settings.Penalty.Softest*m.openingWeight(a), m.steepest(a, multipliers, t))
 	}
+	if a.meshed() {
+		return m.meshedPlanTerms(a, weight)
+	}
+	own, cross := m.neighbourSlopes(a, multipliers)
 	terms := &pb.Terms{TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: multipliers.Flatten()}
 	terms.TieWeights = own.Map(func(i, t int) float64 { return weight(max(own[i][t]-cross[t], s.SplitShare*own[i][t]), t) }).Flatten()
 	for t, slope := range cross {

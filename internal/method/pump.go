@@ -23,26 +23,32 @@ type pump struct {
 	Fewest, NarrowedAt int
 	// HeldUntil is the last round in which the flows at a pinned area's ties follow only that area.
 	HeldUntil int
+	// Rerouting is nil unless ties have reactances.
+	Rerouting *rerouting
 }
 
 func startPump(b *branch) pump {
 	m, c := b.Market, b.run.Coupling
-	m.moveFlows(func(k, t int) float64 {
-		return m.shiftToEndMW(k, t, func(a *area) bool { return a.Pinned && a.Confirmed })
-	})
-	return pump{
+	p := pump{
 		Misses: make([]int, c.Periods), Pushes: table.Zeros(len(c.Ties), c.Periods),
-		Fewest: c.Periods + 1, HeldUntil: b.run.Settings.SlowAreas.HeldRounds,
+		Fewest: c.Periods + 1, HeldUntil: b.run.Settings.SlowAreas.HeldRounds, Rerouting: startRerouting(m),
 	}
+	p.moveFlows(b, func(k, t int) float64 {
+		return m.shiftToEndMW(k, t, func(a *area) bool { return a.Confirmed && (a.Pinned || c.Ties[k].Market) })
+	})
+	return p
 }
 
 // stroke moves the flows after a round that left some periods open.
 func (p *pump) stroke(b *branch) {
 	m := b.Market
 	mismatchesMW := m.mismatchesMW()
-	p.countMisses(b, mismatchesMW)
+	if p.Rerouting != nil {
+		p.Rerouting.noteMisses(b)
+	}
 	random := rand.New(rand.NewPCG(uint64(b.Round), uint64(b.Number)))
-	m.moveFlows(func(k, t int) float64 {
+	p.countMisses(b, mismatchesMW)
+	p.moveFlows(b, func(k, t int) float64 {
 		if sides := m.coupling.Ties[k].Sides; b.StageRounds <= p.HeldUntil && (m.Areas[sides[0].Area].Pinned || m.Areas[sides[1].Area].Pinned) {
 			return m.shiftToEndMW(k, t, pinned)
 		}
@@ -53,7 +59,7 @@ func (p *pump) stroke(b *branch) {
 func (p *pump) countMisses(b *branch, mismatchesMW table.Table) {
 	open := 0
 	for t := range p.Misses {
-		missed := slices.ContainsFunc(b.Market.Areas, func(a *area) bool { return a.shortIn(t) })
+		missed := slices.ContainsFunc(b.Market.Areas, func(a *area) bool { return a.shortIn(t) }) || p.Rerouting != nil && p.Rerouting.Astray[t]
 		for k, row := range mismatchesMW {
 			if math.Abs(row[t]) > exactMW {
 				missed = true
@@ -102,8 +108,12 @@ func (m *market) shiftToEndMW(k, t int, counts func(*area) bool) float64 {
 }
 
 // moveFlows shifts the flows as far as the ties allow, and the areas' targets with them.
-func (m *market) moveFlows(shiftMW func(k, t int) float64) {
+func (p *pump) moveFlows(b *branch, shiftMW func(k, t int) float64) {
+	m := b.Market
 	m.setFlows(m.coupling.Project(m.FlowsMW.Map(func(k, t int) float64 { return m.FlowsMW[k][t] + shiftMW(k, t) })))
+	if p.Rerouting != nil {
+		m.setFlows(p.Rerouting.reroute(m, m.FlowsMW))
+	}
 	for _, a := range m.Areas {
 		// A slow area whose targets have left its plan is presumed to meet them, until it is next called.
 		if a.Pinned && !(a.Confirmed && a.within(toleratedMW/2)) {

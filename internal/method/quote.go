@@ -61,7 +61,7 @@ func (m *market) openPenalties() {
 func (m *market) quotedPrice() float64 {
 	var prices []float64
 	for _, a := range m.Areas {
-		for _, multiplier := range a.Latest.Multipliers.Flatten() {
+		for _, multiplier := range a.onTies(a.Latest).Multipliers.Flatten() {
 			if math.Abs(multiplier) > 1/largestNumber {
 				prices = append(prices, math.Abs(multiplier))
 			}

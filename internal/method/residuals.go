@@ -25,7 +25,7 @@ func (m *market) valueTraded() float64 {
 		}
 		capacityMW += a.CapacityMW
 		for t := range m.coupling.Periods {
-			price := a.Terms.Multipliers.Net(t) / float64(len(a.Ends))
+			price := a.Terms.Multipliers.Net(t) / float64(a.Ties)
 			value += m.valuation(price) * math.Abs(a.Terms.ExportsMW.Net(t))
 		}
 	}
@@ -99,7 +99,7 @@ func (m *market) sumOverEnds(term func(a *area, i, t int) float64) float64 {
 // mismatchesMW has the disagreement between the latest answers at the two ends of each tie.
 func (m *market) mismatchesMW() table.Table {
 	return m.sumByTie(func(a *area, i, t int) float64 {
-		if a.Latest.ExportsMW == nil {
+		if a.Latest.ExportsMW == nil || i >= a.Ties {
 			return 0
 		}
 		return a.Latest.ExportsMW[i][t]

@@ -37,6 +37,7 @@ type shared struct {
 	// Attempts counts the times that the fix stage has been entered.
 	Attempts           int
 	FeasibilityChecked bool
+	Surveyed           bool
 
 	// Branches are those that are under way, the main one first. The run is over when there are none.
 	Branches []*branch
@@ -58,7 +59,7 @@ func New(problem Problem) *Run {
 		FromPeriod: problem.FromPeriod, PastMW: table.Zeros(len(grid.GetTies()), problem.FromPeriod),
 		Budget: &budget{Paces: make([]pace, len(grid.GetAreas()))}, Solves: make([]uint32, len(grid.GetAreas())),
 	}}
-	for k, tie := range r.Coupling.Ties {
+	for k, tie := range r.Coupling.RealTies() {
 		copy(r.PastMW[k], tie.FlowIn(problem.Base))
 	}
 	main := &branch{Market: newMarket(r.Coupling)}
@@ -68,9 +69,6 @@ func New(problem Problem) *Run {
 	r.HeldAreas = problem.Held
 	r.forgetHeldPaces()
 	main.follow(started)
-	if slices.ContainsFunc(grid.GetTies(), func(tie *pb.Tie) bool { return tie.Reactance != nil }) {
-		r.Failure = &Failure{Refusal: pb.Run_REFUSAL_BAD_INPUT, Reason: "grid.json: ties with a reactance cannot be scheduled yet"}
-	}
 	r.advance()
 	return r
 }

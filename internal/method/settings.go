@@ -17,6 +17,7 @@ type Settings struct {
 	SlowAreas SlowAreaSettings
 
 	IntegerOnly IntegerOnlySettings
+	Kirchhoff   KirchhoffSettings
 }
 
 // PenaltySettings shape the weights. See journal/penalty-rule.md.
@@ -220,6 +221,20 @@ type IntegerOnlySettings struct {
 	SoftPremium, FirmPremium float64
 }
 
+// KirchhoffSettings are for ties that have a reactance. See journal/loop-law.md.
+type KirchhoffSettings struct {
+	// The weight on an area's market flows opens at this multiple of that on its net export, and then adapts
+	// by the same rules, within the other two multiples.
+	OpeningSteering, LeastSteering, MostSteering float64
+	// While confirming, the premium on a market flow is this share of that on an export.
+	PremiumShare float64
+	// The pump leaves a period alone whose physical flows are so near to its schedule.
+	NearMW float64
+	// Otherwise a market flow counts this many times as much as a net export in the search for the nearest flows
+	// that obey the law, and each counts Firming times more with every round in which its area missed it.
+	MarketFirmness, Firming float64
+}
+
 // DefaultSettings returns the settings that every figure in the documentation was measured with.
 func DefaultSettings() *Settings {
 	return &Settings{
@@ -254,6 +269,9 @@ func DefaultSettings() *Settings {
 		},
 		IntegerOnly: IntegerOnlySettings{
 			NetShare: 1, TemperedPrices: 3, Step: 0.75, Growth: 1.1, CongestedSplitShare: 1, Tolerance: 1e-3, SoftPremium: 1, FirmPremium: 3000,
+		},
+		Kirchhoff: KirchhoffSettings{
+			OpeningSteering: 1, LeastSteering: 0.03, MostSteering: 1000, PremiumShare: 0.1, NearMW: 4, MarketFirmness: 4, Firming: 4,
 		},
 	}
 }

@@ -55,11 +55,14 @@ func chooseStandIns(b *branch) {
 // tempered, or it would run away wherever the others cannot do without this area.
 func (m *market) guessCurve(a *area, others []*area) {
 	limit, zeros := m.settings.Fix.TemperedPrices*m.TypicalPrice, table.Zeros(len(a.Ends), m.coupling.Periods)
-	a.Curve = point{zeros, zeros.Map(func(_, t int) float64 {
+	a.Curve = point{zeros, zeros.Map(func(i, t int) float64 {
+		if i >= a.Ties {
+			return 0
+		}
 		if len(others) == 0 {
 			return -m.TypicalPrice
 		}
-		return table.Clamp(mean(others, func(o *area) float64 { return o.Curve.Multipliers.Net(t) / float64(len(o.Ends)) }), -limit, limit)
+		return table.Clamp(mean(others, func(o *area) float64 { return o.Curve.Multipliers.Net(t) / float64(o.Ties) }), -limit, limit)
 	})}
 	a.Latest = a.Curve
 }
@@ -79,7 +82,7 @@ func (m *market) borrowWeights(a *area, others []*area) {
 // steepest limits a slope by the price that it starts from. Weights that have grown while a price was
 // stuck are far above any true slope, and a slow area would then move only a few MW with each call.
 func (m *market) steepest(a *area, multipliers table.Table, t int) float64 {
-	price := m.TypicalPrice + math.Abs(multipliers.Net(t))/float64(max(len(a.Ends), 1))
+	price := m.TypicalPrice + math.Abs(multipliers.Net(t))/float64(max(a.Ties, 1))
 	return price / max(m.settings.SlowAreas.SteepestShare*a.CapacityMW, a.noiseMW())
 }
 
@@ -147,7 +150,7 @@ func (m *market) pinStandIns() {
 }
 
 func (m *market) bordersOn(a *area, is func(*area) bool) bool {
-	for end := range a.Ends {
+	for end := range a.Ties {
 		if other, _ := m.neighbour(a, end); is(other) {
 			return true
 		}

@@ -20,6 +20,7 @@ type stageName int
 
 const (
 	anyStage         stageName = iota
+	surveyStage                // learn the reactances that the loop law needs
 	quoteStage                 // find the money scale
 	keepStage                  // see whether the base version is still good enough
 	priceStage                 // find prices at which the areas' convex relaxations agree
@@ -56,6 +57,7 @@ type transition struct {
 
 // transitions is the whole course of a run. The first row that fits is taken.
 var transitions = []transition{
+	{anyStage, started, needsSurvey, startSurveying},
 	{anyStage, started, knowsNoPrices, startQuoting},
 	{anyStage, started, baseMayStand, startKeeping},
 	{anyStage, started, always, startPricing},
@@ -96,6 +98,7 @@ var transitions = []transition{
 	{feasibilityStage, finished, always, startMoreAttempts},
 
 	{anyStage, infeasible, always, endRun},
+	{anyStage, stateLost, needsSurvey, startSurveying},
 	{anyStage, stateLost, knowsNoPrices, startQuoting},
 	{anyStage, stateLost, always, startPricing},
 }
@@ -130,6 +133,7 @@ func next(b *branch, e event) stage {
 // publicStages are the stages as a client is told them. To a client, a return to pricing means that
 // the run has started over, so the feasibility stage is not reported as that.
 var publicStages = map[stageName]pb.Progress_Stage{
+	surveyStage:      pb.Progress_STAGE_PRICE,
 	quoteStage:       pb.Progress_STAGE_PRICE,
 	keepStage:        pb.Progress_STAGE_PRICE,
 	planStage:        pb.Progress_STAGE_PRICE,

@@ -61,7 +61,7 @@ func (m *market) zones(prices table.Table, t int, spread float64) []int {
 	}
 	free := func(k int) bool {
 		tie := m.coupling.Ties[k]
-		return tie.LowMW[t] < m.FlowsMW[k][t] && m.FlowsMW[k][t] < tie.HighMW[t]
+		return !tie.Market && tie.LowMW[t] < m.FlowsMW[k][t] && m.FlowsMW[k][t] < tie.HighMW[t]
 	}
 	for _, a := range m.Areas {
 		for i, one := range a.Ends {

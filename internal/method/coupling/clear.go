@@ -7,12 +7,32 @@ import "tieline/internal/method/table"
 type Curve struct {
 	ExportsMW, Multipliers table.Table
 	Net, Split             []float64
+	// Own, unless it is nil, takes the place of Split with a slope for each row.
+	Own table.Table
+	// MarketFlows counts the last rows, which are no part of the net export.
+	MarketFlows int
+}
+
+// slopes returns the two weights that bear on a row, and netMW sums a period over the rows that are exports.
+func (c Curve) slopes(i, t int) (net, split float64) {
+	switch {
+	case c.Own == nil:
+		return c.Net[t], c.Split[t]
+	case i < len(c.Own)-c.MarketFlows:
+		return c.Net[t], c.Own[i][t]
+	}
+	return 0, c.Own[i][t]
+}
+
+func (c Curve) netMW(exportsMW table.Table, t int) float64 {
+	return exportsMW[:len(exportsMW)-c.MarketFlows].Net(t)
 }
 
 // MultipliersAt returns the multipliers that call for the given exports.
 func (c Curve) MultipliersAt(exportsMW table.Table) table.Table {
 	return exportsMW.Map(func(i, t int) float64 {
-		return c.Multipliers[i][t] - (c.Split[t]*(exportsMW[i][t]-c.ExportsMW[i][t]) + c.Net[t]*(exportsMW.Net(t)-c.ExportsMW.Net(t)))
+		net, split := c.slopes(i, t)
+		return c.Multipliers[i][t] - (split*(exportsMW[i][t]-c.ExportsMW[i][t]) + net*(c.netMW(exportsMW, t)-c.netMW(c.ExportsMW, t)))
 	})
 }
 
@@ -20,7 +40,7 @@ func (c Curve) MultipliersAt(exportsMW table.Table) table.Table {
 // −λ·(z−x) + ½(z−x)ᵀW(z−x) within the ties' limits and ramps. The search begins at startMW, which
 // must be within the limits.
 func (c *Coupling) Clear(curves []Curve, startMW table.Table) table.Table {
-	flowsMW := c.clearPeriods(curves, startMW, func(*periodProblem, int) {})
+	flowsMW := c.ClearPeriods(curves, startMW)
 	for k, tie := range c.Ties {
 		if tie.breaksRamps(flowsMW[k]) {
 			return c.clearOverRamps(curves, startMW)
@@ -65,12 +85,21 @@ func (c *Coupling) fill(p *periodProblem, curves []Curve, t int) {
 	for k, tie := range c.Ties {
 		p.linear[k], p.split[k], p.low[k], p.high[k] = 0, 0, tie.LowMW[t], tie.HighMW[t]
 	}
+	if c.Meshed() {
+		p.law = c.law(t).rows
+	}
 	for area, curve := range curves {
-		net, split, netMW := curve.Net[t], curve.Split[t], curve.ExportsMW.Net(t)
-		p.net[area] = net
+		netMW := curve.netMW(curve.ExportsMW, t)
+		p.net[area] = curve.Net[t]
 		for i, end := range c.Ends[area] {
+			net, split := curve.slopes(i, t)
 			p.linear[end.Tie] -= end.Sign * (curve.Multipliers[i][t] + split*curve.ExportsMW[i][t] + net*netMW)
 			p.split[end.Tie] += split
 		}
 	}
+}
+
+// ClearPeriods is Clear without the ramps.
+func (c *Coupling) ClearPeriods(curves []Curve, startMW table.Table) table.Table {
+	return c.clearPeriods(curves, startMW, func(*periodProblem, int) {})
 }

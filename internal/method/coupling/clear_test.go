@@ -14,8 +14,8 @@ import (
 func TestClearing(t *testing.T) {
 	// East offers 20 + 0.05 MW and the hub bids 60 − 0.15 MW.
 	curves := []Curve{
-		{table.Table{{0}}, table.Table{{-20}}, []float64{0}, []float64{0.05}},
-		{table.Table{{0}}, table.Table{{-60}}, []float64{0}, []float64{0.15}},
+		{ExportsMW: table.Table{{0}}, Multipliers: table.Table{{-20}}, Net: []float64{0}, Split: []float64{0.05}},
+		{ExportsMW: table.Table{{0}}, Multipliers: table.Table{{-60}}, Net: []float64{0}, Split: []float64{0.15}},
 	}
 	for _, want := range []struct {
 		name                                 string

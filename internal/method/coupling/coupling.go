@@ -22,11 +22,18 @@ type Coupling struct {
 	Ties    []Tie
 	// Ends lists each area's ends of ties, in the grid's order of areas and of ties.
 	Ends [][]End
+	// Meshes has one for each area, which is empty unless the area has market flows.
+	Meshes []Mesh
+	loops  []*loopLaw // by period, made when first needed
 }
 
 // Tie is one tie-line.
 type Tie struct {
 	Name string
+	// Reactance is zero for a controllable tie.
+	Reactance float64
+	// Market says that this is no tie, but one of an area's market flows. Both of its sides are that area's row.
+	Market bool
 	// Sides has the end whose export the flow is, and then the other.
 	Sides         [2]Side
 	LowMW, HighMW []float64
@@ -58,11 +65,12 @@ func New(grid *pb.Grid, fromPeriod int, base ...*pb.Flow) *Coupling {
 		}
 		c.Ties = append(c.Ties, tie)
 	}
+	c.addMeshes(grid.GetAreas())
 	return c
 }
 
 func readTie(public *pb.Tie, fromPeriod int, base []*pb.Flow) Tie {
-	tie := Tie{Name: public.GetName(), HighMW: slices.Clone(public.GetLimitMw()[fromPeriod:])}
+	tie := Tie{Name: public.GetName(), Reactance: public.GetReactance(), HighMW: slices.Clone(public.GetLimitMw()[fromPeriod:])}
 	for _, limit := range public.GetReverseLimitMw()[fromPeriod:] {
 		tie.LowMW = append(tie.LowMW, -limit)
 	}
@@ -96,13 +104,13 @@ func (tie Tie) FlowIn(flows []*pb.Flow) []float64 {
 func (c *Coupling) CapacityMW(area int) float64 {
 	const largestTieMW, mostTimesMedian = 10_000, 8
 	var limitsMW []float64
-	for _, tie := range c.Ties {
+	for _, tie := range c.RealTies() {
 		limitsMW = append(limitsMW, min(max(slices.Max(tie.HighMW), -slices.Min(tie.LowMW)), largestTieMW))
 	}
 	open := slices.Sorted(slices.Values(slices.DeleteFunc(slices.Clone(limitsMW), func(mw float64) bool { return mw <= 0 })))
 	sum := 0.0
 	for _, end := range c.Ends[area] {
-		if len(open) > 0 {
+		if len(open) > 0 && !c.Ties[end.Tie].Market {
 			sum += min(limitsMW[end.Tie], mostTimesMedian*open[(len(open)-1)/2])
 		}
 	}
@@ -115,10 +123,15 @@ func (c *Coupling) Exports(area int, flowsMW table.Table) table.Table {
 	return table.Of(len(ends), c.Periods, func(i, t int) float64 { return ends[i].Sign * flowsMW[ends[i].Tie][t] })
 }
 
-// Rows picks one area's rows from a table whose entries are the same at both ends of a tie.
+// Rows gives one area its multipliers from a table of prices by tie. Whatever the prices are, the areas'
+// multipliers times their exports sum to zero at any allowed flows.
 func (c *Coupling) Rows(area int, byTie table.Table) table.Table {
 	ends := c.Ends[area]
-	return table.Of(len(ends), c.Periods, func(i, t int) float64 { return byTie[ends[i].Tie][t] })
+	rows := table.Of(len(ends), c.Periods, func(i, t int) float64 { return byTie[ends[i].Tie][t] })
+	if c.Meshed() {
+		return c.withLaw(area, rows, byTie)
+	}
+	return rows
 }
 
 // Project returns the flows within the ties' limits and ramps that are nearest to the wanted ones.
@@ -134,7 +147,10 @@ func (c *Coupling) Project(wantedMW table.Table) table.Table {
 // the ties' limits and ramps. It is zero if the two ends of every tie have the same multipliers.
 func (c *Coupling) Bound(multipliers []table.Table) float64 {
 	sum, zeros := 0.0, make([]float64, c.Periods)
-	for _, tie := range c.Ties {
+	if c.Meshed() {
+		multipliers, sum = c.withoutLaw(multipliers)
+	}
+	for _, tie := range c.RealTies() {
 		from, to := tie.Sides[0], tie.Sides[1]
 		spread := make([]float64, c.Periods)
 		for t := range spread {

@@ -29,13 +29,23 @@ func (c *Coupling) clearOverRamps(curves []Curve, startMW table.Table) table.Tab
 		}
 	}
 	allowedMW := c.Project(startMW)
+	var weights, pullsMW table.Table
+	draw := func(p *periodProblem, k, t int) {
+		p.linear[k] += weights[k][t] * (pullsMW[k][t] - allowedMW[k][t])
+		p.split[k] += weights[k][t]
+	}
+	// The loop law may leave a tie no choice, so one that has a reactance is only ever drawn.
 	pin := func(p *periodProblem, t int) {
 		for _, k := range ramped {
-			p.low[k], p.high[k] = allowedMW[k][t], allowedMW[k][t]
+			if c.Ties[k].Reactance == 0 {
+				p.low[k], p.high[k] = allowedMW[k][t], allowedMW[k][t]
+			} else if weights != nil {
+				draw(p, k, t)
+			}
 		}
 	}
 	flowsMW := c.clearPeriods(curves, allowedMW, pin)
-	weights, pullsMW := c.startPulls(curves, flowsMW)
+	weights, pullsMW = c.startPulls(curves, flowsMW)
 	for step, firstMW := 0, 0.0; step < mostRampSteps; step++ {
 		sizeMW := 0.0
 		for _, k := range ramped {
@@ -53,8 +63,7 @@ func (c *Coupling) clearOverRamps(curves []Curve, startMW table.Table) table.Tab
 		}
 		flowsMW = c.clearPeriods(curves, flowsMW, func(p *periodProblem, t int) {
 			for _, k := range ramped {
-				p.linear[k] += weights[k][t] * (pullsMW[k][t] - allowedMW[k][t])
-				p.split[k] += weights[k][t]
+				draw(p, k, t)
 				p.low[k], p.high[k] = math.Inf(-1), math.Inf(1)
 			}
 		})
@@ -78,6 +87,9 @@ func (c *Coupling) startPulls(curves []Curve, flowsMW table.Table) (weights, pul
 	for area, curve := range curves {
 		for i, multipliers := range curve.MultipliersAt(c.Exports(area, flowsMW)) {
 			end := c.Ends[area][i]
+			if c.Ties[end.Tie].Reactance != 0 { // Its difference in price is mostly that of the loop law.
+				continue
+			}
 			for t, multiplier := range multipliers {
 				pullsMW[end.Tie][t] += end.Sign * multiplier / weights[end.Tie][t]
 			}

@@ -23,8 +23,8 @@ func withRamps(c *Coupling) {
 func TestClearingSharesARampByThePricesOnBothSidesOfIt(t *testing.T) {
 	// Alone, the periods would clear at 0 and 200 MW. The second's curves are three times as steep.
 	curves := []Curve{
-		{table.Zeros(1, 2), table.Table{{-20, -20}}, []float64{0, 0}, []float64{0.05, 0.15}},
-		{table.Zeros(1, 2), table.Table{{-20, -80}}, []float64{0, 0}, []float64{0.05, 0.15}},
+		{ExportsMW: table.Zeros(1, 2), Multipliers: table.Table{{-20, -20}}, Net: []float64{0, 0}, Split: []float64{0.05, 0.15}},
+		{ExportsMW: table.Zeros(1, 2), Multipliers: table.Table{{-20, -80}}, Net: []float64{0, 0}, Split: []float64{0.05, 0.15}},
 	}
 	flowsMW := oneTie([]float64{500, 500}, []float64{40, 40}).Clear(curves, table.Zeros(1, 2))[0]
 	if math.Abs(flowsMW[0]-120) > 1 || math.Abs(flowsMW[1]-160) > 1 {

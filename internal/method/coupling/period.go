@@ -18,6 +18,8 @@ type periodProblem struct {
 	// For each area.
 	net     []float64
 	network *laplacian
+	// The flows must also make each of these rows zero: see kirchhoff.go.
+	law table.Table
 }
 
 // solve improves z, which is within the limits, to the optimum by the primal active-set method
@@ -27,6 +29,10 @@ func (p *periodProblem) solve(z []float64) {
 	held := make([]bool, len(z))
 	for k := range z {
 		held[k] = z[k] == p.low[k] || z[k] == p.high[k]
+	}
+	if len(p.law) > 0 {
+		p.solveWithLaw(z, held)
+		return
 	}
 	// Rounding can make the method cycle. Every iterate is feasible, so stopping early is safe.
 	gradient := p.gradient(z)

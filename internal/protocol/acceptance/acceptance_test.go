@@ -55,7 +55,7 @@ func (n *north) newRun(grid *pb.Grid) *pb.Brief {
 
 func (n *north) want(want pb.Decline_Cause, brief *pb.Brief) *pb.AnsweredRun {
 	n.Helper()
-	entry, objection, err := Admit(n.Context(), publish.Area{Store: n.store}, brief, time.Unix(1e9, 0))
+	entry, objection, err := Admit(n.Context(), publish.Area{Store: n.store}, brief, true, time.Unix(1e9, 0))
 	got := answers
 	if objection != nil {
 		got = objection.Decline.Cause

@@ -24,9 +24,9 @@ func numberKey(run string) string { return publish.Joined(run).Key }
 
 // Admit decides whether the area answers the orders that have a brief, and enters the run in the
 // list. The area must have joined the run. The objection is nil if it answers.
-func Admit(ctx context.Context, area publish.Area, brief *pb.Brief, now time.Time) (*pb.AnsweredRun, *Objection, error) {
+func Admit(ctx context.Context, area publish.Area, brief *pb.Brief, sharesMarketFlows bool, now time.Time) (*pb.AnsweredRun, *Objection, error) {
 	for {
-		a := admission{area: area, brief: brief, now: now}
+		a := admission{area: area, brief: brief, sharesMarketFlows: sharesMarketFlows, now: now}
 		if err := a.read(ctx); err != nil {
 			return nil, nil, err
 		}
@@ -46,6 +46,8 @@ type admission struct {
 	area  publish.Area
 	brief *pb.Brief
 	now   time.Time
+	// sharesMarketFlows is what the area's file says.
+	sharesMarketFlows bool
 
 	accepted *pb.Acceptance
 	starts   *records.WhatIfStarts
@@ -98,6 +100,9 @@ func (a *admission) checkBrief(ctx context.Context) (*Objection, error) {
 	}
 	if a.brief.Scenario != a.entry.Scenario || a.brief.WhatIf != a.entry.WhatIf {
 		return object(pb.Decline_CAUSE_MALFORMED, 0, "the run has changed its scenario, or whether it is a what-if"), nil
+	}
+	if i := slices.IndexFunc(a.brief.Ties, func(tie *pb.Tie) bool { return tie.Reactance != nil }); i >= 0 && !a.sharesMarketFlows {
+		return object(pb.Decline_CAUSE_NO_CONSENT, i, "tie %.200q has a reactance, and the area's file does not set share_market_flows", a.brief.Ties[i].Name), nil
 	}
 	asked, files := limitsOf(a.brief), a.accepted.GetFiles()
 	if a.entry.Limits != nil { // A run under way keeps the limits that it began with, as it does the files.

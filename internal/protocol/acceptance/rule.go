@@ -34,7 +34,7 @@ func object(cause pb.Decline_Cause, tie int, format string, args ...any) *Object
 // widest returns a tie's largest limits from a period on. Neither is below 0, so that a tie whose
 // file forces a flow can still be closed.
 func widest(tie *pb.Tie, from int) *pb.TieLimits_Tie {
-	w := &pb.TieLimits_Tie{Name: tie.Name, FromArea: tie.FromArea, ToArea: tie.ToArea}
+	w := &pb.TieLimits_Tie{Name: tie.Name, FromArea: tie.FromArea, ToArea: tie.ToArea, HasReactance: tie.Reactance != nil}
 	for _, mw := range tie.LimitMw[from:] {
 		w.LimitMw, w.ForcedMw = max(w.LimitMw, mw), max(w.ForcedMw, -mw)
 	}
@@ -108,6 +108,8 @@ func check(asked *pb.TieLimits, files []*pb.TieLimits, past []string) *Objection
 		case limits == nil && closed(tie) && slices.Contains(past, tie.Name):
 		case limits == nil:
 			return object(pb.Decline_CAUSE_UNKNOWN_TIE, i, "no tie %.200q from %.200q to %.200q has been accepted", tie.Name, tie.FromArea, tie.ToArea)
+		case tie.HasReactance && !limits.HasReactance:
+			return object(pb.Decline_CAUSE_UNKNOWN_TIE, i, "tie %s has been accepted only without a reactance", tie.Name)
 		case tie.LimitMw > limits.LimitMw:
 			return object(pb.Decline_CAUSE_WIDER_LIMIT, i, "tie %s: limit_mw is %.10g, and %.10g has been accepted", tie.Name, tie.LimitMw, limits.LimitMw)
 		case tie.ReverseLimitMw > limits.ReverseLimitMw:
@@ -140,7 +142,7 @@ func union(earlier, later *pb.TieLimits) *pb.TieLimits {
 			both.Ties = append(both.Ties, wide)
 		}
 		wide.LimitMw, wide.ReverseLimitMw = max(wide.LimitMw, tie.LimitMw), max(wide.ReverseLimitMw, tie.ReverseLimitMw)
-		wide.ForcedMw = max(wide.ForcedMw, tie.ForcedMw)
+		wide.ForcedMw, wide.HasReactance = max(wide.ForcedMw, tie.ForcedMw), wide.HasReactance || tie.HasReactance
 	}
 	slices.SortStableFunc(both.Ties, byName)
 	return both

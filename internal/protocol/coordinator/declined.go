@@ -19,9 +19,14 @@ func declineReason(area string, brief *pb.Brief, decline *pb.Decline) string {
 	case pb.Decline_CAUSE_OTHER_PERIODS:
 		return fmt.Sprintf("%s has not accepted a grid with these periods: %s", area, load)
 	case pb.Decline_CAUSE_UNKNOWN_TIE:
+		if int(decline.Tie) < len(brief.Ties) && brief.Ties[decline.Tie].Reactance != nil {
+			tie += " with a reactance"
+		}
 		return fmt.Sprintf("%s has not accepted %s between these areas: %s, or the run must do without the tie", area, tie, load)
 	case pb.Decline_CAUSE_WIDER_LIMIT:
 		return fmt.Sprintf("%s has not accepted so wide a limit on %s: %s, or the limit must be narrowed", area, tie, load)
+	case pb.Decline_CAUSE_NO_CONSENT:
+		return fmt.Sprintf("areas/%s.json: share_market_flows: must be true, because %s has a reactance", area, tie)
 	case pb.Decline_CAUSE_STORE_FULL:
 		return "the store of " + area + " is full: its operator must raise store.quota_mib, or archive more versions"
 	case pb.Decline_CAUSE_WHAT_IF_CAP:

@@ -192,6 +192,8 @@ func (l *Leader) receive(r *run, area string, open *pb.Instruction, report *pb.R
 	switch {
 	case report.GetDecline().GetCause() == pb.Decline_CAUSE_FILES_UNCONFIRMED:
 		r.refuse(pb.Run_REFUSAL_FILES_UNCONFIRMED, awaitsConfirmation(area, "its operator"), area)
+	case report.GetDecline().GetCause() == pb.Decline_CAUSE_NO_CONSENT:
+		r.refuse(pb.Run_REFUSAL_BAD_INPUT, declineReason(area, order.Brief, report.GetDecline()), area)
 	case report.GetDecline() != nil:
 		r.refuse(pb.Run_REFUSAL_DECLINED, declineReason(area, order.Brief, report.GetDecline()), area)
 	case order.GetTask() != nil && report.GetAnswer() != nil:

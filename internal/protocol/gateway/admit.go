@@ -16,7 +16,11 @@ func (l *Leader) admit(r *run, b *branch) {
 		l.stopSolving(other)
 	}
 	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
-		entry, objection, err := acceptance.Admit(ctx, l.Area, brief, now)
+		consents, err := sharesMarketFlows(ctx, l.Area.Store, brief)
+		if err != nil {
+			return nil, err
+		}
+		entry, objection, err := acceptance.Admit(ctx, l.Area, brief, consents, now)
 		return func() {
 			repeated := entry.Declined == r.answered.GetDeclined()
 			r.answered = entry

@@ -49,11 +49,12 @@ func FlowsOn(ties []*pb.Tie, flows []*pb.Flow) []*pb.Flow {
 }
 
 // Meets reports whether an area's plan, and the table of exports that it answered with, are within
-// ToleranceMW of the agreed flows. The table has only the open periods. The plan has the kept ones too,
-// which the coordinator and the worker each take from their own records, and may take wrongly.
+// ToleranceMW of the agreed flows. The table has only the open periods, and may go on with market flows.
+// The plan has the kept ones too, which the coordinator and the worker each take from their own records,
+// and may take wrongly.
 func Meets(area string, brief *pb.Brief, exportsMW []float64, planJSON []byte, agreed []*pb.Flow) bool {
 	from, width := int(brief.FromPeriod), int(brief.Periods-brief.FromPeriod)
-	if len(exportsMW) != len(agreed)*width || !Carries(brief, planJSON, agreed) {
+	if len(exportsMW) < len(agreed)*width || !Carries(brief, planJSON, agreed) {
 		return false
 	}
 	for row, tie := range brief.Ties {

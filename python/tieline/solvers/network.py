@@ -18,10 +18,13 @@ Path = dict[int, int]
 """Lines by index: 1 for one that is walked from `from_bus` to `to_bus`, -1 for the other way."""
 
 
-def add_network(builder: Builder, lines: Sequence[Line], balances: Ints) -> None:
-    """Let power move between the buses whose balance rows are `balances`, [bus, period]."""
+def add_network(builder: Builder, lines: Sequence[Line], balances: Ints) -> Ints:
+    """Let power move between the buses whose balance rows are `balances`, [bus, period].
+
+    Return the variables of the flows, [line, period].
+    """
     if not lines:
-        return
+        return balances[:0]
     periods = balances.shape[1]
     limits_mw = np.array([line.limit_mw for line in lines])
     flows = builder.variables((len(lines), periods), -limits_mw, limits_mw)
@@ -32,6 +35,7 @@ def add_network(builder: Builder, lines: Sequence[Line], balances: Ints) -> None
         drops = np.array([sign * lines[index].reactance for index, sign in cycle.items()])
         drops /= np.abs(drops).max()
         builder.add(builder.rows(periods, 0, 0), flows[list(cycle)], drops[:, None])
+    return flows
 
 
 def _cycles(lines: Sequence[Line]) -> Iterator[Path]:

@@ -24,15 +24,18 @@ class Penalty:
     """Adds to a System all that Terms put a price on. Call `apply` before the first solve."""
 
     def __init__(self, builder: Builder, system: System) -> None:
-        self._exports = exports = system.exports
+        self.exports = exports = np.vstack([system.exports, system.market_flows])
         self._has_own_prices = typical_price(system.problem.units) is not None
 
         ranges_mw = [tie.maximum_mw.max() - tie.minimum_mw.min() for tie in system.problem.ties]
+        net_mw = sum(ranges_mw)
+        ranges_mw += [net_mw] * len(system.market_flows)
         self._ties = [
             _Deviation(builder, exports[[index]], range_mw)
             for index, range_mw in enumerate(ranges_mw)
         ]
-        self._net = _Deviation(builder, exports, sum(ranges_mw))
+        self._net = _Deviation(builder, system.exports, net_mw)
+        self._real_ties = len(system.exports)
 
         missing, surplus = builder.variables((2, *system.balances.shape))
         missing_reserve = builder.variables(system.reserves.shape)
@@ -46,7 +49,7 @@ class Penalty:
         if not self._has_own_prices:
             program.set_money_unit(money_unit(terms.shortfall_price / _SHORTFALL_IN_TYPICAL_PRICES))
         program.set_costs(self._shortfalls, terms.shortfall_price)
-        program.set_costs(self._exports, terms.multipliers)
+        program.set_costs(self.exports, terms.multipliers)
         for index, tie in enumerate(self._ties):
             tie.apply(
                 program, terms.targets_mw[index], terms.tie_weights[index], terms.pin_prices[index]
@@ -54,7 +57,8 @@ class Penalty:
             if terms.step_edges_mw is not None and terms.step_slopes is not None:
                 edges_mw = terms.step_edges_mw[index].T - terms.targets_mw[index]
                 tie.apply_steps(program, edges_mw, terms.step_slopes[index].T)
-        self._net.apply(program, terms.targets_mw.sum(axis=0), terms.net_weights, pin_price=0)
+        net_mw = terms.targets_mw[: self._real_ties].sum(axis=0)
+        self._net.apply(program, net_mw, terms.net_weights, pin_price=0)
 
     def shortfall_mw(self, values: Floats) -> Floats:
         """Return all imbalance and missing reserve, [period]."""

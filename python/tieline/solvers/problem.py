@@ -113,6 +113,17 @@ class TieEnd:
 
 
 @dataclass(frozen=True)
+class MarketFlows:
+    """Linear functions of the dispatch, on which the coordinator sets terms as it does on exports.
+
+    They are by_bus @ (the output at each bus, less the exports there) + by_tie @ exports.
+    """
+
+    by_bus: Floats  # [market flow, bus]; a MW that is spread like the load adds nothing
+    by_tie: Floats  # [market flow, tie]
+
+
+@dataclass(frozen=True)
 class AreaProblem:
     """Meet `demand_mw` plus net export, and hold `reserve_mw`, at least cost."""
 
@@ -125,6 +136,8 @@ class AreaProblem:
     renewables: tuple[Renewable, ...]
     ties: tuple[TieEnd, ...]  # sorted by name
     reliefs: tuple[Relief, ...] = ()
+    # If there are any, every table of terms or of exports has their rows after those of the ties.
+    market_flows: MarketFlows | None = None
 
 
 def without_costs(problem: AreaProblem) -> AreaProblem:

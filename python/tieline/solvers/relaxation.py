@@ -1,6 +1,6 @@
 """The one interface behind which every solver of an AreaProblem sits."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple, Protocol, runtime_checkable
 
 import numpy as np
@@ -44,6 +44,20 @@ class Terms:
     @property
     def pin_prices(self) -> Floats:
         return np.broadcast_to(self.pin_price, self.targets_mw.shape)
+
+    def split(self, ties: int) -> tuple["Terms", "Terms"]:
+        """Return the terms on the ties, and those on the market flows."""
+        on_ties, on_market_flows = (
+            replace(
+                self,
+                targets_mw=self.targets_mw[rows],
+                multipliers=self.multipliers[rows],
+                tie_weights=self.tie_weights[rows],
+                pin_price=self.pin_prices[rows],
+            )
+            for rows in (slice(ties), slice(ties, None))
+        )
+        return on_ties, on_market_flows
 
 
 def prices_only(multipliers: Floats, shortfall_price: float) -> Terms:

@@ -24,7 +24,7 @@ class System:
         demand_mw = np.outer(problem.load_share, problem.demand_mw)
         self.balances = builder.rows(demand_mw.shape, demand_mw, demand_mw)
         self.reserves = builder.rows(problem.periods, lower=problem.reserve_mw)
-        add_network(builder, problem.lines, self.balances)
+        self.line_flows = add_network(builder, problem.lines, self.balances)
 
         self._renewables = self._add_injections(builder, problem.renewables, sign=1)
         self.exports = self._add_injections(builder, problem.ties, sign=-1)
@@ -32,6 +32,7 @@ class System:
         for exports, tie in zip(self.exports, problem.ties, strict=True):
             if tie.ramp_mw is not None:
                 _add_ramp(builder, exports, tie.ramp_mw, tie.initial_mw)
+        self._market_rows, self.market_flows = self._add_market_flows(builder)
 
     def renewable_mw(self, values: Floats) -> Floats:
         """Return the output of the renewables, [renewable, period]."""
@@ -43,7 +44,24 @@ class System:
 
     def marginal_cost(self, optimum: Optimum) -> Floats:
         """Return what one more MW of export would cost, [tie, period]."""
-        return optimum.duals[self.balances[[tie.bus for tie in self.problem.ties]]]
+        cost = optimum.duals[self.balances[[tie.bus for tie in self.problem.ties]]]
+        if flows := self.problem.market_flows:
+            duals = optimum.duals[self._market_rows]
+            return np.vstack([cost - flows.by_tie.T @ duals, duals])
+        return cost
+
+    def _add_market_flows(self, builder: Builder) -> tuple[Ints, Ints]:
+        """Return their rows and variables. What enters at a bus is what its lines take away."""
+        flows, lines = self.problem.market_flows, self.problem.lines
+        shape = (len(flows.by_bus) if flows else 0, self.problem.periods)
+        rows, variables = builder.rows(shape, 0, 0), builder.variables(shape, lower=-np.inf)
+        if flows:
+            ends = np.array([(line.from_bus, line.to_bus) for line in lines])
+            by_line = flows.by_bus[:, ends[:, 0]] - flows.by_bus[:, ends[:, 1]]
+            builder.add(rows[:, None], self.line_flows, by_line[..., None].round(10))
+            builder.add(rows[:, None], self.exports, flows.by_tie[..., None])
+            builder.add(rows, variables, -1)
+        return rows, variables
 
     def _add_injections(
         self, builder: Builder, items: Sequence[Renewable | TieEnd], sign: int

@@ -21,6 +21,7 @@ from tieline.study.fields import (
     Time,
     forbid,
 )
+from tieline.study.meshed import check_consent, check_single_bus
 from tieline.study.network import Network
 from tieline.study.own_file import OwnFile, Start, closed_ties
 from tieline.v1 import border_pb2
@@ -179,11 +180,12 @@ def parse_area_sources(
     tie_names, closed = [tie.name for tie in brief.ties], closed_ties(brief)
 
     def validate(document: dict[str, Any]) -> AreaFile | OwnFile:
-        _check_consent(brief, document)
+        check_consent(brief, document)
         if "solver" in document:
             own = OwnFile(document)
             if only_solver is not None:
                 own.check_solver(only_solver)
+            check_single_bus(brief, document)
             own.check(brief)
             return own
         AreaFile.check_known(document)
@@ -204,14 +206,6 @@ def parse_area_sources(
     area = parse(validate, source, patch)
     check_removals(AreaFile if isinstance(area, AreaFile) else None, source, patch)
     return area
-
-
-def _check_consent(brief: border_pb2.Brief, document: dict[str, Any]) -> None:
-    """A tie with a reactance makes more than tie flows and multipliers cross the border."""
-    for tie in brief.ties:
-        if tie.HasField("reactance") and document.get("share_market_flows") is not True:
-            reason = f"must be true, because tie {tie.name!r} has a reactance in grid.json"
-            raise FieldError(reason, "share_market_flows")
 
 
 def check_same_start(source: Source, patch: Source) -> None:

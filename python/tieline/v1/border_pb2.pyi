@@ -235,6 +235,12 @@ class Task(_message.Message):
 
     A "table" has one row for each of the area's ties, in the order of its Brief, and one column for
     each period from `from_period` on. It is flattened row by row, and signed as the area's exports.
+
+    An area is "meshed" if two or more of its ties have a reactance and are in service in one of those
+    periods. Each of its tables then has a further row for each such tie, in the same order, for its market
+    flow: the MW that the area's dispatch would drive through the tie if the midpoints of those ties were
+    joined, beyond what its net export would if that came in equal parts from their buses. Market flows
+    sum to zero, and are no part of the net export. They cross only if the area has consented.
     """
 
     DESCRIPTOR: _descriptor.Descriptor
@@ -251,6 +257,8 @@ class Task(_message.Message):
     CONFIRM_FIELD_NUMBER: _builtins.int
     KEEP_FIELD_NUMBER: _builtins.int
     PLAN_FIELD_NUMBER: _builtins.int
+    SURVEY_FIELD_NUMBER: _builtins.int
+    CHECK_FIELD_NUMBER: _builtins.int
     from_state: _builtins.int
     """The `state` of the earlier Answer to continue from, or 0 to start with nothing."""
     typical_price: _builtins.float
@@ -277,6 +285,10 @@ class Task(_message.Message):
     def keep(self) -> Global___KeepTask: ...
     @_builtins.property
     def plan(self) -> Global___PlanTask: ...
+    @_builtins.property
+    def survey(self) -> Global___SurveyTask: ...
+    @_builtins.property
+    def check(self) -> Global___CheckTask: ...
     def __init__(
         self,
         *,
@@ -292,12 +304,14 @@ class Task(_message.Message):
         confirm: Global___ConfirmTask | None = ...,
         keep: Global___KeepTask | None = ...,
         plan: Global___PlanTask | None = ...,
+        survey: Global___SurveyTask | None = ...,
+        check: Global___CheckTask | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "confirm", b"confirm", "fix", b"fix", "keep", b"keep", "kind", b"kind", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "keep", b"keep", "kind", b"kind", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "confirm", b"confirm", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "plan", b"plan", "price", b"price", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "typical_price", b"typical_price"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "plan", b"plan", "price", b"price", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "survey", b"survey", "typical_price", b"typical_price"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan"]  # noqa: Y015
+    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan", "survey", "check"]  # noqa: Y015
     _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_kind) -> _WhichOneofReturnType_kind | None: ...
 
@@ -643,6 +657,55 @@ class PlanTask(_message.Message):
 Global___PlanTask: _TypeAlias = PlanTask  # noqa: Y015
 
 @_typing.final
+class SurveyTask(_message.Message):
+    """SurveyTask asks a meshed area for Answer.thevenin. It takes no solver call."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___SurveyTask: _TypeAlias = SurveyTask  # noqa: Y015
+
+@_typing.final
+class CheckTask(_message.Message):
+    """CheckTask has a meshed area's validator check its lines at the flows that its confirmed plan would really
+    meet. Answer.shortfall has the periods in which one is overloaded. It takes no solver call.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    EXPORTS_MW_FIELD_NUMBER: _builtins.int
+    MARGINS_MW_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def exports_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """A table without market flows: the physical flows on its ties."""
+
+    @_builtins.property
+    def margins_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """One a period: how far a line must stay below the overload that is tolerated."""
+
+    def __init__(
+        self,
+        *,
+        exports_mw: _abc.Iterable[_builtins.float] | None = ...,
+        margins_mw: _abc.Iterable[_builtins.float] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["exports_mw", b"exports_mw", "margins_mw", b"margins_mw"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___CheckTask: _TypeAlias = CheckTask  # noqa: Y015
+
+@_typing.final
 class Answer(_message.Message):
     """Answer is an area's reply to a Task."""
 
@@ -698,6 +761,7 @@ class Answer(_message.Message):
     TYPICAL_PRICE_FIELD_NUMBER: _builtins.int
     UNPROVEN_FIELD_NUMBER: _builtins.int
     NO_SOLVER_CALL_FIELD_NUMBER: _builtins.int
+    THEVENIN_FIELD_NUMBER: _builtins.int
     status: Global___Answer.Status.ValueType
     state: _builtins.int
     """The gateway's random name for the private state that this call left behind."""
@@ -731,6 +795,12 @@ class Answer(_message.Message):
     def relaxed_exports_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """For a PlanTask: the exports of the relaxation, to which the multipliers belong. A table."""
 
+    @_builtins.property
+    def thevenin(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """For a SurveyTask: the Thevenin matrix between the buses of the ties that have market flows, row by row,
+        less the means of its rows and columns. It is empty if they are all one bus.
+        """
+
     def __init__(
         self,
         *,
@@ -747,10 +817,11 @@ class Answer(_message.Message):
         typical_price: _builtins.float = ...,
         unproven: _builtins.bool = ...,
         no_solver_call: _builtins.bool = ...,
+        thevenin: _abc.Iterable[_builtins.float] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bounded", b"bounded", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_solver_call", b"no_solver_call", "plans_only", b"plans_only", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "shortfall", b"shortfall", "state", b"state", "status", b"status", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bounded", b"bounded", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_solver_call", b"no_solver_call", "plans_only", b"plans_only", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "shortfall", b"shortfall", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1079,7 +1150,7 @@ class Decline(_message.Message):
         CAUSE_OTHER_PERIODS: Decline._Cause.ValueType  # 3
         """The number or the length of the periods is not that of the accepted files."""
         CAUSE_UNKNOWN_TIE: Decline._Cause.ValueType  # 4
-        """The accepted files have no tie with this name and these ends."""
+        """The accepted files have no tie with this name and these ends, or have it only without a reactance."""
         CAUSE_WIDER_LIMIT: Decline._Cause.ValueType  # 5
         CAUSE_WHAT_IF_CAP: Decline._Cause.ValueType  # 6
         """The area answers no what-ifs, or has answered as many as its cap allows."""
@@ -1087,6 +1158,8 @@ class Decline(_message.Message):
         """The run would publish, but the area was restored from a backup and its files await confirmation."""
         CAUSE_STORE_FULL: Decline._Cause.ValueType  # 10
         """The area's store has reached its quota."""
+        CAUSE_NO_CONSENT: Decline._Cause.ValueType  # 30
+        """A tie has a reactance, and the area's file does not set `share_market_flows`."""
 
     class Cause(_Cause, metaclass=_CauseEnumTypeWrapper): ...
     CAUSE_UNSPECIFIED: Decline.Cause.ValueType  # 0
@@ -1097,7 +1170,7 @@ class Decline(_message.Message):
     CAUSE_OTHER_PERIODS: Decline.Cause.ValueType  # 3
     """The number or the length of the periods is not that of the accepted files."""
     CAUSE_UNKNOWN_TIE: Decline.Cause.ValueType  # 4
-    """The accepted files have no tie with this name and these ends."""
+    """The accepted files have no tie with this name and these ends, or have it only without a reactance."""
     CAUSE_WIDER_LIMIT: Decline.Cause.ValueType  # 5
     CAUSE_WHAT_IF_CAP: Decline.Cause.ValueType  # 6
     """The area answers no what-ifs, or has answered as many as its cap allows."""
@@ -1105,6 +1178,8 @@ class Decline(_message.Message):
     """The run would publish, but the area was restored from a backup and its files await confirmation."""
     CAUSE_STORE_FULL: Decline.Cause.ValueType  # 10
     """The area's store has reached its quota."""
+    CAUSE_NO_CONSENT: Decline.Cause.ValueType  # 30
+    """A tie has a reactance, and the area's file does not set `share_market_flows`."""
 
     CAUSE_FIELD_NUMBER: _builtins.int
     TIE_FIELD_NUMBER: _builtins.int

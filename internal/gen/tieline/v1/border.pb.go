@@ -266,7 +266,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Decline_Cause int32
@@ -279,7 +279,7 @@ const (
 	Decline_CAUSE_MALFORMED Decline_Cause = 2
 	// The number or the length of the periods is not that of the accepted files.
 	Decline_CAUSE_OTHER_PERIODS Decline_Cause = 3
-	// The accepted files have no tie with this name and these ends.
+	// The accepted files have no tie with this name and these ends, or have it only without a reactance.
 	Decline_CAUSE_UNKNOWN_TIE Decline_Cause = 4
 	Decline_CAUSE_WIDER_LIMIT Decline_Cause = 5
 	// The area answers no what-ifs, or has answered as many as its cap allows.
@@ -288,6 +288,8 @@ const (
 	Decline_CAUSE_FILES_UNCONFIRMED Decline_Cause = 7
 	// The area's store has reached its quota.
 	Decline_CAUSE_STORE_FULL Decline_Cause = 10
+	// A tie has a reactance, and the area's file does not set `share_market_flows`.
+	Decline_CAUSE_NO_CONSENT Decline_Cause = 30
 )
 
 // Enum value maps for Decline_Cause.
@@ -302,6 +304,7 @@ var (
 		6:  "CAUSE_WHAT_IF_CAP",
 		7:  "CAUSE_FILES_UNCONFIRMED",
 		10: "CAUSE_STORE_FULL",
+		30: "CAUSE_NO_CONSENT",
 	}
 	Decline_Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":       0,
@@ -313,6 +316,7 @@ var (
 		"CAUSE_WHAT_IF_CAP":       6,
 		"CAUSE_FILES_UNCONFIRMED": 7,
 		"CAUSE_STORE_FULL":        10,
+		"CAUSE_NO_CONSENT":        30,
 	}
 )
 
@@ -340,7 +344,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -390,7 +394,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -693,6 +697,12 @@ func (x *Brief) GetHeld() []string {
 //
 // A "table" has one row for each of the area's ties, in the order of its Brief, and one column for
 // each period from `from_period` on. It is flattened row by row, and signed as the area's exports.
+//
+// An area is "meshed" if two or more of its ties have a reactance and are in service in one of those
+// periods. Each of its tables then has a further row for each such tie, in the same order, for its market
+// flow: the MW that the area's dispatch would drive through the tie if the midpoints of those ties were
+// joined, beyond what its net export would if that came in equal parts from their buses. Market flows
+// sum to zero, and are no part of the net export. They cross only if the area has consented.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The `state` of the earlier Answer to continue from, or 0 to start with nothing.
@@ -713,6 +723,8 @@ type Task struct {
 	//	*Task_Confirm
 	//	*Task_Keep
 	//	*Task_Plan
+	//	*Task_Survey
+	//	*Task_Check
 	Kind          isTask_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -857,6 +869,24 @@ func (x *Task) GetPlan() *PlanTask {
 	return nil
 }
 
+func (x *Task) GetSurvey() *SurveyTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Survey); ok {
+			return x.Survey
+		}
+	}
+	return nil
+}
+
+func (x *Task) GetCheck() *CheckTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Check); ok {
+			return x.Check
+		}
+	}
+	return nil
+}
+
 type isTask_Kind interface {
 	isTask_Kind()
 }
@@ -897,6 +927,14 @@ type Task_Plan struct {
 	Plan *PlanTask `protobuf:"bytes,24,opt,name=plan,proto3,oneof"`
 }
 
+type Task_Survey struct {
+	Survey *SurveyTask `protobuf:"bytes,30,opt,name=survey,proto3,oneof"`
+}
+
+type Task_Check struct {
+	Check *CheckTask `protobuf:"bytes,31,opt,name=check,proto3,oneof"`
+}
+
 func (*Task_Quote) isTask_Kind() {}
 
 func (*Task_Price) isTask_Kind() {}
@@ -914,6 +952,10 @@ func (*Task_Confirm) isTask_Kind() {}
 func (*Task_Keep) isTask_Kind() {}
 
 func (*Task_Plan) isTask_Kind() {}
+
+func (*Task_Survey) isTask_Kind() {}
+
+func (*Task_Check) isTask_Kind() {}
 
 // Terms are what the coordinator adds to an area's cost. With exports x and d = x - targets_mw:
 //
@@ -1533,6 +1575,99 @@ func (x *PlanTask) GetPremiums() []float64 {
 	return nil
 }
 
+// SurveyTask asks a meshed area for Answer.thevenin. It takes no solver call.
+type SurveyTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyTask) Reset() {
+	*x = SurveyTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyTask) ProtoMessage() {}
+
+func (x *SurveyTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyTask.ProtoReflect.Descriptor instead.
+func (*SurveyTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
+}
+
+// CheckTask has a meshed area's validator check its lines at the flows that its confirmed plan would really
+// meet. Answer.shortfall has the periods in which one is overloaded. It takes no solver call.
+type CheckTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A table without market flows: the physical flows on its ties.
+	ExportsMw []float64 `protobuf:"fixed64,1,rep,packed,name=exports_mw,json=exportsMw,proto3" json:"exports_mw,omitempty"`
+	// One a period: how far a line must stay below the overload that is tolerated.
+	MarginsMw     []float64 `protobuf:"fixed64,2,rep,packed,name=margins_mw,json=marginsMw,proto3" json:"margins_mw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckTask) Reset() {
+	*x = CheckTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckTask) ProtoMessage() {}
+
+func (x *CheckTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckTask.ProtoReflect.Descriptor instead.
+func (*CheckTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CheckTask) GetExportsMw() []float64 {
+	if x != nil {
+		return x.ExportsMw
+	}
+	return nil
+}
+
+func (x *CheckTask) GetMarginsMw() []float64 {
+	if x != nil {
+		return x.MarginsMw
+	}
+	return nil
+}
+
 // Answer is an area's reply to a Task.
 type Answer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1560,14 +1695,17 @@ type Answer struct {
 	// For a BoundTask: nothing is proven. Later residuals are measured against the area's latest plan.
 	Unproven bool `protobuf:"varint,22,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// The answer took no optimisation, so it says nothing of the area's pace.
-	NoSolverCall  bool `protobuf:"varint,23,opt,name=no_solver_call,json=noSolverCall,proto3" json:"no_solver_call,omitempty"`
+	NoSolverCall bool `protobuf:"varint,23,opt,name=no_solver_call,json=noSolverCall,proto3" json:"no_solver_call,omitempty"`
+	// For a SurveyTask: the Thevenin matrix between the buses of the ties that have market flows, row by row,
+	// less the means of its rows and columns. It is empty if they are all one bus.
+	Thevenin      []float64 `protobuf:"fixed64,30,rep,packed,name=thevenin,proto3" json:"thevenin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1717,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1730,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Answer) GetStatus() Answer_Status {
@@ -1686,6 +1824,13 @@ func (x *Answer) GetNoSolverCall() bool {
 	return false
 }
 
+func (x *Answer) GetThevenin() []float64 {
+	if x != nil {
+		return x.Thevenin
+	}
+	return nil
+}
+
 // PlanKey names the plans that the areas prepare for one set of agreed flows.
 type PlanKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1706,7 +1851,7 @@ type PlanKey struct {
 
 func (x *PlanKey) Reset() {
 	*x = PlanKey{}
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1863,7 @@ func (x *PlanKey) String() string {
 func (*PlanKey) ProtoMessage() {}
 
 func (x *PlanKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1876,7 @@ func (x *PlanKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanKey.ProtoReflect.Descriptor instead.
 func (*PlanKey) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PlanKey) GetRun() string {
@@ -1803,7 +1948,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1960,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1973,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -1930,7 +2075,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2087,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2100,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Agenda) GetLatestVersion() uint64 {
@@ -2006,7 +2151,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2163,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2176,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Order) GetBrief() *Brief {
@@ -2135,7 +2280,7 @@ type HoldQuestion struct {
 
 func (x *HoldQuestion) Reset() {
 	*x = HoldQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2292,7 @@ func (x *HoldQuestion) String() string {
 func (*HoldQuestion) ProtoMessage() {}
 
 func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2305,7 @@ func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldQuestion.ProtoReflect.Descriptor instead.
 func (*HoldQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
 }
 
 // Prepare asks the area to store the plan that it confirmed, until the run is decided.
@@ -2177,7 +2322,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2334,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2347,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -2246,7 +2391,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2403,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2416,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -2387,7 +2532,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2544,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2557,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -2449,7 +2594,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2606,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2619,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -2529,7 +2674,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2686,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2699,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -2598,7 +2743,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2755,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2768,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -2658,7 +2803,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2815,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2828,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -2715,7 +2860,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2872,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2885,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -2789,7 +2934,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2946,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2959,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -2870,7 +3015,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +3027,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +3040,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -2922,7 +3067,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3079,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3092,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -2996,7 +3141,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3153,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3166,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -3049,7 +3194,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3206,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3219,7 @@ func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda_OpenOrder.ProtoReflect.Descriptor instead.
 func (*Agenda_OpenOrder) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Agenda_OpenOrder) GetRun() string {
@@ -3103,7 +3248,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3260,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3273,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -3184,7 +3329,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\rstart_unix_ms\x18\b \x01(\x03R\vstartUnixMs\x12\x1b\n" +
 	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\x12&\n" +
 	"\x0fback_to_version\x18\x0f \x01(\x04R\rbackToVersion\x12\x12\n" +
-	"\x04held\x18\x14 \x03(\tR\x04held\"\xb5\x04\n" +
+	"\x04held\x18\x14 \x03(\tR\x04held\"\x96\x05\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
@@ -3198,7 +3343,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06settle\x18\x15 \x01(\v2\x16.tieline.v1.SettleTaskH\x00R\x06settle\x123\n" +
 	"\aconfirm\x18\x16 \x01(\v2\x17.tieline.v1.ConfirmTaskH\x00R\aconfirm\x12*\n" +
 	"\x04keep\x18\x17 \x01(\v2\x14.tieline.v1.KeepTaskH\x00R\x04keep\x12*\n" +
-	"\x04plan\x18\x18 \x01(\v2\x14.tieline.v1.PlanTaskH\x00R\x04planB\x06\n" +
+	"\x04plan\x18\x18 \x01(\v2\x14.tieline.v1.PlanTaskH\x00R\x04plan\x120\n" +
+	"\x06survey\x18\x1e \x01(\v2\x16.tieline.v1.SurveyTaskH\x00R\x06survey\x12-\n" +
+	"\x05check\x18\x1f \x01(\v2\x15.tieline.v1.CheckTaskH\x00R\x05checkB\x06\n" +
 	"\x04kindJ\x04\b\x01\x10\x02J\x04\b\x03\x10\aJ\x04\b\b\x10\x0f\"\x8a\x01\n" +
 	"\x05Terms\x12\x1d\n" +
 	"\n" +
@@ -3249,7 +3396,14 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\"O\n" +
 	"\bPlanTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x1a\n" +
-	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\"\x88\x05\n" +
+	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\"\f\n" +
+	"\n" +
+	"SurveyTask\"I\n" +
+	"\tCheckTask\x12\x1d\n" +
+	"\n" +
+	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
+	"\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xa4\x05\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -3266,7 +3420,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"plans_only\x18\x14 \x01(\bR\tplansOnly\x12#\n" +
 	"\rtypical_price\x18\x15 \x01(\x01R\ftypicalPrice\x12\x1a\n" +
 	"\bunproven\x18\x16 \x01(\bR\bunproven\x12$\n" +
-	"\x0eno_solver_call\x18\x17 \x01(\bR\fnoSolverCall\"\xc2\x01\n" +
+	"\x0eno_solver_call\x18\x17 \x01(\bR\fnoSolverCall\x12\x1a\n" +
+	"\bthevenin\x18\x1e \x03(\x01R\bthevenin\"\xc2\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATUS_SOLVED\x10\x01\x12\x14\n" +
@@ -3325,10 +3480,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04vote\x18\x05 \x01(\x0e2\x10.tieline.v1.VoteH\x00R\x04vote\x12>\n" +
 	"\frecollection\x18\x06 \x01(\v2\x18.tieline.v1.RecollectionH\x00R\frecollection\x12/\n" +
 	"\adecline\x18\f \x01(\v2\x13.tieline.v1.DeclineH\x00R\adeclineB\x06\n" +
-	"\x04body\"\xaf\x02\n" +
+	"\x04body\"\xc5\x02\n" +
 	"\aDecline\x12/\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x19.tieline.v1.Decline.CauseR\x05cause\x12\x10\n" +
-	"\x03tie\x18\x02 \x01(\rR\x03tie\"\xe0\x01\n" +
+	"\x03tie\x18\x02 \x01(\rR\x03tie\"\xf6\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CAUSE_NOTHING_ACCEPTED\x10\x01\x12\x13\n" +
@@ -3339,7 +3494,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x11CAUSE_WHAT_IF_CAP\x10\x06\x12\x1b\n" +
 	"\x17CAUSE_FILES_UNCONFIRMED\x10\a\x12\x14\n" +
 	"\x10CAUSE_STORE_FULL\x10\n" +
-	"\"\x94\x02\n" +
+	"\x12\x14\n" +
+	"\x10CAUSE_NO_CONSENT\x10\x1e\"\x94\x02\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
@@ -3421,7 +3577,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
@@ -3443,26 +3599,28 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*ConfirmTask)(nil),      // 17: tieline.v1.ConfirmTask
 	(*KeepTask)(nil),         // 18: tieline.v1.KeepTask
 	(*PlanTask)(nil),         // 19: tieline.v1.PlanTask
-	(*Answer)(nil),           // 20: tieline.v1.Answer
-	(*PlanKey)(nil),          // 21: tieline.v1.PlanKey
-	(*Instruction)(nil),      // 22: tieline.v1.Instruction
-	(*Agenda)(nil),           // 23: tieline.v1.Agenda
-	(*Order)(nil),            // 24: tieline.v1.Order
-	(*HoldQuestion)(nil),     // 25: tieline.v1.HoldQuestion
-	(*Prepare)(nil),          // 26: tieline.v1.Prepare
-	(*Report)(nil),           // 27: tieline.v1.Report
-	(*Decline)(nil),          // 28: tieline.v1.Decline
-	(*Receipt)(nil),          // 29: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 30: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 31: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 32: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 33: tieline.v1.Decisions
-	(*Version)(nil),          // 34: tieline.v1.Version
-	(*Recall)(nil),           // 35: tieline.v1.Recall
-	(*Recollection)(nil),     // 36: tieline.v1.Recollection
-	(*Holding)(nil),          // 37: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 38: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 39: tieline.v1.Decisions.Ending
+	(*SurveyTask)(nil),       // 20: tieline.v1.SurveyTask
+	(*CheckTask)(nil),        // 21: tieline.v1.CheckTask
+	(*Answer)(nil),           // 22: tieline.v1.Answer
+	(*PlanKey)(nil),          // 23: tieline.v1.PlanKey
+	(*Instruction)(nil),      // 24: tieline.v1.Instruction
+	(*Agenda)(nil),           // 25: tieline.v1.Agenda
+	(*Order)(nil),            // 26: tieline.v1.Order
+	(*HoldQuestion)(nil),     // 27: tieline.v1.HoldQuestion
+	(*Prepare)(nil),          // 28: tieline.v1.Prepare
+	(*Report)(nil),           // 29: tieline.v1.Report
+	(*Decline)(nil),          // 30: tieline.v1.Decline
+	(*Receipt)(nil),          // 31: tieline.v1.Receipt
+	(*LocateRequest)(nil),    // 32: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 33: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 34: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 35: tieline.v1.Decisions
+	(*Version)(nil),          // 36: tieline.v1.Version
+	(*Recall)(nil),           // 37: tieline.v1.Recall
+	(*Recollection)(nil),     // 38: tieline.v1.Recollection
+	(*Holding)(nil),          // 39: tieline.v1.Holding
+	(*Agenda_OpenOrder)(nil), // 40: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil), // 41: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
@@ -3476,52 +3634,54 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	17, // 8: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
 	18, // 9: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
 	19, // 10: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	10, // 11: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	10, // 12: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	2,  // 13: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	10, // 14: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	10, // 15: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	3,  // 16: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	23, // 17: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	24, // 18: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	33, // 19: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	35, // 20: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	38, // 21: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	8,  // 22: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	9,  // 23: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	26, // 24: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	25, // 25: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	21, // 26: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	7,  // 27: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	29, // 28: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	20, // 29: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 30: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	36, // 31: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	28, // 32: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	4,  // 33: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	5,  // 34: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	34, // 35: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	39, // 36: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	21, // 37: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	7,  // 38: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	37, // 39: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	37, // 40: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	34, // 41: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	6,  // 42: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	21, // 43: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	27, // 44: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	27, // 45: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	30, // 46: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	32, // 47: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	22, // 48: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	22, // 49: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	31, // 50: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	33, // 51: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	48, // [48:52] is the sub-list for method output_type
-	44, // [44:48] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	20, // 11: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	21, // 12: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	10, // 13: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	10, // 14: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	2,  // 15: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	10, // 16: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	10, // 17: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	3,  // 18: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	25, // 19: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	26, // 20: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	35, // 21: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	37, // 22: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	40, // 23: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	8,  // 24: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	9,  // 25: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	28, // 26: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	27, // 27: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	23, // 28: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	7,  // 29: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	31, // 30: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	22, // 31: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 32: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	38, // 33: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	30, // 34: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	4,  // 35: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	5,  // 36: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	36, // 37: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	41, // 38: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	23, // 39: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	7,  // 40: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	39, // 41: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	39, // 42: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	36, // 43: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	6,  // 44: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	23, // 45: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	29, // 46: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	29, // 47: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	32, // 48: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	34, // 49: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	24, // 50: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	24, // 51: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	33, // 52: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	35, // 53: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	50, // [50:54] is the sub-list for method output_type
+	46, // [46:50] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -3540,19 +3700,21 @@ func file_tieline_v1_border_proto_init() {
 		(*Task_Confirm)(nil),
 		(*Task_Keep)(nil),
 		(*Task_Plan)(nil),
+		(*Task_Survey)(nil),
+		(*Task_Check)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[16].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[18].OneofWrappers = []any{
 		(*Instruction_Agenda)(nil),
 		(*Instruction_Order)(nil),
 		(*Instruction_Decisions)(nil),
 		(*Instruction_Recall)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[18].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[20].OneofWrappers = []any{
 		(*Order_Task)(nil),
 		(*Order_Prepare)(nil),
 		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[21].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[23].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
@@ -3565,7 +3727,7 @@ func file_tieline_v1_border_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

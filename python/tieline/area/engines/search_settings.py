@@ -35,6 +35,8 @@ class SearchSettings:
     # than the last share, it has nothing to gain.
     polish_solves: tuple[tuple[float, int], ...] = ((0.015, 80), (1.5e-3, 40))
 
+    # While confirming, a market flow that is this near to its target is no reason to search.
+    market_flow_miss_mw: float = 1
     # While confirming, a dive that ends this near to its relaxation needs no further search.
     good_dive_share: float = 1e-3
     # Otherwise each window of periods gets so many solves of branch and bound.

@@ -29,9 +29,11 @@ class TermsReader:
         dearest_price: float,
         settings: SearchSettings = DEFAULT_SETTINGS,
         least_shortfall_price: float = 0.0,
+        market_flows: int = 0,
     ) -> None:
+        self._is_tie = np.arange(len(ties) + market_flows)[:, None] < np.full(periods, len(ties))
         self._least_shortfall_price = least_shortfall_price
-        self.shape, self.has_own_price = (len(ties), periods), own_price is not None
+        self.shape, self.has_own_price = self._is_tie.shape, own_price is not None
         self.own_price, self._dearest_price, self._settings = own_price, dearest_price, settings
         limits_mw = (max(tie.maximum_mw.max(), -tie.minimum_mw.min()) for tie in ties)
         self._capacity_mw = sum(min(mw, _LARGEST_TIE_MW) for mw in limits_mw)
@@ -41,7 +43,10 @@ class TermsReader:
         dearest_price = max(map(_dearest_price, problem.units), default=0.0)
         own_price = typical_price(problem.units)
         least_price = least_shortfall_price(problem, settings)
-        return cls(problem.ties, problem.periods, own_price, dearest_price, settings, least_price)
+        flows = len(problem.market_flows.by_bus) if problem.market_flows else 0
+        return cls(
+            problem.ties, problem.periods, own_price, dearest_price, settings, least_price, flows
+        )
 
     def table(self, values: Sequence[float]) -> Floats:
         return np.array(values, dtype=float).reshape(self.shape)
@@ -97,8 +102,8 @@ class TermsReader:
         weight = price / max(self._capacity_mw, 1)
         return Terms(
             targets_mw=self.table(task.quote.targets_mw),
-            multipliers=np.full(self.shape, -price),
-            tie_weights=np.full(self.shape, _QUOTED_TIE_WEIGHT * weight),
+            multipliers=np.where(self._is_tie, -price, 0.0),
+            tie_weights=np.where(self._is_tie, _QUOTED_TIE_WEIGHT * weight, 0.0),
             net_weights=np.full(self.shape[1], weight),
             pin_price=0,
             shortfall_price=self.shortfall_price(task),

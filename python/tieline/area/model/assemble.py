@@ -46,7 +46,7 @@ def assemble_plan(inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch) 
     reliefs = {r.name: mw for r, mw in zip(problem.reliefs, dispatch.relief_mw, strict=True)}
     return Plan(
         area=inputs.name,
-        flows_mw=join_flows(inputs, dispatch.exports_mw),
+        flows_mw=join_flows(inputs, dispatch.exports_mw[: len(problem.ties)]),
         thermal=_join_units(inputs, problem, dispatch),
         renewable_mw=join_series(inputs.brief, inputs.past.renewable_mw, renewables),
         start=start_of(inputs.brief),

@@ -27,6 +27,7 @@ from tieline.solvers.problem import (
     AreaProblem,
     InfeasibleAreaError,
     Line,
+    MarketFlows,
     Need,
     Relief,
     Renewable,
@@ -68,6 +69,9 @@ def build_problem(inputs: AreaInputs) -> AreaProblem:
         tie_end(inputs, tie, bus[network.tie_bus[tie.name]] if network else 0)
         for tie in inputs.brief.ties
     )
+    factors = (
+        inputs.mesh.factors(_load_share(network), len(inputs.brief.ties)) if inputs.mesh else None
+    )
     return AreaProblem(
         periods=inputs.brief.periods - start,
         demand_mw=file.demand[start:],
@@ -78,6 +82,7 @@ def build_problem(inputs: AreaInputs) -> AreaProblem:
         renewables=tuple(renewables),
         ties=tuple(ties),
         reliefs=_reliefs(inputs),
+        market_flows=MarketFlows(*factors) if factors else None,
     )
 
 

@@ -1,11 +1,12 @@
 """All that an area knows about one run."""
 
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import Self
 
 import numpy as np
 
+from tieline.area.model.mesh import Mesh
 from tieline.area.model.overhead import overhead
 from tieline.area.model.plan import Initial, Plan
 from tieline.area.model.rolling import carry_ties, carry_units, roll, stated_initial
@@ -100,6 +101,11 @@ class AreaInputs:
             if self.brief.from_period or name in earlier
         }
         return validated(lambda _: file.open(self.brief, past), {}, f"areas/{self.name}.json")
+
+    @cached_property
+    def mesh(self) -> Mesh | None:
+        """None unless its dispatch can change its market flows."""
+        return None if self.own else Mesh.of(self.file.network, self.brief)
 
     @property
     def follows_on(self) -> bool:

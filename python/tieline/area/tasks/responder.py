@@ -13,9 +13,11 @@ from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSetting
 from tieline.area.engines.solver_choice import BIDS_ONLY, BIDS_ONLY_MILP
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.tasks.answers import Tasks
+from tieline.area.tasks.meshed import MeshedTasks, check_bids_suffice
 from tieline.area.tasks.plans_only import PlansOnlyTasks
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.study import InputError
+from tieline.study.meshed import meshed_ties
 from tieline.v1.border_pb2 import Answer
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
 
@@ -49,7 +51,7 @@ class Responder:
     def answer(self, job: Job) -> FinishJobRequest:
         """Do the job. An error becomes a bare status; its text goes only to the gateway."""
         try:
-            reply = self._tasks.do(job)
+            reply = self._do(job)
         except InputError as error:
             reply = _failure(Answer.STATUS_BAD_INPUT, str(error))
         except InfeasibleAreaError as error:
@@ -60,6 +62,13 @@ class Responder:
             self._builtin = None
         reply.job = job.id
         return reply
+
+    def _do(self, job: Job) -> FinishJobRequest:
+        if meshed_ties(self._inputs.brief):
+            if self._solver_name in _BUILT_IN_PLANNERS:
+                check_bids_suffice(self._inputs)
+            return MeshedTasks(self._inputs, lambda job: self._tasks.do(job)).do(job)
+        return self._tasks.do(job)
 
     @cached_property
     def _inputs(self) -> AreaInputs:

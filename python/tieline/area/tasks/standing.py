@@ -4,6 +4,7 @@ import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.validator import validate
+from tieline.area.validator.physical import market_flows_mw
 from tieline.common.arrays import Floats
 
 TOLERATED_MW = 0.25  # between an area's plan and the flows that are published with it
@@ -22,8 +23,8 @@ def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats
             flows[tie.name][start:] * (1 if tie.from_area == inputs.name else -1)
             for tie in inputs.brief.ties
         ],
-        targets_mw.shape,
+        (-1, targets_mw.shape[1]),
     )
-    if (np.abs(exports_mw - targets_mw) > TOLERATED_MW).any():
+    if (np.abs(exports_mw - targets_mw[: len(exports_mw)]) > TOLERATED_MW).any():
         return None
-    return verdict.cost, exports_mw
+    return verdict.cost, np.vstack([exports_mw, market_flows_mw(inputs, inputs.base)])

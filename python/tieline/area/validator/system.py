@@ -28,7 +28,7 @@ def check_system(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
     findings.limit("balance", [""], imbalance, "supply misses demand")
     findings.limit("reserve", [""], missing, "reserve is short")
     if file.network is not None and file.network.lines:
-        _check_lines(findings, file.network, _injections_mw(inputs, file.network, plan))
+        _check_lines(findings, file.network, injections_mw(inputs, file.network, plan))
 
 
 def _check_shortage(
@@ -84,7 +84,7 @@ def _imports_mw(inputs: AreaInputs, plan: Plan) -> list[tuple[str, Floats]]:
     ]
 
 
-def _injections_mw(inputs: AreaInputs, network: Network, plan: Plan) -> Floats:
+def injections_mw(inputs: AreaInputs, network: Network, plan: Plan) -> Floats:
     """[bus, period]."""
     at = {bus: -share * _served_mw(inputs, plan) for bus, share in network.load_share.items()}
     for name, mw in _generation_mw(inputs, plan):
@@ -94,8 +94,8 @@ def _injections_mw(inputs: AreaInputs, network: Network, plan: Plan) -> Floats:
     return np.array(list(at.values()))
 
 
-def _check_lines(findings: Findings, network: Network, injections_mw: Floats) -> None:
+def _check_lines(findings: Findings, network: Network, at_buses_mw: Floats) -> None:
     """A DC power flow, in which the first bus has angle zero and takes up any imbalance."""
-    flows_mw = network.power_flow().flows_mw(injections_mw)
+    flows_mw = network.power_flow().flows_mw(at_buses_mw)
     excess = np.abs(flows_mw) - np.array([line.limit_mw for line in network.lines.values()])
     findings.limit("line_limit", [f"lines/{n}" for n in network.lines], excess, "is overloaded")

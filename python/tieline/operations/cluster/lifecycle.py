@@ -82,7 +82,18 @@ def _checked_study(settings: Settings) -> loading.CheckedStudy:
             raise BadRequestError(f"--bids-only: {area!r} is not among the areas of grid.json")
         if area in checked.study.own_solvers:
             raise BadRequestError(f"--bids-only: areas/{area}.json names a solver of its own")
+    for area in checked.study.areas:
+        if {area, "all"} & set(settings.bids_only):
+            _check_bids_suffice(checked, area)
     return checked
+
+
+def _check_bids_suffice(checked: loading.CheckedStudy, area: str) -> None:
+    from tieline.area.model.inputs import AreaInputs  # slow to import
+    from tieline.area.tasks.meshed import check_bids_suffice
+
+    if any(tie.reactance for tie in checked.study.grid.ties.values()):
+        check_bids_suffice(AreaInputs.from_study(checked.study, area))
 
 
 def _check_solver(name: str) -> None:

@@ -4,7 +4,7 @@ Every row has a variable of its own, its *level*, and every limit and price is a
 variable. A balance, for example, is a level that costs the shortfall price either side of demand.
 
     supply     the units' output, [site, period], then their reserve, [period], in one flat array
-    rows       balance [period]; reserve [period]; the sources' own; the watched lines
+    rows       balance [period]; reserve [period]; the sources' own; market flows; the watched lines
     variables  the sources'; then the levels of the rows
 """
 
@@ -17,6 +17,7 @@ from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.fleet import Prices
 from tieline.solvers.columns.groups import sum_by_index
 from tieline.solvers.columns.lines import WatchedLines
+from tieline.solvers.columns.market_flows import MarketFlowRows
 from tieline.solvers.columns.network import Network
 from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.sources import Sources
@@ -37,7 +38,10 @@ class Coupling:
         """Start with every level basic, and `energy_prices` as the duals of the balances."""
         self.problem, self._periods = problem, problem.periods
         self._sources, self._lines = Sources(problem), WatchedLines.none_of(network)
-        self._first_line = 2 * self._periods + self._sources.own_row_count
+        flows = problem.market_flows
+        self._market = flows and MarketFlowRows(flows, self._sources, self._periods)
+        self._first_market = 2 * self._periods + self._sources.own_row_count
+        self._first_line = self._first_market + len(self._market or ())
         # More than any level can reach. With all variables bounded, any duals prove a bound.
         most_mw = self._sources.most_mw() + sum(unit.maximum_mw for unit in problem.units)
         self._ample_mw = 1 + 2 * most_mw + np.abs([problem.demand_mw, problem.reserve_mw]).max()
@@ -52,11 +56,16 @@ class Coupling:
         self._shortfall_price = price = terms.shortfall_price
         demand_mw, reserve_mw = self.problem.demand_mw, self.problem.reserve_mw
         ample_mw = self._ample_mw
+        on_market = []
+        if self._market:
+            terms, rest = terms.split(len(self.problem.ties))
+            on_market.append(self._market.curves(rest, ample_mw))
         self._curves_but_lines = Curves.stack(
             self._sources.curves(terms),
             Curves.table(demand_mw[:, None], [-price, price], -ample_mw, ample_mw, demand_mw),
             Curves.table(reserve_mw[:, None], [-price, 0], -1, ample_mw, reserve_mw),
             self._sources.row_curves(terms),
+            *on_market,
         )
         self._assemble_curves()
 
@@ -76,7 +85,7 @@ class Coupling:
     def unit_rows(self) -> Ints:
         """Return the rows that units feed."""
         rows = np.arange(len(self.vertex.duals))
-        return np.delete(rows, np.s_[2 * self._periods : self._first_line])
+        return np.delete(rows, np.s_[2 * self._periods : self._first_market])
 
     def prices(self, duals: Floats) -> Prices:
         """Return what units earn at these duals."""
@@ -126,16 +135,22 @@ class Coupling:
         return self._curves.cost(self.vertex.values)
 
     def exports_mw(self) -> Floats:
-        return np.clip(self._sources.by_tie(self.vertex.values), *self._sources.export_limits_mw)
+        values, sources = self.vertex.values, self._sources
+        exports_mw = np.clip(sources.by_tie(values), *sources.export_limits_mw)
+        return np.vstack([exports_mw, self._of_market_flows(values[len(sources) :])])
 
     def marginal_cost(self, duals: Floats) -> Floats:
-        return -self._sources.by_tie(self.variable_prices(self.without_tie_duals(duals)))
+        prices = self._sources.by_tie(self.variable_prices(self.without_tie_duals(duals)))
+        return np.vstack([-prices, self._of_market_flows(duals)])
+
+    def _of_market_flows(self, by_row: Floats) -> Floats:
+        return by_row[self._first_market : self._first_line].reshape(-1, self._periods)
 
     def without_tie_duals(self, duals: Floats) -> Floats:
         """The rows of net export only carry a penalty, and the coordinator prices the ties' ramps.
         So their duals are no cost of the area's."""
         duals = duals.copy()
-        duals[2 * self._periods : self._first_line] = 0
+        duals[2 * self._periods : self._first_market] = 0
         return duals
 
     def renewable_mw(self) -> Floats:
@@ -164,12 +179,11 @@ class Coupling:
         rows = np.arange(self._first_line + len(self._lines))
         places = np.arange((len(self.problem.load_share) + 1) * periods)
         is_reserve = places >= len(places) - periods
-        self.feed = Sparse.of(
-            len(rows),
-            len(places),
+        fed = (
             Block.filled(places % periods + is_reserve * periods, places, 1),
             self._lines.rows().moved(down=self._first_line),
         )
+        self.feed, market = Sparse.of(len(rows), len(places), *fed), self._market
         self._matrix = Sparse.of(
             len(rows),
             len(sources) + len(rows),
@@ -178,9 +192,14 @@ class Coupling:
             ),
             sources.relief_rows,
             *(block.moved(down=2 * periods) for block in sources.own_rows),
+            *([market.by_sources.moved(down=self._first_market)] if market else []),
             Block.filled(rows, len(sources) + rows, -1),
         )
         self._metric = np.append(np.ones(self._first_line), self._lines.mean_square_factors())
+        if market:
+            by_supply = market.by_supply.moved(down=self._first_market)
+            self.feed = Sparse.of(len(rows), len(places), *fed, by_supply)
+            self._metric[self._first_market : self._first_line] = market.mean_square_factors
 
     def _assemble_curves(self) -> None:
         lines = self._lines.curves(self._shortfall_price, self._ample_mw)

@@ -39,6 +39,7 @@ class Network:
     def on_sites(self, problem: AreaProblem) -> AreaProblem:
         """Return the problem with sites in place of buses. The lines and loads stay here."""
         site = {bus: index for index, bus in enumerate(self.sites.tolist())}
+        flows = problem.market_flows
         return replace(
             problem,
             load_share=np.full(len(site), 1 / len(site)),
@@ -46,6 +47,7 @@ class Network:
             units=tuple(replace(each, bus=site[each.bus]) for each in problem.units),
             renewables=tuple(replace(each, bus=site[each.bus]) for each in problem.renewables),
             ties=tuple(replace(each, bus=site[each.bus]) for each in problem.ties),
+            market_flows=flows and replace(flows, by_bus=flows.by_bus[:, self.sites]),
         )
 
     def flows_mw(self, injections_mw: Floats) -> Floats:

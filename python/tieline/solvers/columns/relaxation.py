@@ -163,7 +163,7 @@ class ColumnRelaxation:
     def _first_prices(self, terms: Terms) -> Floats:
         """Guess the price in each period. In an intraday run, the ties' are nearly right."""
         if self._own_price and terms.multipliers.any():
-            return np.asarray(-np.median(terms.multipliers, axis=0))
+            return np.asarray(-np.median(terms.multipliers[: len(self._problem.ties)], axis=0))
         return np.full(self._problem.periods, self._own_price or 0.0)
 
     def _start_warm(self, terms: Terms, fixings: Fixings, masks: Masks, is_same: bool) -> None:

@@ -63,7 +63,9 @@ class Sources:
         limits_mw, weights = self.export_limits_mw, terms.tie_weights
         return Curves.stack(
             _steps(terms, limits_mw)
-            or _penalty(terms.targets_mw, limits_mw, weights, terms.pin_price, terms.multipliers),
+            or penalty_curves(
+                terms.targets_mw, limits_mw, weights, terms.pin_price, terms.multipliers
+            ),
             Curves.linear(*self._site_limits_mw),
             Curves.linear(0 * self._most_relief_mw, self._most_relief_mw, self._relief_prices),
         )
@@ -74,7 +76,7 @@ class Sources:
         # Out of reach, or the net export would take the rents of the ties' limits.
         limits_mw = self.export_limits_mw.sum(axis=1) + np.array([[-1], [1]])
         return Curves.stack(
-            _penalty(targets_mw, limits_mw, terms.net_weights, 0, np.zeros(self._periods)),
+            penalty_curves(targets_mw, limits_mw, terms.net_weights, 0, np.zeros(self._periods)),
             Curves.linear(*self._ramp_limits_mw),
         )
 
@@ -127,7 +129,7 @@ def _steps(terms: Terms, limits_mw: Floats) -> Curves | None:
     return replace(curves, constant=curves.constant + at_targets)
 
 
-def _penalty(
+def penalty_curves(
     targets_mw: Floats,
     limits_mw: Floats,
     weights: Floats,

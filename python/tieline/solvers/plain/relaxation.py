@@ -74,7 +74,7 @@ class PlainRelaxation:
         return Solution(
             objective=optimum.objective,
             cost=float(np.sum(self._own_costs * values)),
-            exports_mw=values[system.exports],
+            exports_mw=values[self._penalty.exports],
             marginal_cost=system.marginal_cost(optimum),
             on=self._fleet.on_fractions(values),
             output_mw=self._fleet.output_mw(values),

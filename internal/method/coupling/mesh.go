@@ -1,0 +1,117 @@
+package coupling
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/mat"
+
+	"tieline/internal/method/table"
+)
+
+// largestMarketFlowMW is beyond any real one. Bound needs some limit.
+const largestMarketFlowMW = 1e7
+
+// A Mesh is what the loop law needs to know of an area that has two or more ties with a reactance.
+//
+// Let x be the area's exports on those ties, and w its market flows. Apart from a constant, the voltage
+// angles at the ties' midpoints are then Drive·w − Reactance·x. Both ends of a tie see the same angle.
+type Mesh struct {
+	// Ends are those ties among the area's own. Its market flows are its last len(Ends) rows.
+	Ends []int
+	// Reactance is the area's Thevenin matrix, plus half of each tie's reactance. Drive is the same with
+	// the means of its rows and columns taken out, and Admittance is the pseudo-inverse of that.
+	Reactance, Drive, Admittance table.Table
+	// OneBus says that the ties meet at one bus. The market flows are then zero, whatever the dispatch.
+	OneBus bool
+}
+
+// addMeshes gives each area that needs them its rows of market flows. They come after all real ties.
+func (c *Coupling) addMeshes(areas []string) {
+	c.Meshes = make([]Mesh, len(areas))
+	for area, name := range areas {
+		var ends []int
+		for i, end := range c.Ends[area] {
+			if tie := c.Ties[end.Tie]; tie.Reactance != 0 && slices.ContainsFunc(slices.Concat(tie.LowMW, tie.HighMW), nonzero) {
+				ends = append(ends, i)
+			}
+		}
+		if len(ends) < 2 { // No loop passes through the area.
+			continue
+		}
+		for _, i := range ends {
+			side, each := Side{area, len(c.Ends[area])}, func(mw float64) []float64 { return slices.Repeat([]float64{mw}, c.Periods) }
+			c.Ends[area] = append(c.Ends[area], End{Tie: len(c.Ties), Sign: 1})
+			c.Ties = append(c.Ties, Tie{
+				Name: c.Ties[c.Ends[area][i].Tie].Name + "\n" + name, Sides: [2]Side{side, side}, Market: true,
+				LowMW: each(-largestMarketFlowMW), HighMW: each(largestMarketFlowMW), RampMW: each(math.Inf(1)),
+			})
+		}
+		c.Meshes[area].Ends = ends
+		_ = c.Describe(area, nil) // Until the area has answered. One bus is never singular.
+	}
+}
+
+func nonzero(x float64) bool { return x != 0 }
+
+// Meshed reports whether the loop law binds any flows.
+func (c *Coupling) Meshed() bool { return len(c.Ties) > 0 && c.Ties[len(c.Ties)-1].Market }
+
+// RealTies leaves out the market flows.
+func (c *Coupling) RealTies() []Tie {
+	if first := slices.IndexFunc(c.Ties, func(tie Tie) bool { return tie.Market }); first >= 0 {
+		return c.Ties[:first]
+	}
+	return c.Ties
+}
+
+func mapped[T, U any](items []T, f func(T) U) (result []U) {
+	for _, item := range items {
+		result = append(result, f(item))
+	}
+	return result
+}
+
+// Describe takes in an area's Thevenin matrix, flattened. An empty one stands for a single bus.
+func (c *Coupling) Describe(area int, thevenin []float64) error {
+	mesh := c.Meshes[area]
+	n := len(mesh.Ends)
+	if mesh.OneBus = len(thevenin) == 0; mesh.OneBus {
+		thevenin = make([]float64, n*n)
+	}
+	withTies := func(size func(float64) float64) table.Table {
+		x := table.Of(n, n, func(i, j int) float64 { return (thevenin[i*n+j] + thevenin[j*n+i]) / 2 })
+		for i, end := range mesh.Ends {
+			x[i][i] += size(c.Ties[c.Ends[area][end].Tie].Reactance) / 2
+		}
+		return x
+	}
+	// Drive only turns angles into MW, so it does without the signs that could make it singular.
+	mesh.Reactance, mesh.Drive = withTies(func(x float64) float64 { return x }), centred(withTies(math.Abs))
+	var inverse mat.Dense
+	shift := mesh.Drive.Largest()
+	if inverse.Inverse(dense(mesh.Drive.Map(func(i, j int) float64 { return mesh.Drive[i][j] + shift }))) != nil && !mesh.OneBus {
+		return errors.New("is singular")
+	}
+	mesh.Admittance = centred(table.Of(n, n, inverse.At))
+	c.Meshes[area], c.loops = mesh, nil
+	return nil
+}
+
+// centred takes the means of the rows and the columns out of a symmetric matrix.
+func centred(x table.Table) table.Table {
+	n, means, mean := float64(len(x)), make([]float64, len(x)), 0.0
+	for i := range x {
+		means[i] = x.Net(i) / n
+		mean += means[i] / n
+	}
+	return x.Map(func(i, j int) float64 { return x[i][j] - means[i] - means[j] + mean })
+}
+
+func dense(x table.Table) *mat.Dense { return mat.NewDense(len(x), len(x[0]), x.Flatten()) }
+
+// marketFlow returns the row of an area's i-th market flow, among the area's own rows.
+func (c *Coupling) marketFlow(area, i int) int {
+	return len(c.Ends[area]) - len(c.Meshes[area].Ends) + i
+}

@@ -1,0 +1,109 @@
+package method
+
+import (
+	"math"
+	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
+)
+
+// On ties with a reactance, the flow that the areas' dispatch causes may differ from the schedule by
+// physicalMW. It may pass a limit by the larger of overloadMW and overloadShare of that limit.
+const (
+	physicalMW    = 5
+	overloadMW    = 1
+	overloadShare = 0.01
+)
+
+// A lineCheck is an area's verdict on its own lines, for one plan at one set of physical flows.
+type lineCheck struct {
+	State      uint64
+	ExportsMW  table.Table
+	Overloaded []bool // by period, or empty
+}
+
+// deliverable reports whether the confirmed plans in a market keep the physical tolerances under a schedule.
+// The ties are checked here, and each area checks its own lines. So this may open a round and report false,
+// and must then be called again once the areas have answered.
+func (b *branch) deliverable(m *market, scheduleMW table.Table) bool {
+	c := m.coupling
+	if !c.Meshed() {
+		return true
+	}
+	flowsMW, doubtsMW := c.Physical(scheduleMW), m.doubtsMW(scheduleMW)
+	b.Undeliverable = make([]bool, c.Periods)
+	for t := range b.Undeliverable {
+		b.Undeliverable[t] = doubtsMW[t] >= overloadMW || !m.tiesDeliver(scheduleMW, flowsMW, t, physicalMW-doubtsMW[t], doubtsMW[t])
+	}
+	if slices.Contains(b.Undeliverable, true) {
+		return false
+	}
+	b.askToCheckLines(m, flowsMW, doubtsMW)
+	if len(b.Calls) > 0 {
+		return false
+	}
+	for _, check := range b.LineChecks {
+		for t, overloaded := range check.Overloaded {
+			b.Undeliverable[t] = b.Undeliverable[t] || overloaded
+		}
+	}
+	return !slices.Contains(b.Undeliverable, true)
+}
+
+// doubtsMW bounds, for each period, the error in any physical flow. Where a plan differs from the schedule,
+// the difference has to come from somewhere: once in the market flows, and once in an area's own check.
+func (m *market) doubtsMW(scheduleMW table.Table) []float64 {
+	const validatorsMW = 0.03
+	apartMW := m.sumByTie(func(a *area, i, t int) float64 {
+		return math.Abs(a.Latest.ExportsMW[i][t] - a.Ends[i].Sign*scheduleMW[a.Ends[i].Tie][t])
+	})
+	doubtsMW := make([]float64, m.coupling.Periods)
+	for t := range doubtsMW {
+		doubtsMW[t] = 2*apartMW.Net(t) + validatorsMW
+	}
+	return doubtsMW
+}
+
+// tiesDeliver reports whether a period's physical flows are so near to its schedule, and keep a margin from
+// the overload that is tolerated.
+func (m *market) tiesDeliver(scheduleMW, flowsMW table.Table, t int, nearMW, marginMW float64) bool {
+	tolerated := func(limitMW float64) float64 {
+		return limitMW + max(overloadMW, overloadShare*math.Abs(limitMW)) - marginMW
+	}
+	for k, tie := range m.coupling.Ties {
+		if mw := flowsMW[k][t]; tie.Reactance != 0 &&
+			!(math.Abs(mw-scheduleMW[k][t]) <= nearMW && mw <= tolerated(tie.HighMW[t]) && -mw <= tolerated(-tie.LowMW[t])) {
+			return false
+		}
+	}
+	return true
+}
+
+// askToCheckLines asks the areas whose verdict is missing or out of date. A circulation does not touch the
+// lines of an area whose ties meet at one bus.
+func (b *branch) askToCheckLines(m *market, flowsMW table.Table, doubtsMW []float64) {
+	if b.LineChecks == nil {
+		b.LineChecks = map[int]lineCheck{}
+	}
+	rounds := b.StageRounds
+	b.ask(func(a *area) *pb.Task {
+		exportsMW, state := m.coupling.Exports(a.Index, flowsMW)[:a.Ties], m.Areas[a.Index].confirmedState()
+		was := b.LineChecks[a.Index]
+		if !a.meshed() || m.coupling.Meshes[a.Index].OneBus || was.State == state && slices.EqualFunc(was.ExportsMW, exportsMW, slices.Equal) {
+			return nil
+		}
+		b.LineChecks[a.Index] = lineCheck{State: state, ExportsMW: exportsMW}
+		return &pb.Task{Kind: &pb.Task_Check{Check: &pb.CheckTask{ExportsMw: exportsMW.Flatten(), MarginsMw: doubtsMW}}}
+	})
+	for i, open := range b.Calls {
+		open.Task.task.FromState = b.LineChecks[i].State
+	}
+	b.StageRounds = rounds // The stage sees no round, since no plan changes.
+}
+
+func (b *branch) learnLineCheck(a *area, answer *pb.Answer) {
+	check := b.LineChecks[a.Index]
+	check.Overloaded = answer.GetShortfall()
+	b.LineChecks[a.Index] = check
+}

@@ -1,0 +1,47 @@
+"""A valid plan on the interconnected network, where ties with a reactance carry what they must."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
+from tieline.area.validator.system import injections_mw
+from tieline.common.arrays import Bools, Floats
+
+PHYSICAL_MW = 5  # between a tie's scheduled flow and its physical flow
+OVERLOAD_MW, OVERLOAD_SHARE = 1, 0.01  # a physical flow may pass its limit by the larger of these
+
+
+def tolerated_mw(limit_mw: Floats) -> Floats:
+    """The highest physical flow that a limit tolerates."""
+    return np.asarray(limit_mw + np.maximum(OVERLOAD_MW, OVERLOAD_SHARE * np.abs(limit_mw)))
+
+
+def market_flows_mw(inputs: AreaInputs, plan: Plan) -> Floats:
+    """[tie that has one, open period]. It has no rows if they are all zero."""
+    start, periods = inputs.brief.from_period, inputs.brief.periods
+    if inputs.mesh is None or inputs.file.network is None:
+        return np.zeros((0, periods - start))
+    exports_mw = np.array([sign * plan.flows_mw[tie] for tie, sign in _signs(inputs).items()])
+    at_buses_mw = injections_mw(inputs, inputs.file.network, plan)
+    return inputs.mesh.market_flows_mw(at_buses_mw, exports_mw)[:, start:]
+
+
+def overloads(inputs: AreaInputs, plan: Plan, exports_mw: Floats, margins_mw: Floats) -> Bools:
+    """The open periods in which these exports take a line too near to what is tolerated."""
+    network, start = inputs.file.network, inputs.brief.from_period
+    assert network is not None
+    flows_mw = {
+        tie: np.append(plan.flows_mw[tie][:start], sign * mw)
+        for (tie, sign), mw in zip(_signs(inputs).items(), exports_mw, strict=True)
+    }
+    at_buses_mw = injections_mw(inputs, network, replace(plan, flows_mw=flows_mw))
+    limits_mw = np.array([line.limit_mw for line in network.lines.values()])
+    spare_mw = tolerated_mw(limits_mw) - np.abs(network.power_flow().flows_mw(at_buses_mw))
+    return np.asarray(~(spare_mw[:, start:] >= margins_mw).all(axis=0))
+
+
+def _signs(inputs: AreaInputs) -> dict[str, int]:
+    """What turns each tie's flow into the area's export."""
+    return {tie.name: 1 if tie.from_area == inputs.name else -1 for tie in inputs.brief.ties}
