@@ -75,6 +75,7 @@ AT_GATEWAY = {
         "GetAcceptance",
         "ListAnswered",
         "ListAudit",
+        "Leave",
         "GetStatus",
     )
 } | {

@@ -11,13 +11,13 @@ import (
 
 // areasAfter returns the grid with the areas of a run that follows a version.
 //
-// Every area of that version takes part, with the ties that it had there if the grid is from before
-// it joined. An area answers reads alone only because no later version can commit without it.
+// Every area of that version takes part unless it has left, with the ties that it had there if the grid
+// is from before it joined. An area answers reads alone only because no later version can commit without it.
 //
 // A new area joins with a run from period 0. It has no past for any other to keep, so those leave it out.
 func areasAfter(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
 	members := base.Areas()
-	forgotten, early := without(members, grid.Areas), without(grid.Areas, members)
+	forgotten, early := missingFrom(grid, base), without(grid.Areas, members)
 	if from == 0 || len(members) == 0 {
 		early = nil
 	}
@@ -45,8 +45,8 @@ func leaveOut(grid *pb.Grid, areas []string) *pb.Grid {
 	return grid
 }
 
-// outgrown reports whether the latest version has an area that a grid lacks.
-func (l *Leader) outgrown(grid *pb.Grid) bool { return len(without(l.latest.Areas(), grid.Areas)) > 0 }
+// outgrown reports whether the latest version has an area that a grid lacks, and that has not left.
+func (l *Leader) outgrown(grid *pb.Grid) bool { return len(missingFrom(grid, l.latest)) > 0 }
 
 func endsIn(tie *pb.Tie, areas []string) bool {
 	return slices.Contains(areas, tie.FromArea) || slices.Contains(areas, tie.ToArea)

@@ -23,7 +23,7 @@ const (
 	// gridRevisionKey counts the changes to the grid and to its outages.
 	gridRevisionKey = "grid-revision"
 	// shapeKey has the periods of the first run that was accepted, which stay, and its areas, which
-	// others may join: see areasAfter.
+	// others may join and which may leave: see areasAfter and letLeave.
 	shapeKey = "shape"
 
 	maxDeadline = 7 * 24 * time.Hour
@@ -37,6 +37,8 @@ type Frontend struct {
 	Limits Limits
 	// Random returns 64 random bits.
 	Random func() uint64
+	// TrustedAreas returns those that have been admitted. If it is nil, all have.
+	TrustedAreas func() []string
 }
 
 // LoadGrid stores grid.json.
@@ -49,12 +51,16 @@ func (d Frontend) LoadGrid(ctx context.Context, grid *pb.Grid) error {
 	if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape)); err != nil {
 		return err
 	}
-	if err := d.checkNoneLeaves(ctx, grid, shape); err != nil {
+	latest, err := d.Ledger.LatestBase(ctx)
+	if err == nil {
+		err = checkShape(grid, shape, latest)
+	}
+	if err != nil {
 		return err
 	}
 	return d.reviseGrid(ctx, audit.Files("loaded grid.json"), func(current *pb.Grid) (*pb.Grid, error) {
 		grid.Outages = current.GetOutages() // A new file must not put a broken tie back in service.
-		return grid, nil
+		return grid, d.letLeave(grid, current, union(shape.GetAreas(), latest.Areas()))
 	})
 }
 
@@ -88,27 +94,15 @@ func (d Frontend) Grid(ctx context.Context) (grid *pb.Grid, err error) {
 
 // checkShape checks a grid that is to follow a version. It accepts any if the shape is nil.
 func checkShape(grid, shape *pb.Grid, latest publish.Base) error {
-	gone, added := without(shape.GetAreas(), grid.Areas), without(grid.Areas, shape.GetAreas())
+	added := without(grid.Areas, shape.GetAreas())
 	switch {
 	case shape == nil:
 	case grid.Periods != shape.Periods || grid.PeriodMinutes != shape.PeriodMinutes:
 		return machine.InputErrorf("grid.json: periods and period_minutes: must stay %d and %v", shape.Periods, shape.PeriodMinutes)
-	case len(gone) > 0:
-		return machine.InputErrorf("grid.json: areas: %q must stay: an area can be added, but not removed", gone)
 	case len(added) > 0 && latest.Version.Number == 0: // See publish.JoinAs.
 		return machine.InputErrorf("grid.json: areas: %q can join once the others have committed a version", added)
 	}
 	return nil
-}
-
-// checkNoneLeaves also says at once what areasAfter would otherwise put right in silence.
-func (d Frontend) checkNoneLeaves(ctx context.Context, grid, shape *pb.Grid) error {
-	latest, err := d.Ledger.LatestBase(ctx)
-	if err != nil || shape == nil {
-		return err
-	}
-	shape.Areas = append(shape.Areas, without(latest.Areas(), shape.Areas)...)
-	return checkShape(grid, shape, latest)
 }
 
 // Submit accepts a run, or returns the one that the request's key has already started.
@@ -238,6 +232,9 @@ func (d Frontend) fixShape(ctx context.Context, grid *pb.Grid, latest publish.Ba
 		if shape != nil {
 			if latest.Version.Number == 0 {
 				grid = leaveOut(grid, without(grid.Areas, shape.Areas))
+			}
+			if gone := without(shape.Areas, union(grid.Areas, grid.FormerAreas)); len(gone) > 0 { // It was loaded as the first run began.
+				return nil, machine.InputErrorf("grid.json: areas: %q must stay, because the first run had them", gone)
 			}
 			return grid, checkShape(grid, shape, latest)
 		}

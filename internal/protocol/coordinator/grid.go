@@ -137,6 +137,10 @@ func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
 		if !slices.ContainsFunc(past, func(mw float64) bool { return mw != 0 }) {
 			continue
 		}
+		if gone := without([]string{old.FromArea, old.ToArea}, grid.Areas); len(gone) > 0 {
+			return nil, fmt.Errorf("from_period: %s has left, and the periods to be kept have flows on its tie %s: "+
+				"run from period 0 or, in a study with times, start the horizon at the next period", gone[0], old.Name)
+		}
 		i := slices.IndexFunc(grid.Ties, func(tie *pb.Tie) bool { return tie.Name == old.Name })
 		if i < 0 {
 			none := make([]float64, grid.Periods)

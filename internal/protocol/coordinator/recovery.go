@@ -60,9 +60,7 @@ type Recovery struct {
 func (r *Recovery) Tick() {
 	replies := publish.Recollections{}
 	var silent []string
-	// Any area that is trusted may have joined since the backup, and alone have heard of a version.
-	areas := slices.Concat(r.founders, r.members, r.TrustedAreas())
-	for _, area := range slices.Compact(slices.Sorted(slices.Values(areas))) {
+	for _, area := range r.awaited() {
 		if reply := r.replies[area]; reply != nil {
 			replies[area] = reply
 		} else {
@@ -80,6 +78,18 @@ func (r *Recovery) Tick() {
 			r.Send(area, &pb.Instruction{Epoch: r.Epoch, Sequence: r.latest, Body: recall})
 		}
 	}
+}
+
+// awaited returns the areas whose replies are needed. Any area that is trusted may have joined since the
+// backup, and alone have heard of a version. One that is not trusted may have left for good. It can be
+// passed over once a member has replied without which nothing can have committed.
+func (r *Recovery) awaited() []string {
+	known := union(r.founders, r.members)
+	stays := func(area string) bool { return r.replies[area] != nil && !r.replies[area].Leaving }
+	if trusted := r.TrustedAreas(); slices.ContainsFunc(trusted, func(area string) bool { return slices.Contains(known, area) && stays(area) }) {
+		return union(trusted)
+	}
+	return union(known, r.TrustedAreas())
 }
 
 // step is an effect. The epoch comes first: once the ledger is reconciled, nothing would raise it.

@@ -107,15 +107,16 @@ type standing struct {
 	joined    []string
 	restored  bool
 	member    bool
+	leaving   bool
 }
 
 func (a Area) standing(ctx context.Context) (s standing, err error) {
 	var founder, shaken bool
 	err = store.Read(ctx, a.Store,
 		store.Count(installedKey, &s.installed), store.Has(store.RestoredKey, &s.restored),
-		store.Has(memberKey, &s.member), store.Has(founderKey, &founder), store.Has(shakenKey, &shaken),
+		store.Has(memberKey, &s.member), store.Has(founderKey, &founder), store.Has(shakenKey, &shaken), store.Has(leavingKey, &s.leaving),
 		store.Names(preparedPrefix, &s.prepared), store.Names(joinedPrefix, &s.joined))
-	s.member = s.member || s.installed == 0 && founder && !shaken
+	s.member = (s.member || s.installed == 0 && founder && !shaken) && !s.leaving
 	return s, err
 }
 

@@ -48,7 +48,7 @@ func (a Area) SharesHistory(ctx context.Context) bool {
 
 // catchUp installs every version committed before the call, and returns the last reply.
 func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
-	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Runs: s.joined[:min(len(s.joined), MaxRunsPerInquiry)]}
+	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Runs: s.joined[:min(len(s.joined), MaxRunsPerInquiry)], Leaving: s.leaving}
 	for {
 		decisions, err := a.Inquire(ctx, inquiry)
 		if err != nil {

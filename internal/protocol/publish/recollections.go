@@ -54,7 +54,7 @@ func (t Recollections) version(number uint64, known Base, members []string) (Bas
 	unsure := 0 // areas that may have had a part, and cannot describe it
 	for _, area := range areas {
 		part, agrees := corroborate(t[area], claim, known.Version)
-		member, absent := slices.Contains(members, area), part.GetVersion().GetAbsent()
+		member, absent := slices.Contains(members, area) && !t[area].Leaving, part.GetVersion().GetAbsent()
 		switch {
 		case !agrees && !member && installed(t[area], number) == nil: // Only a member must know of it.
 			unaware++
@@ -180,5 +180,7 @@ func (t Recollections) inDoubt(newest uint64, members []string) bool {
 		return t[area].GetInstalledVersion() == newest && len(t[area].GetPrepared()) > 0
 	}
 	return slices.ContainsFunc(t.areas(), prepared) &&
-		!slices.ContainsFunc(members, func(area string) bool { return t[area] != nil && !prepared(area) && !t[area].Restored })
+		!slices.ContainsFunc(members, func(area string) bool {
+			return t[area] != nil && !prepared(area) && !t[area].Restored && !t[area].Leaving
+		})
 }

@@ -44,7 +44,8 @@ func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error
 	recollection := &pb.Recollection{}
 	var prepared []*records.Prepared
 	err := store.Read(ctx, a.Store, store.Count(installedKey, &recollection.InstalledVersion),
-		store.Has(store.RestoredKey, &recollection.Restored), store.All(store.Under(preparedPrefix), &prepared))
+		store.Has(store.RestoredKey, &recollection.Restored), store.Has(leavingKey, &recollection.Leaving),
+		store.All(store.Under(preparedPrefix), &prepared))
 	if err == nil && recollection.InstalledVersion == 0 {
 		_, err = a.Store.Write(ctx, store.Change{Put: []store.Entry{{Key: shakenKey}}})
 	}

@@ -209,7 +209,7 @@ func (b *border) Inquire(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decision
 	if err := rpc.Charge(ctx, len(inquiry.Runs)); err != nil {
 		return nil, err
 	}
-	decisions, err := b.ledger.Decisions(ctx, identity.FromContext(ctx).Area, inquiry)
+	decisions, err := coordinator.Frontend{Ledger: b.ledger}.Inquire(ctx, identity.FromContext(ctx).Area, inquiry)
 	// These have been read already, so the caller must not escape the charge by hanging up.
 	_ = rpc.Charge(context.WithoutCancel(ctx), len(decisions.GetVersions()))
 	return decisions, err

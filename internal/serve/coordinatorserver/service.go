@@ -93,7 +93,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 	ledger, limits := publish.Ledger{Store: archive.Behind(store.Reconciled(r), node)}, coordinator.Limits(node.Limits)
 	s := &Service{
 		node: node, replica: r, clock: clock.NewWatch(r.Clocks(), log),
-		frontend:       coordinator.Frontend{Ledger: ledger, Limits: limits, Clock: r.Clocks().Now, Random: rand.Uint64},
+		frontend:       coordinator.Frontend{Ledger: ledger, Limits: limits, Clock: r.Clocks().Now, Random: rand.Uint64, TrustedAreas: node.Credentials.Areas},
 		publishingLane: newSubmissionLane(), whatIfLane: newSubmissionLane(),
 		border: &border{
 			node: node, replica: r, ledger: ledger, method: method, limits: limits, log: log,

@@ -43,6 +43,7 @@ var (
 		api.GatewayServiceCapWhatIfsProcedure:    operators,
 		api.GatewayServiceGetAcceptanceProcedure: operators,
 		api.GatewayServiceListAnsweredProcedure:  operators,
+		api.GatewayServiceLeaveProcedure:         operators,
 		api.GatewayServiceListAuditProcedure:     operators,
 		api.GatewayServiceGetStatusProcedure:     operators,
 		api.WorkerServiceTakeJobProcedure:        workers,
@@ -124,6 +125,10 @@ func (s *Service) GetPlan(ctx context.Context, request *pb.GetPlanRequest) (*pb.
 func (s *Service) GetFailure(ctx context.Context, request *pb.GetFailureRequest) (*pb.GetFailureResponse, error) {
 	text, err := gateway.ReadFailure(ctx, s.area.Store, request.Run)
 	return &pb.GetFailureResponse{Text: text}, err
+}
+
+func (s *Service) Leave(ctx context.Context, _ *pb.LeaveRequest) (*pb.LeaveResponse, error) {
+	return &pb.LeaveResponse{}, s.area.Leave(ctx)
 }
 
 func (s *Service) ListAudit(ctx context.Context, request *pb.ListAuditRequest) (*pb.ListAuditResponse, error) {

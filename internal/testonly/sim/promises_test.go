@@ -59,8 +59,8 @@ type promises struct {
 	// runOfSlot and slotRuns are what has reached the coordinator's disk: starts, and outcomes.
 	runOfSlot map[time.Time]string
 	slotRuns  []*pb.Run
-	// founders are the areas that the world began with.
-	founders map[string]bool
+	// founders are the areas that the world began with, and left are those that have agreed to leave it.
+	founders, left map[string]bool
 }
 
 type (
@@ -81,7 +81,7 @@ func newPromises(w *world) promises {
 		world: w, flows: map[versionTie][]float64{}, runOfKey: map[string]string{}, outcomes: map[string]*pb.Run{},
 		deadlines: map[string]time.Time{}, sealed: map[string]time.Time{}, tasks: map[roundName]*pb.Task{},
 		runOfSlot: map[time.Time]string{},
-		obeyed:    map[string]uint64{}, revisions: map[areaRun]string{}, confirmed: map[string]bool{}, founders: map[string]bool{},
+		obeyed:    map[string]uint64{}, revisions: map[areaRun]string{}, confirmed: map[string]bool{}, founders: map[string]bool{}, left: map[string]bool{},
 	}
 }
 
@@ -229,7 +229,7 @@ func (p *promises) audit(submissions []*submission) {
 			p.auditPast(run)
 		case run.GetOutcome() == pb.Run_OUTCOME_EVALUATED:
 			for _, g := range w.areas {
-				if !p.founders[g.area] && !tiedIn(g.area, run.Flows) { // It had yet to join.
+				if (!p.founders[g.area] || p.left[g.area]) && !tiedIn(g.area, run.Flows) { // It had yet to join, or had left.
 					continue
 				}
 				of := &pb.GetPlanRequest_WhatIfRun{WhatIfRun: run.Id}
@@ -255,8 +255,8 @@ func (p *promises) auditVersion(version uint64, members map[string]bool) {
 		if g == w.coordinator || len(whole.Flows) == 0 { // It repeats version 0.
 			continue
 		}
-		if !tiedIn(g.area, whole.Flows) { // It had yet to join.
-			if !schedule.Absent || members[g.area] {
+		if !tiedIn(g.area, whole.Flows) { // It had yet to join, or had left.
+			if !schedule.Absent || members[g.area] && !p.left[g.area] {
 				p.broken(allOrNone, "version %d leaves %s out, which has %v", version, g.area, schedule)
 			}
 			continue

@@ -27,6 +27,7 @@ var (
 // world is a coordinator, some areas and their workers.
 type world struct {
 	scheduler
+	expelled    []string
 	method      coordinator.Method
 	limits      coordinator.Limits
 	coordinator *group
@@ -203,8 +204,10 @@ func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 		Send: func(area string, instruction *pb.Instruction) {
 			w.send(step{leader: l, area: area, instruction: instruction})
 		},
-		TrustedAreas: w.areaNames,
-		Resign:       func() { w.kill(l) },
+		TrustedAreas: func() []string {
+			return slices.DeleteFunc(w.areaNames(), func(area string) bool { return slices.Contains(w.expelled, area) })
+		},
+		Resign: func() { w.kill(l) },
 		RaiseEpoch: func(_ context.Context, above uint64) error {
 			err := fenced.reach()
 			if err == nil {
@@ -298,7 +301,7 @@ func (w *world) inquirer(g *group) func(context.Context, *pb.Inquiry) (*pb.Decis
 		if w.sleep(w.latency()); w.now < max(g.deafUntil, g.muteUntil) || !w.mesh.reachesCoordinator(g) || w.chance(w.weather.loss) {
 			return nil, errors.New("no reply")
 		}
-		decisions, err := w.ledger().Decisions(ctx, g.area, inquiry)
+		decisions, err := coordinator.Frontend{Ledger: w.ledger()}.Inquire(ctx, g.area, inquiry)
 		w.promises.told(g.area, decisions)
 		if w.now < g.misledUntil {
 			decisions = &pb.Decisions{}

@@ -48,6 +48,7 @@ PANELS: dict[str, tuple[Callable[..., None], ...]] = {
         nodes.status,
         nodes.load,
         nodes.confirm,
+        nodes.leave,
         nodes.down,
         nodes.worker,
         demo.demo,

@@ -18,7 +18,7 @@ def audit(
 ) -> None:
     """List who changed files, outages, the timetable or trust, in each log that our keys own."""
     access = Access.open(folder)
-    owners: list[str | None] = [access.own_area(area)] if area else [*access.gateways]
+    owners: list[str | None] = [access.own_area(area)] if area else [*access.areas]
     if not area and not access.is_one_area():
         owners.append(None)
     found = [(entry, owner) for owner in owners for entry in _newest(access, owner, limit)]

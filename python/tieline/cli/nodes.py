@@ -1,4 +1,4 @@
-"""`up`, `status`, `load`, `confirm`, `down` and `worker`."""
+"""`up`, `status`, `load`, `confirm`, `leave`, `down` and `worker`."""
 
 import json
 from dataclasses import asdict, replace
@@ -10,7 +10,7 @@ from typer import Argument, Exit, Option
 from tieline.cli import login, options
 from tieline.cli.exits import Status, tell
 from tieline.client import Access, BadRequestError, Coordinator, Gateway
-from tieline.operations.cluster import Cluster, Settings, loading
+from tieline.operations.cluster import Cluster, Settings, leaving, loading
 
 
 def up(
@@ -86,13 +86,18 @@ def load(
         cluster = Cluster.open(folder)
         if study and str(study.resolve()) != cluster.settings.study:
             raise BadRequestError(f"{study}: this cluster's study is {cluster.settings.study}")
-        if checked := loading.changed_study(cluster):
+        checked = loading.changed_study(cluster)
+        if checked and leaving.awaits_stopped_gateway(cluster, checked.study.grid.areas):
+            from tieline.operations.cluster import lifecycle
+
+            lifecycle.up(folder, cluster.settings)  # This loads the study too.
+        elif checked:
             loading.load_checked(cluster, checked)
         else:
             loading.reload_public_files(cluster)
         loading.load_scenarios(cluster)
         loading.load_restored(cluster)
-        study, parts = Path(cluster.settings.study), ["grid", *cluster.areas]
+        study, parts = Path(cluster.settings.study), ["grid", *cluster.members]
     elif study:
         parts = loading.load_own_part(Access.open(folder), study)
     else:
@@ -113,6 +118,21 @@ def confirm(folder: options.Dir, as_json: options.Json = False) -> None:
         f"Confirmed the files of {', '.join(names)}." if names else "Nothing awaits confirmation."
     )
     tell(text, {"confirmed": [area or "grid" for area in waiting]}, as_json=as_json)
+
+
+def leave(folder: options.Dir, as_json: options.Json = False) -> None:
+    """As an area's operator, agree that your area is taken out of the grid."""
+    access = Access.open(folder)
+    if not access.is_one_area():
+        raise BadRequestError(
+            "--dir: must have one area's keys. On a local cluster, take the area out of "
+            "grid.json and run `tieline load`"
+        )
+    area = access.own_area()
+    with Gateway(access.endpoint(area)) as gateway:
+        gateway.leave()
+    text = f"The coordination service can now load a grid without {area}."
+    tell(text, {"leaving": area}, as_json=as_json)
 
 
 def down(folder: options.Dir, as_json: options.Json = False) -> None:

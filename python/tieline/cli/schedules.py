@@ -36,7 +36,8 @@ def schedule(
     with (Gateway if area else Coordinator)(endpoint, PATIENCE_S) as source:
         found = source.schedule(version or 0)
     if out:
-        results.save_version(access, found, [area] if area else access.areas, out)
+        areas = [area] if area else results.areas_in(access, found.version)
+        results.save_version(access, found, areas, out)
     if as_json or not sys.stdout.isatty():
         start = {"start": found.start.ToJsonString()} if found.HasField("start") else {}
         flows = results.flows_by_tie(found.flows)

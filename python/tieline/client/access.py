@@ -1,5 +1,6 @@
 """What the keys in one folder can reach: a party's, a person's, or all of a local cluster's."""
 
+import json
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -9,6 +10,9 @@ from tieline.client.endpoint import Credentials, Endpoint
 from tieline.client.errors import BadRequestError
 from tieline.client.trust import FILE, Trust
 
+# In a local cluster's folder, once an area has left it.
+FORMER_AREAS = "former-areas.json"
+
 
 @dataclass(frozen=True)
 class Access:
@@ -17,6 +21,7 @@ class Access:
     folder: Path
     coordinator: Endpoint | None = None
     gateways: Mapping[str, Endpoint] = field(default_factory=dict)
+    former_areas: tuple[str, ...] = ()  # Their gateways hold only the plans of earlier versions.
 
     @classmethod
     def open(cls, folder: Path) -> Self:
@@ -29,7 +34,9 @@ class Access:
             )
         areas = (cls._of_one_party(party) for party in sorted(local.glob("areas/*")))
         gateways = {area: at for access in areas for area, at in access.gateways.items()}
-        return cls(folder, cls._of_one_party(local / "coordination").coordinator, gateways)
+        listed = folder / FORMER_AREAS
+        former = tuple(json.loads(listed.read_bytes())) if listed.exists() else ()
+        return cls(folder, cls._of_one_party(local / "coordination").coordinator, gateways, former)
 
     @classmethod
     def _of_one_party(cls, folder: Path) -> Self:
@@ -46,8 +53,8 @@ class Access:
 
     @property
     def areas(self) -> list[str]:
-        """The areas whose gateways we can reach."""
-        return list(self.gateways)
+        """The areas whose gateways we can reach, except those that have left."""
+        return [area for area in self.gateways if area not in self.former_areas]
 
     def endpoint(self, area: str | None = None) -> Endpoint:
         """An area's gateway, or for None the coordinator."""

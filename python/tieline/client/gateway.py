@@ -95,6 +95,10 @@ class Gateway(Replicas[GatewayServiceStub]):
         request = acceptance_pb2.ListAnsweredRequest(limit=limit)
         return list(self.call(lambda stub: stub.ListAnswered, request, self._patience_s).runs)
 
+    def leave(self) -> None:
+        """Lets the coordination service take the area out of the grid."""
+        self.call(lambda stub: stub.Leave, pb.LeaveRequest(), self._patience_s)
+
     def audit(self, limit: int = 0, before: int = 0) -> list[audit_pb2.AuditEntry]:
         """The newest entries of the audit log, or those below a number. The newest is first."""
         request = audit_pb2.ListAuditRequest(limit=limit, before=before)

@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from tieline.client import shortages
 from tieline.client.access import Access
+from tieline.client.control_room import ControlRoom
 from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.v1.border_pb2 import Flow
@@ -43,14 +44,22 @@ def start_of(horizon: Run | Schedule) -> datetime | None:
     return horizon.start.ToDatetime(UTC) if horizon.HasField("start") else None
 
 
+def areas_in(access: Access, version: int) -> list[str]:
+    """The areas that may have a plan for a version. One that has left may no longer answer."""
+    if not access.former_areas:
+        return access.areas
+    with ControlRoom(access.endpoint()) as room:
+        return [area for area in room.detail(version).grid.areas if area in access.gateways]
+
+
 def save_run(access: Access, run: Run, out: Path) -> None:
     """Writes the result folder of a committed or evaluated run."""
     start = run.start if start_of(run) else None
     schedule = Schedule(version=run.version, flows=run.flows, start=start, held=run.held)
     if run.version:
-        save_version(access, schedule, access.areas, out, run.request.from_period)
+        save_version(access, schedule, areas_in(access, run.version), out, run.request.from_period)
     else:
-        took_part = [area for area in access.areas if area in run.progress.solves]
+        took_part = [area for area in access.gateways if area in run.progress.solves]
         plans = ask_gateways(access, took_part, lambda g, _: g.what_if_plan(run.id))
         _write(out, None, schedule, plans, run.request.from_period)
 

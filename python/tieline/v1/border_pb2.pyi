@@ -1330,7 +1330,10 @@ class Inquiry(_message.Message):
 
     INSTALLED_VERSION_FIELD_NUMBER: _builtins.int
     RUNS_FIELD_NUMBER: _builtins.int
+    LEAVING_FIELD_NUMBER: _builtins.int
     installed_version: _builtins.int
+    leaving: _builtins.bool
+    """The area no longer answers reads alone, so it may be taken out of the grid."""
     @_builtins.property
     def runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     def __init__(
@@ -1338,10 +1341,11 @@ class Inquiry(_message.Message):
         *,
         installed_version: _builtins.int = ...,
         runs: _abc.Iterable[_builtins.str] | None = ...,
+        leaving: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["installed_version", b"installed_version", "runs", b"runs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["installed_version", b"installed_version", "leaving", b"leaving", "runs", b"runs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1427,7 +1431,7 @@ class Version(_message.Message):
     repeats: _builtins.int
     """The earlier version whose flows and plans this one has, after a void one."""
     absent: _builtins.bool
-    """The area had no part in this version, because it had yet to join."""
+    """The area had no part in this version, because it had yet to join, or had left."""
     @_builtins.property
     def key(self) -> Global___PlanKey: ...
     @_builtins.property
@@ -1484,10 +1488,13 @@ class Recollection(_message.Message):
     INSTALLED_FIELD_NUMBER: _builtins.int
     PREPARED_FIELD_NUMBER: _builtins.int
     RESTORED_FIELD_NUMBER: _builtins.int
+    LEAVING_FIELD_NUMBER: _builtins.int
     highest_epoch: _builtins.int
     installed_version: _builtins.int
     restored: _builtins.bool
     """The area has been restored from a backup too, and may have forgotten some."""
+    leaving: _builtins.bool
+    """As in Inquiry. Versions may have committed without the area."""
     @_builtins.property
     def installed(self) -> _containers.RepeatedCompositeFieldContainer[Global___Holding]:
         """The first few versions after the one asked for."""
@@ -1504,10 +1511,11 @@ class Recollection(_message.Message):
         installed: _abc.Iterable[Global___Holding] | None = ...,
         prepared: _abc.Iterable[Global___Holding] | None = ...,
         restored: _builtins.bool = ...,
+        leaving: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "prepared", b"prepared", "restored", b"restored"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "leaving", b"leaving", "prepared", b"prepared", "restored", b"restored"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

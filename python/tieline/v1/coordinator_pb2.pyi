@@ -36,6 +36,8 @@ class Grid(_message.Message):
     START_FIELD_NUMBER: _builtins.int
     STATED_REVERSE_LIMITS_FIELD_NUMBER: _builtins.int
     OUTAGES_FIELD_NUMBER: _builtins.int
+    LEAVING_AREAS_FIELD_NUMBER: _builtins.int
+    FORMER_AREAS_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
     @_builtins.property
@@ -58,6 +60,12 @@ class Grid(_message.Message):
     def outages(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]:
         """No part of grid.json: LoadGrid and scenarios leave them alone, and ChangeTieOutages sets them."""
 
+    @_builtins.property
+    def leaving_areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """Nor are these: the areas that may be taken out of the grid, and those that have been."""
+
+    @_builtins.property
+    def former_areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     def __init__(
         self,
         *,
@@ -68,10 +76,12 @@ class Grid(_message.Message):
         start: _timestamp_pb2.Timestamp | None = ...,
         stated_reverse_limits: _abc.Iterable[_builtins.str] | None = ...,
         outages: _abc.Iterable[Global___TieOutage] | None = ...,
+        leaving_areas: _abc.Iterable[_builtins.str] | None = ...,
+        former_areas: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "former_areas", b"former_areas", "leaving_areas", b"leaving_areas", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -180,7 +190,7 @@ class Schedule(_message.Message):
     version: _builtins.int
     period_minutes: _builtins.float
     absent: _builtins.bool
-    """At a gateway: the area had yet to join, and has no plan for this version."""
+    """At a gateway: the area had yet to join or had left, and has no plan for this version."""
     @_builtins.property
     def flows(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Flow]: ...
     @_builtins.property

@@ -93,6 +93,11 @@ class GatewayServiceStub:
                 request_serializer=tieline_dot_v1_dot_acceptance__pb2.ListAnsweredRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_acceptance__pb2.ListAnsweredResponse.FromString,
                 _registered_method=True)
+        self.Leave = channel.unary_unary(
+                '/tieline.v1.GatewayService/Leave',
+                request_serializer=tieline_dot_v1_dot_gateway__pb2.LeaveRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_gateway__pb2.LeaveResponse.FromString,
+                _registered_method=True)
         self.ListAudit = channel.unary_unary(
                 '/tieline.v1.GatewayService/ListAudit',
                 request_serializer=tieline_dot_v1_dot_audit__pb2.ListAuditRequest.SerializeToString,
@@ -188,6 +193,14 @@ class GatewayServiceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def Leave(self, request, context):
+        """Leave lets the coordination service take the area out of the grid. From then on the gateway needs
+        the coordinator in order to say which version is the latest.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def ListAudit(self, request, context):
         """ListAudit lists who changed the area's files, outages, accepted ties and trust.
         """
@@ -259,6 +272,11 @@ def add_GatewayServiceServicer_to_server(servicer, server):
                     servicer.ListAnswered,
                     request_deserializer=tieline_dot_v1_dot_acceptance__pb2.ListAnsweredRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_acceptance__pb2.ListAnsweredResponse.SerializeToString,
+            ),
+            'Leave': grpc.unary_unary_rpc_method_handler(
+                    servicer.Leave,
+                    request_deserializer=tieline_dot_v1_dot_gateway__pb2.LeaveRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_gateway__pb2.LeaveResponse.SerializeToString,
             ),
             'ListAudit': grpc.unary_unary_rpc_method_handler(
                     servicer.ListAudit,
@@ -569,6 +587,33 @@ class GatewayService:
             '/tieline.v1.GatewayService/ListAnswered',
             tieline_dot_v1_dot_acceptance__pb2.ListAnsweredRequest.SerializeToString,
             tieline_dot_v1_dot_acceptance__pb2.ListAnsweredResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def Leave(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.GatewayService/Leave',
+            tieline_dot_v1_dot_gateway__pb2.LeaveRequest.SerializeToString,
+            tieline_dot_v1_dot_gateway__pb2.LeaveResponse.FromString,
             options,
             channel_credentials,
             insecure,

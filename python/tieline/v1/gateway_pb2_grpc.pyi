@@ -62,6 +62,10 @@ class GatewayServiceStub:
     """GetAcceptance reads the accepted ties and the cap."""
     ListAnswered: _grpc.UnaryUnaryMultiCallable[_acceptance_pb2.ListAnsweredRequest, _acceptance_pb2.ListAnsweredResponse]
     """ListAnswered lists the runs that the area has answered or declined."""
+    Leave: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.LeaveRequest, _gateway_pb2.LeaveResponse]
+    """Leave lets the coordination service take the area out of the grid. From then on the gateway needs
+    the coordinator in order to say which version is the latest.
+    """
     ListAudit: _grpc.UnaryUnaryMultiCallable[_audit_pb2.ListAuditRequest, _audit_pb2.ListAuditResponse]
     """ListAudit lists who changed the area's files, outages, accepted ties and trust."""
     GetStatus: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]
@@ -98,6 +102,10 @@ class GatewayServiceAsyncStub(GatewayServiceStub):
     """GetAcceptance reads the accepted ties and the cap."""
     ListAnswered: _aio.UnaryUnaryMultiCallable[_acceptance_pb2.ListAnsweredRequest, _acceptance_pb2.ListAnsweredResponse]  # type: ignore[assignment]
     """ListAnswered lists the runs that the area has answered or declined."""
+    Leave: _aio.UnaryUnaryMultiCallable[_gateway_pb2.LeaveRequest, _gateway_pb2.LeaveResponse]  # type: ignore[assignment]
+    """Leave lets the coordination service take the area out of the grid. From then on the gateway needs
+    the coordinator in order to say which version is the latest.
+    """
     ListAudit: _aio.UnaryUnaryMultiCallable[_audit_pb2.ListAuditRequest, _audit_pb2.ListAuditResponse]  # type: ignore[assignment]
     """ListAudit lists who changed the area's files, outages, accepted ties and trust."""
     GetStatus: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]  # type: ignore[assignment]
@@ -197,6 +205,16 @@ class GatewayServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_acceptance_pb2.ListAnsweredResponse, _abc.Awaitable[_acceptance_pb2.ListAnsweredResponse]]:
         """ListAnswered lists the runs that the area has answered or declined."""
+
+    @_abc_1.abstractmethod
+    def Leave(
+        self,
+        request: _gateway_pb2.LeaveRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_gateway_pb2.LeaveResponse, _abc.Awaitable[_gateway_pb2.LeaveResponse]]:
+        """Leave lets the coordination service take the area out of the grid. From then on the gateway needs
+        the coordinator in order to say which version is the latest.
+        """
 
     @_abc_1.abstractmethod
     def ListAudit(

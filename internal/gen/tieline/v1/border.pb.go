@@ -2797,8 +2797,10 @@ type Inquiry struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	InstalledVersion uint64                 `protobuf:"varint,1,opt,name=installed_version,json=installedVersion,proto3" json:"installed_version,omitempty"`
 	Runs             []string               `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The area no longer answers reads alone, so it may be taken out of the grid.
+	Leaving       bool `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inquiry) Reset() {
@@ -2843,6 +2845,13 @@ func (x *Inquiry) GetRuns() []string {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *Inquiry) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
 }
 
 // Decisions are facts: once true they stay true, whoever sent them and whenever they arrive.
@@ -2926,7 +2935,7 @@ type Version struct {
 	Void bool `protobuf:"varint,4,opt,name=void,proto3" json:"void,omitempty"`
 	// The earlier version whose flows and plans this one has, after a void one.
 	Repeats uint64 `protobuf:"varint,5,opt,name=repeats,proto3" json:"repeats,omitempty"`
-	// The area had no part in this version, because it had yet to join.
+	// The area had no part in this version, because it had yet to join, or had left.
 	Absent        bool `protobuf:"varint,6,opt,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3060,7 +3069,9 @@ type Recollection struct {
 	// The undecided plans, which would all follow `installed_version`.
 	Prepared []*Holding `protobuf:"bytes,4,rep,name=prepared,proto3" json:"prepared,omitempty"`
 	// The area has been restored from a backup too, and may have forgotten some.
-	Restored      bool `protobuf:"varint,5,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored bool `protobuf:"varint,5,opt,name=restored,proto3" json:"restored,omitempty"`
+	// As in Inquiry. Versions may have committed without the area.
+	Leaving       bool `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3126,6 +3137,13 @@ func (x *Recollection) GetPrepared() []*Holding {
 func (x *Recollection) GetRestored() bool {
 	if x != nil {
 		return x.Restored
+	}
+	return false
+}
+
+func (x *Recollection) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
 	}
 	return false
 }
@@ -3516,10 +3534,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x0eLeaderDistance\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x19\n" +
 	"\busual_ms\x18\x02 \x01(\rR\ausualMs\x12\x19\n" +
-	"\bworst_ms\x18\x03 \x01(\rR\aworstMs\"J\n" +
+	"\bworst_ms\x18\x03 \x01(\rR\aworstMs\"d\n" +
 	"\aInquiry\x12+\n" +
 	"\x11installed_version\x18\x01 \x01(\x04R\x10installedVersion\x12\x12\n" +
-	"\x04runs\x18\x02 \x03(\tR\x04runs\"\x87\x02\n" +
+	"\x04runs\x18\x02 \x03(\tR\x04runs\x12\x18\n" +
+	"\aleaving\x18\x03 \x01(\bR\aleaving\"\x87\x02\n" +
 	"\tDecisions\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12/\n" +
 	"\bversions\x18\x02 \x03(\v2\x13.tieline.v1.VersionR\bversions\x126\n" +
@@ -3536,13 +3555,14 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\arepeats\x18\x05 \x01(\x04R\arepeats\x12\x16\n" +
 	"\x06absent\x18\x06 \x01(\bR\x06absent\"-\n" +
 	"\x06Recall\x12#\n" +
-	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xe0\x01\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xfa\x01\n" +
 	"\fRecollection\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12+\n" +
 	"\x11installed_version\x18\x02 \x01(\x04R\x10installedVersion\x121\n" +
 	"\tinstalled\x18\x03 \x03(\v2\x13.tieline.v1.HoldingR\tinstalled\x12/\n" +
 	"\bprepared\x18\x04 \x03(\v2\x13.tieline.v1.HoldingR\bprepared\x12\x1a\n" +
-	"\brestored\x18\x05 \x01(\bR\brestored\"]\n" +
+	"\brestored\x18\x05 \x01(\bR\brestored\x12\x18\n" +
+	"\aleaving\x18\x06 \x01(\bR\aleaving\"]\n" +
 	"\aHolding\x12-\n" +
 	"\aversion\x18\x01 \x01(\v2\x13.tieline.v1.VersionR\aversion\x12#\n" +
 	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties*\xb5\x01\n" +

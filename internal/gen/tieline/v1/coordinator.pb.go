@@ -338,7 +338,10 @@ type Grid struct {
 	// equal, a patch of `limit_mw` changes both. Only LoadGrid reads this.
 	StatedReverseLimits []string `protobuf:"bytes,6,rep,name=stated_reverse_limits,json=statedReverseLimits,proto3" json:"stated_reverse_limits,omitempty"`
 	// No part of grid.json: LoadGrid and scenarios leave them alone, and ChangeTieOutages sets them.
-	Outages       []*TieOutage `protobuf:"bytes,10,rep,name=outages,proto3" json:"outages,omitempty"`
+	Outages []*TieOutage `protobuf:"bytes,10,rep,name=outages,proto3" json:"outages,omitempty"`
+	// Nor are these: the areas that may be taken out of the grid, and those that have been.
+	LeavingAreas  []string `protobuf:"bytes,50,rep,name=leaving_areas,json=leavingAreas,proto3" json:"leaving_areas,omitempty"`
+	FormerAreas   []string `protobuf:"bytes,51,rep,name=former_areas,json=formerAreas,proto3" json:"former_areas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +421,20 @@ func (x *Grid) GetStatedReverseLimits() []string {
 func (x *Grid) GetOutages() []*TieOutage {
 	if x != nil {
 		return x.Outages
+	}
+	return nil
+}
+
+func (x *Grid) GetLeavingAreas() []string {
+	if x != nil {
+		return x.LeavingAreas
+	}
+	return nil
+}
+
+func (x *Grid) GetFormerAreas() []string {
+	if x != nil {
+		return x.FormerAreas
 	}
 	return nil
 }
@@ -617,7 +634,7 @@ type Schedule struct {
 	// When period 0 begins. Unset in a study without times.
 	Start         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	PeriodMinutes float64                `protobuf:"fixed64,4,opt,name=period_minutes,json=periodMinutes,proto3" json:"period_minutes,omitempty"`
-	// At a gateway: the area had yet to join, and has no plan for this version.
+	// At a gateway: the area had yet to join or had left, and has no plan for this version.
 	Absent bool `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
 	// The areas whose solvers were down, and which kept their plans and flows of the version before.
 	Held          []string `protobuf:"bytes,20,rep,name=held,proto3" json:"held,omitempty"`
@@ -3262,7 +3279,7 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x16tieline/v1/trust.proto\"\x99\x02\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x16tieline/v1/trust.proto\"\xe1\x02\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
@@ -3271,7 +3288,9 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x05start\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x122\n" +
 	"\x15stated_reverse_limits\x18\x06 \x03(\tR\x13statedReverseLimits\x12/\n" +
 	"\aoutages\x18\n" +
-	" \x03(\v2\x15.tieline.v1.TieOutageR\aoutages\"\xc3\x01\n" +
+	" \x03(\v2\x15.tieline.v1.TieOutageR\aoutages\x12#\n" +
+	"\rleaving_areas\x182 \x03(\tR\fleavingAreas\x12!\n" +
+	"\fformer_areas\x183 \x03(\tR\vformerAreas\"\xc3\x01\n" +
 	"\tTieOutage\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +

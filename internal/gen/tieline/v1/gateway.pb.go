@@ -472,6 +472,78 @@ func (x *GetFailureResponse) GetText() string {
 	return ""
 }
 
+type LeaveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaveRequest) Reset() {
+	*x = LeaveRequest{}
+	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaveRequest) ProtoMessage() {}
+
+func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
+func (*LeaveRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{8}
+}
+
+type LeaveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaveResponse) Reset() {
+	*x = LeaveResponse{}
+	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaveResponse) ProtoMessage() {}
+
+func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaveResponse.ProtoReflect.Descriptor instead.
+func (*LeaveResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{9}
+}
+
 var File_tieline_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_tieline_v1_gateway_proto_rawDesc = "" +
@@ -503,7 +575,9 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x11GetFailureRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"(\n" +
 	"\x12GetFailureResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text2\xfc\a\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\"\x0e\n" +
+	"\fLeaveRequest\"\x0f\n" +
+	"\rLeaveResponse2\xba\b\n" +
 	"\x0eGatewayService\x12E\n" +
 	"\bLoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12B\n" +
 	"\aGetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n" +
@@ -518,7 +592,8 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"CapWhatIfs\x12\x1d.tieline.v1.CapWhatIfsRequest\x1a\x1e.tieline.v1.CapWhatIfsResponse\x12T\n" +
 	"\rGetAcceptance\x12 .tieline.v1.GetAcceptanceRequest\x1a!.tieline.v1.GetAcceptanceResponse\x12Q\n" +
-	"\fListAnswered\x12\x1f.tieline.v1.ListAnsweredRequest\x1a .tieline.v1.ListAnsweredResponse\x12H\n" +
+	"\fListAnswered\x12\x1f.tieline.v1.ListAnsweredRequest\x1a .tieline.v1.ListAnsweredResponse\x12<\n" +
+	"\x05Leave\x12\x18.tieline.v1.LeaveRequest\x1a\x19.tieline.v1.LeaveResponse\x12H\n" +
 	"\tListAudit\x12\x1c.tieline.v1.ListAuditRequest\x1a\x1d.tieline.v1.ListAuditResponse\x12H\n" +
 	"\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseB\x92\x01\n" +
 	"\x0ecom.tieline.v1B\fGatewayProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
@@ -537,7 +612,7 @@ func file_tieline_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_gateway_proto_rawDescData
 }
 
-var file_tieline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tieline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*LoadAreaRequest)(nil),       // 0: tieline.v1.LoadAreaRequest
 	(*LoadAreaResponse)(nil),      // 1: tieline.v1.LoadAreaResponse
@@ -547,56 +622,60 @@ var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*GetPlanResponse)(nil),       // 5: tieline.v1.GetPlanResponse
 	(*GetFailureRequest)(nil),     // 6: tieline.v1.GetFailureRequest
 	(*GetFailureResponse)(nil),    // 7: tieline.v1.GetFailureResponse
-	(*GetInputsResponse)(nil),     // 8: tieline.v1.GetInputsResponse
-	(*ListScenariosRequest)(nil),  // 9: tieline.v1.ListScenariosRequest
-	(*ConfirmFilesRequest)(nil),   // 10: tieline.v1.ConfirmFilesRequest
-	(*GetScheduleRequest)(nil),    // 11: tieline.v1.GetScheduleRequest
-	(*AcceptTiesRequest)(nil),     // 12: tieline.v1.AcceptTiesRequest
-	(*CapWhatIfsRequest)(nil),     // 13: tieline.v1.CapWhatIfsRequest
-	(*GetAcceptanceRequest)(nil),  // 14: tieline.v1.GetAcceptanceRequest
-	(*ListAnsweredRequest)(nil),   // 15: tieline.v1.ListAnsweredRequest
-	(*ListAuditRequest)(nil),      // 16: tieline.v1.ListAuditRequest
-	(*GetStatusRequest)(nil),      // 17: tieline.v1.GetStatusRequest
-	(*ListScenariosResponse)(nil), // 18: tieline.v1.ListScenariosResponse
-	(*ConfirmFilesResponse)(nil),  // 19: tieline.v1.ConfirmFilesResponse
-	(*GetScheduleResponse)(nil),   // 20: tieline.v1.GetScheduleResponse
-	(*AcceptTiesResponse)(nil),    // 21: tieline.v1.AcceptTiesResponse
-	(*CapWhatIfsResponse)(nil),    // 22: tieline.v1.CapWhatIfsResponse
-	(*GetAcceptanceResponse)(nil), // 23: tieline.v1.GetAcceptanceResponse
-	(*ListAnsweredResponse)(nil),  // 24: tieline.v1.ListAnsweredResponse
-	(*ListAuditResponse)(nil),     // 25: tieline.v1.ListAuditResponse
-	(*GetStatusResponse)(nil),     // 26: tieline.v1.GetStatusResponse
+	(*LeaveRequest)(nil),          // 8: tieline.v1.LeaveRequest
+	(*LeaveResponse)(nil),         // 9: tieline.v1.LeaveResponse
+	(*GetInputsResponse)(nil),     // 10: tieline.v1.GetInputsResponse
+	(*ListScenariosRequest)(nil),  // 11: tieline.v1.ListScenariosRequest
+	(*ConfirmFilesRequest)(nil),   // 12: tieline.v1.ConfirmFilesRequest
+	(*GetScheduleRequest)(nil),    // 13: tieline.v1.GetScheduleRequest
+	(*AcceptTiesRequest)(nil),     // 14: tieline.v1.AcceptTiesRequest
+	(*CapWhatIfsRequest)(nil),     // 15: tieline.v1.CapWhatIfsRequest
+	(*GetAcceptanceRequest)(nil),  // 16: tieline.v1.GetAcceptanceRequest
+	(*ListAnsweredRequest)(nil),   // 17: tieline.v1.ListAnsweredRequest
+	(*ListAuditRequest)(nil),      // 18: tieline.v1.ListAuditRequest
+	(*GetStatusRequest)(nil),      // 19: tieline.v1.GetStatusRequest
+	(*ListScenariosResponse)(nil), // 20: tieline.v1.ListScenariosResponse
+	(*ConfirmFilesResponse)(nil),  // 21: tieline.v1.ConfirmFilesResponse
+	(*GetScheduleResponse)(nil),   // 22: tieline.v1.GetScheduleResponse
+	(*AcceptTiesResponse)(nil),    // 23: tieline.v1.AcceptTiesResponse
+	(*CapWhatIfsResponse)(nil),    // 24: tieline.v1.CapWhatIfsResponse
+	(*GetAcceptanceResponse)(nil), // 25: tieline.v1.GetAcceptanceResponse
+	(*ListAnsweredResponse)(nil),  // 26: tieline.v1.ListAnsweredResponse
+	(*ListAuditResponse)(nil),     // 27: tieline.v1.ListAuditResponse
+	(*GetStatusResponse)(nil),     // 28: tieline.v1.GetStatusResponse
 }
 var file_tieline_v1_gateway_proto_depIdxs = []int32{
-	8,  // 0: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
+	10, // 0: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
 	0,  // 1: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
 	2,  // 2: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
-	9,  // 3: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	10, // 4: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	11, // 5: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	11, // 3: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	12, // 4: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	13, // 5: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
 	4,  // 6: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
 	6,  // 7: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
-	12, // 8: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
-	13, // 9: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
-	14, // 10: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
-	15, // 11: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
-	16, // 12: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	17, // 13: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	1,  // 14: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
-	3,  // 15: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
-	18, // 16: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	19, // 17: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	20, // 18: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	5,  // 19: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
-	7,  // 20: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
-	21, // 21: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
-	22, // 22: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
-	23, // 23: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
-	24, // 24: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
-	25, // 25: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	26, // 26: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	14, // [14:27] is the sub-list for method output_type
-	1,  // [1:14] is the sub-list for method input_type
+	14, // 8: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
+	15, // 9: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
+	16, // 10: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
+	17, // 11: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
+	8,  // 12: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
+	18, // 13: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	19, // 14: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	1,  // 15: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
+	3,  // 16: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
+	20, // 17: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	21, // 18: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	22, // 19: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	5,  // 20: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
+	7,  // 21: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
+	23, // 22: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
+	24, // 23: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
+	25, // 24: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
+	26, // 25: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
+	9,  // 26: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
+	27, // 27: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	28, // 28: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	15, // [15:29] is the sub-list for method output_type
+	1,  // [1:15] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name
@@ -621,7 +700,7 @@ func file_tieline_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_gateway_proto_rawDesc), len(file_tieline_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,6 +2,7 @@
 
 settings.json       what `up` was asked for; all else follows from it
 cluster.json        the nodes and their pids, for other programs to read
+former-areas.json   the areas that have left, whose nodes still run
 loaded.json         digests of the study's files as they were loaded
 credentials/        coordination/ and areas/<area>/: each party's own folder
 archive/            coordination/ and areas/<area>/: the versions before the last thousand
@@ -88,6 +89,12 @@ class Cluster:
             raise BadRequestError(f"--dir: {folder} holds no cluster: see `tieline up`") from None
         except (ValueError, KeyError, TypeError) as error:
             raise BadRequestError(f"{path}: is damaged: {error!r}") from None
+
+    @property
+    def members(self) -> list[str]:
+        """The areas that have not left."""
+        former = self.access().former_areas
+        return [area for area in self.areas if area not in former]
 
     @cached_property
     def nodes(self) -> list[Node]:

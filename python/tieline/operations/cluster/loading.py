@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING
 from tieline.client import Access, BadRequestError, Coordinator, Gateway, accepting
 from tieline.client.results import ask_gateways
 from tieline.common import files
+from tieline.operations.cluster import leaving
 from tieline.operations.cluster.layout import Cluster
 
 # tieline.study is slow to import, so the functions that need it import it themselves.
@@ -67,32 +68,38 @@ def changed_study(cluster: Cluster) -> CheckedStudy | None:
     folder, loaded = Path(cluster.settings.study), _Loaded.read(cluster)
     if loaded.study and (not (folder / "grid.json").exists() or _digest(folder) == loaded.study):
         return None
-    checked = CheckedStudy.read(folder)
-    for area in set(cluster.areas) - set(checked.study.grid.areas):
-        raise BadRequestError(f"{folder / 'grid.json'}: areas: lacks this cluster's {area}")
-    return checked
+    return CheckedStudy.read(folder)
 
 
 def load_checked(cluster: Cluster, checked: CheckedStudy) -> None:
     """Loads the study's own files. Each scenario is then due to be loaded again."""
     for area in checked.areas_new_to(cluster):
         raise BadRequestError(f"grid.json: areas: {area} is new: run `tieline up` to start it")
-    ties = list(checked.study.grid.ties)
+    ties, areas = list(checked.study.grid.ties), checked.study.grid.areas
+    access = replace(cluster.access(), former_areas=tuple({*cluster.areas} - {*areas}))
     with files.locked(cluster.folder / ".load.lock"):
         # The grid goes first, because the coordinator may refuse it. But no run may meet a new tie
         # before the areas at its ends know of it.
         loaded = _Loaded.read(cluster)
         # Until the coordinator has the new grid, a run may be on either.
-        accepting.accept(cluster.access(), {"": checked.study.grid.message()}, keep_earlier=True)
+        accepting.accept(access, {"": checked.study.grid.message()}, keep_earlier=True)
         if areas_first := loaded.study and not set(ties) <= set(loaded.ties):
             _load_areas(cluster, checked.study.area_json)
-        with Coordinator(cluster.endpoint()) as coordinator:
-            coordinator.load_grid(checked.study.grid.message())
+        leaving.agree(cluster, areas)
+        _load_grid(cluster, checked.study)
+        leaving.record(cluster, areas)
         if not areas_first:
             _load_areas(cluster, checked.study.area_json)
         accept_study(cluster)
         scenarios = dict.fromkeys(loaded.scenarios, "")
         _Loaded(checked.digest, scenarios, ties, accepted=True).write(cluster)
+
+
+def _load_grid(cluster: Cluster, study: Study) -> None:
+    with Coordinator(cluster.endpoint()) as coordinator:
+        if cluster.members != cluster.areas and coordinator.status().files_unconfirmed:
+            leaving.remind_coordinator(cluster)
+        coordinator.load_grid(study.grid.message())
 
 
 def accept_study(cluster: Cluster) -> None:
@@ -119,8 +126,8 @@ def reload_public_files(cluster: Cluster) -> None:
         return
     with files.locked(cluster.folder / ".load.lock"):
         accept_study(cluster)
+        _load_grid(cluster, load_study(folder, only=[]))
         with Coordinator(cluster.endpoint()) as coordinator:
-            coordinator.load_grid(load_study(folder, only=[]).grid.message())
             for name in _Loaded.read(cluster).scenarios:
                 if (folder / "scenarios" / name).is_dir() and _is_loaded(cluster, name):
                     coordinator.load_scenario(name, load_study(folder, name, only=[]).grid_patch)
@@ -263,7 +270,7 @@ def _load_areas(cluster: Cluster, contents: dict[str, bytes], scenario: str = ""
             return gateway.load_area(contents[area], scenario)
         return load_keeping_outages(gateway, contents[area])
 
-    ask_gateways(cluster.access(), cluster.areas, load)
+    ask_gateways(cluster.access(), list(contents), load)
 
 
 def _digest(study: Path, scenario: str | None = None) -> str:

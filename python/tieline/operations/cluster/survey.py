@@ -56,13 +56,13 @@ class Survey:
 
     def leaderless(self) -> Iterator[Obstacle]:
         """The groups that cannot answer."""
-        for area in [None, *self.cluster.areas]:
+        for area in [None, *self.cluster.members]:
             if not self.group(area):
                 yield Obstacle(area, f"no replica of {area or 'the coordinator'} is ready")
 
     def unconfirmed(self) -> Iterator[Obstacle]:
         """The restored groups that wait for a person. No amount of waiting clears these."""
-        for area in [None, *self.cluster.areas]:
+        for area in [None, *self.cluster.members]:
             if (group := self.group(area)) and group.files_unconfirmed:
                 yield Obstacle(area, awaits_confirmation(area))
 
@@ -84,7 +84,7 @@ class Survey:
     def _absences(self) -> Iterator[Obstacle]:
         yield from self.leaderless()
         coordinator = self.group(None)
-        for area in self.cluster.areas:
+        for area in self.cluster.members:
             if gateway := self.group(area):
                 if not gateway.workers:
                     yield Obstacle(area, f"{area} has no worker")

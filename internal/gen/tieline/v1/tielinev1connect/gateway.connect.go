@@ -65,6 +65,8 @@ const (
 	// GatewayServiceListAnsweredProcedure is the fully-qualified name of the GatewayService's
 	// ListAnswered RPC.
 	GatewayServiceListAnsweredProcedure = "/tieline.v1.GatewayService/ListAnswered"
+	// GatewayServiceLeaveProcedure is the fully-qualified name of the GatewayService's Leave RPC.
+	GatewayServiceLeaveProcedure = "/tieline.v1.GatewayService/Leave"
 	// GatewayServiceListAuditProcedure is the fully-qualified name of the GatewayService's ListAudit
 	// RPC.
 	GatewayServiceListAuditProcedure = "/tieline.v1.GatewayService/ListAudit"
@@ -99,6 +101,9 @@ type GatewayServiceClient interface {
 	GetAcceptance(context.Context, *v1.GetAcceptanceRequest) (*v1.GetAcceptanceResponse, error)
 	// ListAnswered lists the runs that the area has answered or declined.
 	ListAnswered(context.Context, *v1.ListAnsweredRequest) (*v1.ListAnsweredResponse, error)
+	// Leave lets the coordination service take the area out of the grid. From then on the gateway needs
+	// the coordinator in order to say which version is the latest.
+	Leave(context.Context, *v1.LeaveRequest) (*v1.LeaveResponse, error)
 	// ListAudit lists who changed the area's files, outages, accepted ties and trust.
 	ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error)
 	// GetStatus succeeds once this replica has caught up and its group has a leader.
@@ -182,6 +187,12 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(gatewayServiceMethods.ByName("ListAnswered")),
 			connect.WithClientOptions(opts...),
 		),
+		leave: connect.NewClient[v1.LeaveRequest, v1.LeaveResponse](
+			httpClient,
+			baseURL+GatewayServiceLeaveProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("Leave")),
+			connect.WithClientOptions(opts...),
+		),
 		listAudit: connect.NewClient[v1.ListAuditRequest, v1.ListAuditResponse](
 			httpClient,
 			baseURL+GatewayServiceListAuditProcedure,
@@ -210,6 +221,7 @@ type gatewayServiceClient struct {
 	capWhatIfs    *connect.Client[v1.CapWhatIfsRequest, v1.CapWhatIfsResponse]
 	getAcceptance *connect.Client[v1.GetAcceptanceRequest, v1.GetAcceptanceResponse]
 	listAnswered  *connect.Client[v1.ListAnsweredRequest, v1.ListAnsweredResponse]
+	leave         *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
 	listAudit     *connect.Client[v1.ListAuditRequest, v1.ListAuditResponse]
 	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 }
@@ -313,6 +325,15 @@ func (c *gatewayServiceClient) ListAnswered(ctx context.Context, req *v1.ListAns
 	return nil, err
 }
 
+// Leave calls tieline.v1.GatewayService.Leave.
+func (c *gatewayServiceClient) Leave(ctx context.Context, req *v1.LeaveRequest) (*v1.LeaveResponse, error) {
+	response, err := c.leave.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListAudit calls tieline.v1.GatewayService.ListAudit.
 func (c *gatewayServiceClient) ListAudit(ctx context.Context, req *v1.ListAuditRequest) (*v1.ListAuditResponse, error) {
 	response, err := c.listAudit.CallUnary(ctx, connect.NewRequest(req))
@@ -357,6 +378,9 @@ type GatewayServiceHandler interface {
 	GetAcceptance(context.Context, *v1.GetAcceptanceRequest) (*v1.GetAcceptanceResponse, error)
 	// ListAnswered lists the runs that the area has answered or declined.
 	ListAnswered(context.Context, *v1.ListAnsweredRequest) (*v1.ListAnsweredResponse, error)
+	// Leave lets the coordination service take the area out of the grid. From then on the gateway needs
+	// the coordinator in order to say which version is the latest.
+	Leave(context.Context, *v1.LeaveRequest) (*v1.LeaveResponse, error)
 	// ListAudit lists who changed the area's files, outages, accepted ties and trust.
 	ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error)
 	// GetStatus succeeds once this replica has caught up and its group has a leader.
@@ -436,6 +460,12 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithSchema(gatewayServiceMethods.ByName("ListAnswered")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceLeaveHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceLeaveProcedure,
+		svc.Leave,
+		connect.WithSchema(gatewayServiceMethods.ByName("Leave")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gatewayServiceListAuditHandler := connect.NewUnaryHandlerSimple(
 		GatewayServiceListAuditProcedure,
 		svc.ListAudit,
@@ -472,6 +502,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceGetAcceptanceHandler.ServeHTTP(w, r)
 		case GatewayServiceListAnsweredProcedure:
 			gatewayServiceListAnsweredHandler.ServeHTTP(w, r)
+		case GatewayServiceLeaveProcedure:
+			gatewayServiceLeaveHandler.ServeHTTP(w, r)
 		case GatewayServiceListAuditProcedure:
 			gatewayServiceListAuditHandler.ServeHTTP(w, r)
 		case GatewayServiceGetStatusProcedure:
@@ -527,6 +559,10 @@ func (UnimplementedGatewayServiceHandler) GetAcceptance(context.Context, *v1.Get
 
 func (UnimplementedGatewayServiceHandler) ListAnswered(context.Context, *v1.ListAnsweredRequest) (*v1.ListAnsweredResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.ListAnswered is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) Leave(context.Context, *v1.LeaveRequest) (*v1.LeaveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.Leave is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error) {

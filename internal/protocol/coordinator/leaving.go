@@ -1,0 +1,56 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
+	"tieline/internal/host/machine"
+	"tieline/internal/protocol/publish"
+)
+
+// An area answers reads alone because no version can commit without it. So it leaves in two steps. First
+// its gateway gives up answering alone, and says so in its inquiries. Only then may a grid be loaded that
+// lacks it. An area that has been expelled cannot say anything, and need not: the promises no longer cover it.
+
+// Inquire answers an area's inquiry, once it has stored the news that the area is leaving.
+func (d Frontend) Inquire(ctx context.Context, area string, inquiry *pb.Inquiry) (*pb.Decisions, error) {
+	if inquiry.Leaving {
+		err := d.reviseGrid(ctx, audit.Files("%s is ready to leave", area), func(grid *pb.Grid) (*pb.Grid, error) {
+			if grid != nil && !slices.Contains(grid.LeavingAreas, area) && !slices.Contains(grid.FormerAreas, area) {
+				grid.LeavingAreas = append(grid.LeavingAreas, area)
+			}
+			return grid, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return d.Ledger.Decisions(ctx, area, inquiry)
+}
+
+// letLeave completes a new grid with the areas that have left, or says which of `members` it must keep.
+func (d Frontend) letLeave(grid, current *pb.Grid, members []string) error {
+	leaving, former := current.GetLeavingAreas(), current.GetFormerAreas()
+	gone := without(union(members, leaving), union(grid.Areas, former))
+	unready := slices.DeleteFunc(without(gone, leaving), func(area string) bool {
+		return d.TrustedAreas != nil && !slices.Contains(d.TrustedAreas(), area)
+	})
+	if len(unready) > 0 {
+		return machine.InputErrorf("grid.json: areas: %q must stay until the area's operator has run `tieline leave`, "+
+			"or, if it is gone for good, until the coordination service has run `tieline party expel`", unready)
+	}
+	grid.LeavingAreas, grid.FormerAreas = without(leaving, gone), without(union(former, gone), grid.Areas)
+	return nil
+}
+
+// missingFrom returns the areas of a version that a grid lacks although they have not left.
+func missingFrom(grid *pb.Grid, version publish.Base) []string {
+	return without(version.Areas(), union(grid.Areas, grid.FormerAreas))
+}
+
+// union is sorted, and has no area twice.
+func union(lists ...[]string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}

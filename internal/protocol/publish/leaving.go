@@ -1,0 +1,23 @@
+package publish
+
+import (
+	"context"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
+	"tieline/internal/host/store"
+)
+
+// leavingKey says that versions may commit without the area, so that it must not answer reads alone. It is
+// never deleted, because the area cannot know that the coordinator will not yet act on an old inquiry.
+const leavingKey = "leaving"
+
+// Leave lets the coordinator take the area out of the grid. It returns nil once the coordinator knows.
+func (a Area) Leave(ctx context.Context) error {
+	note := audit.Note{Subject: pb.AuditEntry_SUBJECT_TRUST, Text: "agreed to leave the grid"}
+	if err := audit.Put(ctx, a.Store, store.Counter(leavingKey, 1), note); err != nil {
+		return err
+	}
+	_, err := a.Latest(ctx)
+	return err
+}

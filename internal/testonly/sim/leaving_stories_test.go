@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tieline/internal/testonly/toy"
+)
+
+// leave takes the west out of the grid, as its operator and then a dispatcher would.
+func (s *story) leave() {
+	s.do(func() {
+		for s.gateway(s.west).Leave(ctx) != nil {
+			s.sleep(pollEvery)
+		}
+	})
+	s.promises.left[s.west.area] = true
+	if err := s.loadGrid("north", "south"); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func TestAnAreaThatHasLeftNeverGivesAnOldVersionAsTheLatest(t *testing.T) {
+	s := newStory(t, 1)
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+	if err := s.loadGrid("north", "south"); !strings.Contains(fmt.Sprint(err), "tieline leave") {
+		t.Errorf("the area was taken out without its agreement: %v", err)
+	}
+	s.leave()
+	s.cutOff(s.west, 20*time.Second, 20*time.Second)
+	s.do(func() {
+		if _, err := s.frontend(&process{}).Submit(ctx, intraday(time.Minute)); !strings.Contains(fmt.Sprint(err), "has left") {
+			t.Errorf("a run may keep flows to an area that has left: %v", err)
+		}
+	})
+	s.wantTies(s.wantCommitted(s.submit(dayAhead(time.Minute)), 2), 1)
+	s.wantCommitted(s.submit(intraday(time.Minute)), 3)
+	s.wantNoAnswer(s.west)
+	s.runFor(25 * time.Second)
+	s.wantLatest(3, s.groups()...)
+
+	s.grow()
+	s.wantTies(s.wantCommitted(s.submit(dayAhead(time.Minute)), 4), 2)
+}
+
+func TestAnAreaCanLeaveWhileItHoldsAPreparedPlanForTheFirstVersion(t *testing.T) {
+	s := newStory(t, 1)
+	run := s.submit(dayAhead(time.Minute))
+	s.until(func(at step) bool { return at.area == "west" && at.report.GetVote() != 0 }, func(*leader) { s.cutOff(s.north, time.Second, time.Second) })
+	s.leave()
+	s.wantCommitted(run, 1)
+	s.wantTies(s.wantCommitted(s.submit(dayAhead(time.Minute)), 2), 1)
+}
+
+func TestARestoredCoordinatorNeedsNoAreaThatHasLeft(t *testing.T) {
+	for _, expelled := range []bool{false, true} {
+		s := newStory(t, 1)
+		s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+		restore := s.backUp(s.coordinator)
+		s.wantCommitted(s.submit(dayAhead(time.Minute)), 2)
+		s.leave()
+		s.wantCommitted(s.submit(dayAhead(time.Minute)), 3)
+		s.runFor(time.Second)
+		if expelled {
+			s.expelled = []string{"west"}
+			s.cutOff(s.west, restoreTakes+10*time.Second, restoreTakes+10*time.Second)
+		}
+		restore()
+		s.runFor(restoreTakes + 3*time.Second)
+		s.wantLatest(3, s.coordinator)
+		s.runFor(10 * time.Second)
+	}
+}
+
+func TestAnAreaThatHasLeftDoesNotHideAVersionInDoubt(t *testing.T) {
+	s := newStory(t, 1)
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+	restore := s.backUp(s.coordinator)
+	s.leave()
+	run := s.submit(dayAhead(time.Minute))
+	s.until(afterDecision, s.pauseFor(time.Minute))
+	s.cutOffAll(time.Second)
+	s.wantCommitted(run, 2)
+	restore()
+	s.runFor(restoreTakes + 3*time.Second)
+	s.wantLatest(3, s.groups()...)
+}
+
+func TestSchedulesWithAnAreaThatLeaves(t *testing.T) {
+	simulateAll(t, *schedules/10, simulate, func(s *schedule) {
+		leaver, staying := s.areas[len(s.areas)-1], s.areaNames()[:len(s.areas)-1]
+		if len(staying) < 2 { // The checks know an area by its ties.
+			return
+		}
+		s.aftermath = s.now + 2*storm // No run need wait for its faults to end, but the audit must.
+		s.sometime(storm/2, func() {
+			s.promises.left[leaver.area] = true
+			_ = s.gateway(leaver).Leave(ctx)
+			_ = s.frontend(&process{}).LoadGrid(ctx, toy.Grid(slices.Clone(staying)...))
+			s.submissions = append(s.submissions, s.submit(dayAhead(time.Minute)))
+		})
+		for range 4 {
+			s.sometime(storm, func() { _, _ = s.read(leaver) })
+		}
+		if s.chance(0.3) {
+			s.planRestore(func() func() { return s.backUp(s.coordinator) })
+		}
+	})
+}
