@@ -19,6 +19,9 @@ keeping it costs only the reads that a returned area could have answered while c
 those that are no longer admitted, once one remaining member has replied. And it took any member without a prepared plan as proof that no
 further version had committed, which an area that has left does not prove. Each has a story in `leaving_stories_test.go`.
 
+**An old race** turned up in the seeded schedules (seed 793). A smaller grid could be loaded just as the first run fixed the set of areas from
+the larger one, after which no run fitted. Each of those two writes now has a condition on the other.
+
 **The past.** A run that keeps periods in which the area's ties carried power would need that area's plan, or a tie with one end. We refuse such
 a run and say what to do, which mirrors joining. Closing the ties a horizon earlier avoids it.
 

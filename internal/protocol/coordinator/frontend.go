@@ -47,18 +47,18 @@ func (d Frontend) LoadGrid(ctx context.Context, grid *pb.Grid) error {
 	if err := checkGrid(grid); err != nil {
 		return machine.InputErrorf("grid.json: %w", err)
 	}
-	var shape *pb.Grid
-	if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape)); err != nil {
-		return err
-	}
-	latest, err := d.Ledger.LatestBase(ctx)
-	if err == nil {
-		err = checkShape(grid, shape, latest)
-	}
-	if err != nil {
-		return err
-	}
 	return d.reviseGrid(ctx, audit.Files("loaded grid.json"), func(current *pb.Grid) (*pb.Grid, error) {
+		var shape *pb.Grid
+		if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape)); err != nil {
+			return nil, err
+		}
+		latest, err := d.Ledger.LatestBase(ctx)
+		if err == nil {
+			err = checkShape(grid, shape, latest)
+		}
+		if err != nil {
+			return nil, err
+		}
 		grid.Outages = current.GetOutages() // A new file must not put a broken tie back in service.
 		return grid, d.letLeave(grid, current, union(shape.GetAreas(), latest.Areas()))
 	})
@@ -69,7 +69,9 @@ func (d Frontend) reviseGrid(ctx context.Context, note audit.Note, revise func(*
 	for {
 		var current *pb.Grid
 		var revision uint64
-		if err := store.Read(ctx, d.Ledger.Store, store.One(gridKey, &current), store.Count(gridRevisionKey, &revision)); err != nil {
+		var shaped bool
+		err := store.Read(ctx, d.Ledger.Store, store.One(gridKey, &current), store.Count(gridRevisionKey, &revision), store.Has(shapeKey, &shaped))
+		if err != nil {
 			return err
 		}
 		next, err := revise(proto.CloneOf(current))
@@ -77,7 +79,7 @@ func (d Frontend) reviseGrid(ctx context.Context, note audit.Note, revise func(*
 			return err
 		}
 		revised, err := audit.Write(ctx, d.Ledger.Store, store.Change{
-			If:  []store.Condition{store.CounterAt(gridRevisionKey, revision)},
+			If:  []store.Condition{store.CounterAt(gridRevisionKey, revision), {Key: shapeKey, Exists: shaped}},
 			Put: []store.Entry{store.Record(gridKey, next), store.Counter(gridRevisionKey, revision+1)},
 		}, audit.Note{Subject: note.Subject, Text: fmt.Sprintf("revision %d of the grid: %s", revision+1, note.Text)})
 		if err != nil || revised {
@@ -169,7 +171,7 @@ func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now t
 		grid, err = followLatest(request, grid, past)
 	}
 	if err == nil {
-		grid, err = d.fixShape(ctx, grid, latest)
+		grid, err = d.fixShape(ctx, grid, revision, latest)
 	}
 	if err != nil {
 		return nil, err
@@ -221,24 +223,36 @@ func followLatest(request *pb.SubmitRunRequest, grid *pb.Grid, base publish.Base
 	return grid, nil
 }
 
+// errGridReplaced makes the client try again.
+var errGridReplaced = errors.New("another grid was loaded just as the first run was submitted")
+
 // fixShape returns a run's grid. Until a version exists that has the areas of the first run, even if
 // a larger grid was being loaded as that was accepted.
-func (d Frontend) fixShape(ctx context.Context, grid *pb.Grid, latest publish.Base) (*pb.Grid, error) {
+func (d Frontend) fixShape(ctx context.Context, grid *pb.Grid, revision uint64, latest publish.Base) (*pb.Grid, error) {
 	for {
 		var shape *pb.Grid
-		if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape)); err != nil {
+		var inForce uint64
+		if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape), store.Count(gridRevisionKey, &inForce)); err != nil {
 			return nil, err
 		}
 		if shape != nil {
 			if latest.Version.Number == 0 {
 				grid = leaveOut(grid, without(grid.Areas, shape.Areas))
 			}
-			if gone := without(shape.Areas, union(grid.Areas, grid.FormerAreas)); len(gone) > 0 { // It was loaded as the first run began.
+			if gone := without(shape.Areas, union(grid.Areas, grid.FormerAreas)); len(gone) > 0 && inForce == revision {
 				return nil, machine.InputErrorf("grid.json: areas: %q must stay, because the first run had them", gone)
+			} else if len(gone) > 0 {
+				return nil, errGridReplaced
 			}
 			return grid, checkShape(grid, shape, latest)
 		}
-		first := store.Change{If: []store.Condition{store.Absent(shapeKey)}, Put: []store.Entry{store.Record(shapeKey, shapeOf(grid))}}
+		if inForce != revision { // A shape that the grid in force does not fit would stop every later run.
+			return nil, errGridReplaced
+		}
+		first := store.Change{
+			If:  []store.Condition{store.Absent(shapeKey), store.CounterAt(gridRevisionKey, revision)},
+			Put: []store.Entry{store.Record(shapeKey, shapeOf(grid))},
+		}
 		if fixed, err := d.Ledger.Store.Write(ctx, first); err != nil || fixed {
 			return grid, err
 		}

@@ -152,7 +152,10 @@ func (d Frontend) updateGrid(ctx context.Context, id string, latest publish.Base
 		}
 		grid, revision, err := d.gridFor(ctx, work.Run.Request)
 		if err == nil {
-			grid, err = d.overHorizonOf(ctx, work.Run, grid, latest)
+			grid, err = overHorizonOf(work.Run, grid, latest)
+		}
+		if err == nil {
+			grid, err = d.fixShape(ctx, grid, revision, latest)
 		}
 		if err == nil {
 			_, err = d.Ledger.UpdateGrid(ctx, work, grid, revision, latest.Version.Number)
@@ -164,13 +167,13 @@ func (d Frontend) updateGrid(ctx context.Context, id string, latest publish.Base
 }
 
 // overHorizonOf returns a grid as a run would get it if it were submitted now, for the same horizon.
-func (d Frontend) overHorizonOf(ctx context.Context, run *pb.Run, grid *pb.Grid, latest publish.Base) (_ *pb.Grid, err error) {
+func overHorizonOf(run *pb.Run, grid *pb.Grid, latest publish.Base) (_ *pb.Grid, err error) {
 	if run.Start == nil {
 		grid.Start = nil
 	} else if grid, err = place(grid, &pb.SubmitRunRequest{Start: run.Start}, latest); err != nil {
 		return nil, machine.InputErrorf("%w", err)
 	}
-	return d.fixShape(ctx, grid, latest)
+	return grid, nil
 }
 
 // waitsItsTurn reports whether a run that has reached agreement holds back for an earlier one, which
