@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -10,7 +11,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
-from tieline.client import Access, BadRequestError, Coordinator, Gateway, UnavailableError
+from tieline.client import (
+    Access,
+    BadRequestError,
+    ControlRoom,
+    Coordinator,
+    Gateway,
+    UnavailableError,
+)
 from tieline.client.protocol import PROTOCOL
 from tieline.client.trust import Trust
 from tieline.generate import Settings, generate
@@ -130,6 +138,33 @@ def test_a_leader_is_replaced_at_another_address(service: Service, name: str) ->
         while (leader := service.leader(who)) != moved:
             who.restart_as_systemd_would(leader)
     who.stop("stolen")
+
+
+def test_a_dead_replica_of_the_coordinator_is_replaced_with_no_help_from_the_areas(
+    service: Service,
+) -> None:
+    coordination = service.coordination
+    dead, address = service.leader(coordination), new_host()
+    with stream_of_runs(coordination):
+        coordination.processes["dead"] = coordination.processes.pop(dead)
+        coordination.processes["dead"].send_signal(signal.SIGSTOP)  # Like a machine that is off.
+        coordination.machines[dead] = coordination.root / "replacement"
+        assert coordination.party("move", dead, address)["stored"]
+        coordination.enrol(dead)
+        coordination.start(dead)
+        coordination.await_ready()
+        with ControlRoom(Access.open(service.basin.folder).endpoint()) as old_card:
+            assert old_card.overview().latest_version
+        # An area reaches this leader without a relay only if it has learnt the new address.
+        endpoint = Access.open(coordination.folder).endpoint().only(dead)
+        while (leader := service.leader(coordination)) != dead:
+            coordination.restart_as_systemd_would(leader)
+        with ControlRoom(endpoint) as room:
+            eventually(lambda: all(a.replica and not a.relayed_by for a in room.health().areas))
+    coordination.processes["dead"].kill()
+    coordination.processes.pop("dead").wait()
+    for area in (service.north, service.basin):  # They do so when it suits them.
+        area.admit(coordination)
 
 
 @pytest.mark.parametrize("name", ["north", "coordination"])

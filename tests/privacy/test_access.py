@@ -59,6 +59,7 @@ AT_COORDINATOR = {
     "ControlRoomService/CreateLogin": VIEWERS,
     "ControlRoomService/GetHealth": VIEWERS | {"coordination/coordinator"},
     "TrustService/ExchangeTrust": READERS,
+    "TrustService/GetCard": GATEWAYS,
 }
 AT_GATEWAY = {
     f"GatewayService/{method}": {"area/north/operator"}

@@ -14,6 +14,8 @@ type Credentials struct {
 	Self        Identity
 	certificate atomic.Pointer[tls.Certificate]
 	trust       atomic.Pointer[Trust]
+	// adopting is held while the trust is replaced.
+	adopting sync.Mutex
 	// open has every *conn whose other end has shown a certificate.
 	open    sync.Map
 	refusal atomic.Pointer[error]
@@ -60,6 +62,15 @@ func (c *Credentials) Trust() *Trust { return c.trust.Load() }
 
 // Adopt replaces what is trusted, and ends every connection that it would not have let begin.
 func (c *Credentials) Adopt(trust *Trust) {
+	c.adopting.Lock()
+	defer c.adopting.Unlock()
+	if later := c.Trust().later; later.follows(trust.Card("")) {
+		trust = trust.with(later)
+	}
+	c.replaceTrust(trust)
+}
+
+func (c *Credentials) replaceTrust(trust *Trust) {
 	c.trust.Store(trust)
 	c.closeWhere(func(other *shown) bool {
 		_, err := trust.Verify(other.chain, other.usage)

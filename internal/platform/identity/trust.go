@@ -42,6 +42,9 @@ type Trust struct {
 	// Document is the file as it was read.
 	Document          []byte `json:"-"`
 	signed, signature []byte
+	// PublicCard is set in the coordination service's file. An area's may have a later one: see Follow.
+	PublicCard *SignedCard `json:"-"`
+	later      *SignedCard
 }
 
 // A chain is kept with its connection, and stored with a login. Ours are under 1 kB, and have a
@@ -63,7 +66,7 @@ func ParseTrust(document []byte) (*Trust, error) {
 	if err := errors.Join(json.Compact(&signed, envelope["trust"]), json.Unmarshal(envelope["trust"], t)); err != nil {
 		return nil, fmt.Errorf("trust: %w", err)
 	}
-	t.signed = signed.Bytes()
+	t.signed, t.PublicCard = signed.Bytes(), ParseSignedCard(envelope["card"])
 	_ = json.Unmarshal(envelope["signature"], &t.signature) // Without one, no file is allowed.
 	for _, card := range t.cards() {
 		if card == nil {
@@ -117,10 +120,7 @@ func (t *Trust) SaysTheSameAs(document []byte) bool {
 
 // Allows returns nil if another file is this party's, and is either older or fit to replace this.
 func (t *Trust) Allows(next *Trust) error {
-	signedBy := func(authority *x509.Certificate) bool {
-		return authority.CheckSignature(x509.ECDSAWithSHA256, next.signed, next.signature) == nil
-	}
-	if next.Own.Area != t.Own.Area || !slices.ContainsFunc(t.Own.authorities, signedBy) {
+	if next.Own.Area != t.Own.Area || !t.Own.hasSigned(next.signed, next.signature) {
 		return ErrNotSigned
 	}
 	// Both come of a party's folder that has been put back from an old copy.

@@ -30,6 +30,7 @@ func (b *border) Locate(ctx context.Context, request *pb.LocateRequest) (*pb.Lea
 	}
 	return &pb.LeaderDistance{
 		Leads: leader == b.node.Name, UsualMs: uint32(distance.Usual.Milliseconds()), WorstMs: uint32(distance.Worst.Milliseconds()),
+		CardSerial: b.node.Credentials.Trust().PublicCard.Serial(),
 	}, nil
 }
 

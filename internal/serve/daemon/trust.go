@@ -25,19 +25,29 @@ type trustService struct {
 
 // before serves the exchange, and passes every other call on.
 func (t trustService) before(next http.Handler) http.Handler {
-	roles := []identity.Role{identity.Operator, identity.Worker}
+	policy := rpc.Policy{api.TrustServiceExchangeTrustProcedure: {identity.Operator, identity.Worker}}
 	if t.node.Role == identity.Coordinator {
-		roles = []identity.Role{identity.Dispatcher, identity.Reader}
+		policy = rpc.Policy{
+			api.TrustServiceExchangeTrustProcedure: {identity.Dispatcher, identity.Reader},
+			api.TrustServiceGetCardProcedure:       {identity.Gateway},
+		}
 	}
 	_, exchange := api.NewTrustServiceHandler(t, rpc.Options(maxTrustRequestBytes))
-	exchange = rpc.Policy{api.TrustServiceExchangeTrustProcedure: roles}.Guard(t.node.Area, nil, exchange)
+	exchange = policy.Guard(t.node.Area, nil, exchange)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == api.TrustServiceExchangeTrustProcedure {
+		if policy[r.URL.Path] != nil {
 			exchange.ServeHTTP(w, r)
 		} else {
 			next.ServeHTTP(w, r)
 		}
 	})
+}
+
+func (t trustService) GetCard(context.Context, *pb.GetCardRequest) (*pb.GetCardResponse, error) {
+	if card := t.node.Credentials.Trust().PublicCard; card != nil {
+		return &pb.GetCardResponse{CardJson: card.Document}, nil
+	}
+	return &pb.GetCardResponse{}, nil
 }
 
 func (t trustService) ExchangeTrust(ctx context.Context, request *pb.ExchangeTrustRequest) (*pb.ExchangeTrustResponse, error) {

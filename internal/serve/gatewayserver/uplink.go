@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ const (
 // calls that leave the area, and the gateway is their client: no error of its own can cross.
 type coordinatorGroup struct {
 	replicas    []api.BorderServiceClient
+	clients     []*http.Client
 	credentials *identity.Credentials
 	links       *probe.Links[*pb.LeaderDistance]
 	log         *slog.Logger
@@ -41,7 +43,8 @@ type coordinatorGroup struct {
 
 func dialCoordinator(node *config.Node, pace func() time.Duration, log *slog.Logger) *coordinatorGroup {
 	group := &coordinatorGroup{credentials: node.Credentials, links: probe.NewLinks[*pb.LeaderDistance](pace), log: log}
-	for _, client := range rpc.CoordinatorClients(node) {
+	group.clients = rpc.CoordinatorClients(node)
+	for _, client := range group.clients {
 		group.replicas = append(group.replicas,
 			api.NewBorderServiceClient(client, rpc.CoordinatorURL, connect.WithReadMaxBytes(maxInstructionBytes)))
 	}

@@ -256,7 +256,7 @@ def _changing(folder: Path) -> Iterator[Party]:
     """Asks the replicas first, so that an old copy of the folder cannot overtake their file."""
     with _signing(folder) as party:
         if party.has_replicas():
-            exchange.publish(folder)
+            exchange.publish(folder, wait_for_all=False)
         yield party
 
 
@@ -307,7 +307,7 @@ def _card_line(party: Party) -> str:
 def _publish(party: Party, as_json: bool, *lines: str) -> None:
     """The change is made either way. The exit status is 4 if the replicas have yet to store it."""
     enrolled = party.has_replicas()
-    replies = exchange.publish(party.folder, _PUBLISH_S) if enrolled else {}
+    replies = exchange.publish(party.folder, _PUBLISH_S, wait_for_all=False) if enrolled else {}
     stored = exchange.is_stored(replies)
     said = [*lines, *(f"{name}: {r.trouble}" for name, r in replies.items() if r.trouble)]
     if stored:

@@ -1,8 +1,10 @@
 """Carrying trust files to and from a party's own replicas."""
 
+import queue
 import time
 from collections.abc import Mapping
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 
 import grpc
@@ -18,21 +20,37 @@ Replies = dict[str, ExchangeTrustResponse]
 # A replica gives up on its group after four seconds, and says so.
 _PATIENCE_S = 5.0
 _RETRY_S = 0.2
+# How long the other replicas are waited for once a majority has confirmed a file.
+_GRACE_S = 0.3
 
 
-def ask(channels: Mapping[str, grpc.Channel], request: ExchangeTrustRequest) -> Replies:
+def ask(
+    channels: Mapping[str, grpc.Channel],
+    request: ExchangeTrustRequest,
+    *,
+    wait_for_all: bool = True,
+) -> Replies:
     """Asks every replica, not just one: a revoked one would not pass the news on."""
     calls = {
         name: TrustServiceStub(channel).ExchangeTrust.future(request, timeout=_PATIENCE_S)
         for name, channel in channels.items()
     }
-    replies = {}
+    done: queue.SimpleQueue[str] = queue.SimpleQueue()
     for name, call in calls.items():
-        try:
-            replies[name] = call.result()
-        except grpc.RpcError as error:
-            replies[name] = ExchangeTrustResponse(trouble=excuse(error))
-    return replies
+        call.add_done_callback(partial(lambda name, _: done.put(name), name))
+    replies: Replies = {}
+    with suppress(queue.Empty):
+        while len(replies) < len(calls):
+            confirmed = 2 * sum(not reply.trouble for reply in replies.values()) > len(calls)
+            name = done.get(timeout=_GRACE_S if confirmed and not wait_for_all else None)
+            try:
+                replies[name] = calls[name].result()
+            except grpc.RpcError as error:
+                replies[name] = ExchangeTrustResponse(trouble=excuse(error))
+    late = ExchangeTrustResponse(
+        trouble="it has not answered yet, and will learn it from its group"
+    )
+    return {name: replies.get(name, late) for name in calls}
 
 
 def take_latest(folder: Path, replies: Replies) -> Trust:
@@ -48,7 +66,7 @@ def take_latest(folder: Path, replies: Replies) -> Trust:
     return trust
 
 
-def publish(folder: Path, patience_s: float = 0.0) -> Replies:
+def publish(folder: Path, patience_s: float = 0.0, *, wait_for_all: bool = True) -> Replies:
     """Gives a folder's trust file to its party's replicas, until one has had it stored.
 
     A person's folder that is out of date gets the replicas' file instead.
@@ -59,7 +77,8 @@ def publish(folder: Path, patience_s: float = 0.0) -> Replies:
         request = ExchangeTrustRequest(serial=trust.own.serial, trust_json=trust.document)
         with ExitStack() as stack:
             channels = Access.open(folder).endpoint(trust.own.area).channels()
-            replies = ask({n: stack.enter_context(c) for n, c in channels.items()}, request)
+            opened = {name: stack.enter_context(channel) for name, channel in channels.items()}
+            replies = ask(opened, request, wait_for_all=wait_for_all)
         if any(r.serial > trust.own.serial for r in replies.values()):
             if (folder / "ca.key").exists():
                 raise BadRequestError(

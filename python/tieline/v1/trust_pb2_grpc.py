@@ -40,6 +40,11 @@ class TrustServiceStub:
                 request_serializer=tieline_dot_v1_dot_trust__pb2.ExchangeTrustRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_trust__pb2.ExchangeTrustResponse.FromString,
                 _registered_method=True)
+        self.GetCard = channel.unary_unary(
+                '/tieline.v1.TrustService/GetCard',
+                request_serializer=tieline_dot_v1_dot_trust__pb2.GetCardRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_trust__pb2.GetCardResponse.FromString,
+                _registered_method=True)
 
 
 class TrustServiceServicer:
@@ -54,6 +59,13 @@ class TrustServiceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def GetCard(self, request, context):
+        """GetCard gives a gateway the coordination service's public card, with its signatures.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
 
 def add_TrustServiceServicer_to_server(servicer, server):
     rpc_method_handlers = {
@@ -61,6 +73,11 @@ def add_TrustServiceServicer_to_server(servicer, server):
                     servicer.ExchangeTrust,
                     request_deserializer=tieline_dot_v1_dot_trust__pb2.ExchangeTrustRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_trust__pb2.ExchangeTrustResponse.SerializeToString,
+            ),
+            'GetCard': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetCard,
+                    request_deserializer=tieline_dot_v1_dot_trust__pb2.GetCardRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_trust__pb2.GetCardResponse.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -91,6 +108,33 @@ class TrustService:
             '/tieline.v1.TrustService/ExchangeTrust',
             tieline_dot_v1_dot_trust__pb2.ExchangeTrustRequest.SerializeToString,
             tieline_dot_v1_dot_trust__pb2.ExchangeTrustResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def GetCard(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.TrustService/GetCard',
+            tieline_dot_v1_dot_trust__pb2.GetCardRequest.SerializeToString,
+            tieline_dot_v1_dot_trust__pb2.GetCardResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -2735,8 +2735,10 @@ type LeaderDistance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Leads bool                   `protobuf:"varint,1,opt,name=leads,proto3" json:"leads,omitempty"`
 	// Its recent round trips to the leader. They are 10,000 if it reaches none.
-	UsualMs       uint32 `protobuf:"varint,2,opt,name=usual_ms,json=usualMs,proto3" json:"usual_ms,omitempty"`
-	WorstMs       uint32 `protobuf:"varint,3,opt,name=worst_ms,json=worstMs,proto3" json:"worst_ms,omitempty"`
+	UsualMs uint32 `protobuf:"varint,2,opt,name=usual_ms,json=usualMs,proto3" json:"usual_ms,omitempty"`
+	WorstMs uint32 `protobuf:"varint,3,opt,name=worst_ms,json=worstMs,proto3" json:"worst_ms,omitempty"`
+	// The serial of the coordination service's card. A gateway that has an older one calls GetCard in trust.proto.
+	CardSerial    uint64 `protobuf:"varint,4,opt,name=card_serial,json=cardSerial,proto3" json:"card_serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2788,6 +2790,13 @@ func (x *LeaderDistance) GetUsualMs() uint32 {
 func (x *LeaderDistance) GetWorstMs() uint32 {
 	if x != nil {
 		return x.WorstMs
+	}
+	return 0
+}
+
+func (x *LeaderDistance) GetCardSerial() uint64 {
+	if x != nil {
+		return x.CardSerial
 	}
 	return 0
 }
@@ -3530,11 +3539,13 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\rstore_filling\x18\x02 \x01(\bR\fstoreFilling\x12\x1d\n" +
 	"\n" +
 	"store_full\x18\x03 \x01(\bR\tstoreFull\x12\x1a\n" +
-	"\breplicas\x18\x04 \x01(\rR\breplicas\"\\\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\"}\n" +
 	"\x0eLeaderDistance\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x19\n" +
 	"\busual_ms\x18\x02 \x01(\rR\ausualMs\x12\x19\n" +
-	"\bworst_ms\x18\x03 \x01(\rR\aworstMs\"d\n" +
+	"\bworst_ms\x18\x03 \x01(\rR\aworstMs\x12\x1f\n" +
+	"\vcard_serial\x18\x04 \x01(\x04R\n" +
+	"cardSerial\"d\n" +
 	"\aInquiry\x12+\n" +
 	"\x11installed_version\x18\x01 \x01(\x04R\x10installedVersion\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\tR\x04runs\x12\x18\n" +

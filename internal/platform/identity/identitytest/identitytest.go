@@ -57,14 +57,19 @@ func (a *Authorities) Signed(own identity.Card) *identity.Trust {
 	slices.SortFunc(trust.Partners, func(a, b *identity.Card) int { return strings.Compare(a.Area, b.Area) })
 	signed, err := json.Marshal(trust)
 	a.check(err)
-	digest := sha256.Sum256(signed)
-	signature, err := ecdsa.SignASN1(rand.Reader, a.byArea[own.Area].PrivateKey.(*ecdsa.PrivateKey), digest[:])
-	a.check(err)
-	document, err := json.Marshal(map[string]any{"trust": json.RawMessage(signed), "signature": signature})
+	document, err := json.Marshal(map[string]any{"trust": json.RawMessage(signed), "signature": a.Signature(own.Area, signed)})
 	a.check(err)
 	parsed, err := identity.ParseTrust(document)
 	a.check(err)
 	return parsed
+}
+
+// Signature signs a message with an area's authority, or for "" the coordination service's.
+func (a *Authorities) Signature(area string, message []byte) []byte {
+	digest := sha256.Sum256(message)
+	signature, err := ecdsa.SignASN1(rand.Reader, a.byArea[area].PrivateKey.(*ecdsa.PrivateKey), digest[:])
+	a.check(err)
+	return signature
 }
 
 // Credentials are id's, signed by its own organisation and trusting all.

@@ -98,10 +98,10 @@ class Authority:
     def signature(self, message: bytes) -> bytes:
         return self.key.sign(message, ECDSA)
 
-    def sign(self, own: Card, partners: tuple[Card, ...]) -> Trust:
+    def sign(self, own: Card, partners: tuple[Card, ...], **unsigned: object) -> Trust:
         cards = {"own": asdict(own), "partners": [asdict(card) for card in partners]}
         signature = base64.b64encode(self.signature(compact(cards))).decode()
-        document = json.dumps({"trust": cards, "signature": signature}, indent=2) + "\n"
+        document = json.dumps({"trust": cards, "signature": signature, **unsigned}, indent=2) + "\n"
         return Trust(own, partners, document.encode())
 
 

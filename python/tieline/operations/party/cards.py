@@ -1,6 +1,7 @@
 """card.json, the one file that passes between parties: a card, and its authorities' signatures."""
 
 import base64
+import json
 from collections.abc import Iterable
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -48,8 +49,16 @@ def read_signatures(path: Path) -> tuple[str, ...]:
 
 
 def write_card(path: Path, card: Card, signers: Iterable[Authority]) -> None:
-    signatures = [base64.b64encode(s.signature(_message(card))).decode() for s in signers]
-    files.write_json(path, asdict(card) | {"signatures": signatures})
+    files.write_json(path, asdict(card) | {"signatures": _signatures(card, signers)})
+
+
+def for_gateways(card: Card, signers: Iterable[Authority]) -> dict[str, object]:
+    """The form in which the coordinator passes a card on: exactly what is signed, and by whom."""
+    return {"signed": json.loads(_message(card)), "signatures": _signatures(card, signers)}
+
+
+def _signatures(card: Card, signers: Iterable[Authority]) -> list[str]:
+    return [base64.b64encode(s.signature(_message(card))).decode() for s in signers]
 
 
 def check_admissible(card: Card, signatures: Iterable[str], partners: Iterable[Card]) -> None:

@@ -69,7 +69,9 @@ class Party:
 
         Nobody dials an area, so its card names no machine. And some roles never meet another party.
         """
-        own = self.trust.own
+        return self._public_part(self.trust.own)
+
+    def _public_part(self, own: Card) -> Card:
         issued = (i for name in self.register.names() for i in self.register.of(name))
         domestic = {i.serial for i in issued if i.role in ("worker", "dispatcher", "reader")}
         revoked = tuple(serial for serial in own.revoked if serial not in domestic)
@@ -241,8 +243,10 @@ class Party:
     def _sign_trust(self, own: Card, partners: tuple[Card, ...]) -> None:
         """The oldest authority signs, because every node knows it."""
         signers, own = self._authorities(own), replace(own, serial=own.serial + 1)
-        signers[0].sign(own, partners).write(self.folder)
-        if (card := self.card) != self._sent_card():
+        card = self._public_part(own)
+        passed_on = {} if own.area else {"card": cards.for_gateways(card, signers)}
+        signers[0].sign(own, partners, **passed_on).write(self.folder)
+        if card != self._sent_card():
             cards.write_card(self.folder / CARD, card, signers)
 
     def _sent_card(self) -> Card | None:

@@ -1,0 +1,43 @@
+package gatewayserver
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "tieline/internal/gen/tieline/v1"
+	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/platform/identity"
+	"tieline/internal/serve/rpc"
+)
+
+const (
+	cardInterval = 500 * time.Millisecond
+	cardPatience = 3 * time.Second
+	maxCardBytes = 1 << 20
+)
+
+// followCard fetches the coordination service's card from one replica of the coordinator, whenever that
+// replica's answers to the probes announce a later one. It returns when the context ends.
+func (g *coordinatorGroup) followCard(ctx context.Context, client connect.HTTPClient, link string) {
+	replica := api.NewTrustServiceClient(client, rpc.CoordinatorURL, connect.WithReadMaxBytes(maxCardBytes))
+	ticker := time.NewTicker(cardInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if g.links.Result(link).Answer.GetCardSerial() <= g.credentials.Trust().CoordinationSerial() {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, cardPatience)
+		response, _ := replica.GetCard(asking, &pb.GetCardRequest{}) // After a failure the next tick asks again.
+		cancel()
+		if card := identity.ParseSignedCard(response.GetCardJson()); g.credentials.Follow(card) {
+			g.log.Info("took the addresses and revocations of the coordination service's new card", "serial", card.Serial())
+		}
+	}
+}
