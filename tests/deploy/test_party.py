@@ -4,6 +4,7 @@ import stat
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
+from typing import NoReturn
 
 import pytest
 from tieline.client import Access, BadRequestError, exchange
@@ -99,6 +100,9 @@ def test_a_holder_takes_only_its_own_partys_trust_files(north: Party, tmp_path: 
 
 
 class Answering(TrustServiceServicer):
+    def GetCard(self, request: object, context: object) -> NoReturn:  # noqa: N802
+        raise NotImplementedError
+
     def ExchangeTrust(self, request: object, context: object) -> ExchangeTrustResponse:  # noqa: N802
         return ExchangeTrustResponse(serial=1)
 
