@@ -102,12 +102,18 @@ def validate(
     for scenario in scenarios:
         load_study(study, scenario, only)
     areas, ties, periods = len(loaded.areas), len(loaded.grid.ties), loaded.grid.periods
-    tell(
+    text = (
         f"{study} is valid: {area or f'{areas} areas'}, {ties} ties, "
-        f"{periods} periods and {len(scenarios)} scenarios.",
-        {"valid": True, "areas": areas, "ties": ties, "periods": periods, "scenarios": scenarios},
-        as_json=as_json,
+        f"{periods} periods and {len(scenarios)} scenarios."
     )
+    exchanges = [n for n, tie in loaded.grid.ties.items() if tie.kind == "ac" and not tie.reactance]
+    if exchanges:
+        text += (
+            f"\nAC ties without a reactance: {len(exchanges)}. "
+            "They are scheduled exchanges, whose physical flows will differ."
+        )
+    facts = {"areas": areas, "ties": ties, "periods": periods, "scenarios": scenarios}
+    tell(text, {"valid": True, **facts, "ac_ties_without_reactance": exchanges}, as_json=as_json)
 
 
 def check(
@@ -132,11 +138,14 @@ def check(
     if as_json:
         figures = {"cost": verdict.cost, "mismatch_mw": verdict.mismatch_mw}
         figures |= {"shed_mwh": verdict.shed_mwh, "reserve_short_mwh": verdict.reserve_short_mwh}
+        figures |= {"physical_error_mw": verdict.physical_error_mw}
         print(json.dumps({"valid": verdict.valid, **figures, "violations": violations}))
     elif violations:
         print(*violations[:_SHOWN_VIOLATIONS], f"Violations: {len(violations)}.", sep="\n")
     else:
         print(f"Every plan is feasible and every tie agrees. The cost is {verdict.cost:,.2f}.")
+        if verdict.physical_error_mw is not None:
+            print(f"Physical flows are within {verdict.physical_error_mw:.2f} MW of the schedule.")
         if round(verdict.shed_mwh + verdict.reserve_short_mwh, 2):
             print(
                 f"That includes {verdict.shed_mwh:,.2f} MWh of LOAD SHEDDING "

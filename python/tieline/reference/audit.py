@@ -9,8 +9,9 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import RESERVE_SHORT, SHED, Plan
 from tieline.area.validator import Violation, validate
 from tieline.area.validator.findings import Findings
-from tieline.area.validator.system import check_flow, surplus_mw
+from tieline.area.validator.system import check_flow, injections_mw, surplus_mw
 from tieline.common.arrays import Floats
+from tieline.reference.physics import Loaded, check_physics
 from tieline.study import InputError, Result, Study
 from tieline.study.times import unix_ms
 
@@ -27,6 +28,8 @@ class Audit:
     phantom_mwh: float  # energy that is used but that nobody makes, within the tolerances or not
     shed_mwh: float
     reserve_short_mwh: float
+    # The widest difference between a schedule and a physical flow, if a tie has a reactance.
+    physical_error_mw: float | None = None
 
     @property
     def valid(self) -> bool:
@@ -46,7 +49,8 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
     study, periods = replace(study, grid=study.grid.at(result.start)), study.grid.periods
     findings = Findings("schedule", from_period)
     costs: dict[str, float | None] = dict.fromkeys(study.areas)
-    plans, phantom_mw = {}, 0.0
+    plans, loaded, phantom_mw = {}, {}, 0.0
+    has_reactances = any(tie.reactance for tie in study.grid.ties.values())
     for area in sorted(result.plan_json.keys() ^ study.areas.keys()):
         rule = "missing" if area in study.areas else "unknown"
         findings.violations.append(Violation(rule, area, None, f"its plan is {rule}"))
@@ -64,18 +68,33 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
         if verdict.cost is not None:
             plans[area] = plan
             phantom_mw += 0 if inputs.own else _unmade_mw(inputs, plan)
+            if has_reactances:
+                loaded[area] = _loaded(inputs, plan)
 
     schedule = _check_schedule(findings, study, result, base)
     mismatch_mw, unsent_mw = _check_agreement(findings, study, schedule, plans)
+    error_mw = None
+    if loaded.keys() == study.areas.keys() and schedule.keys() == study.grid.ties.keys():
+        error_mw = check_physics(findings, loaded, study.grid.ties, schedule)
     hours = study.grid.period_minutes / 60
     phantom_mwh = (phantom_mw + unsent_mw) * hours
     shed_mwh, reserve_short_mwh = (
         hours * sum(plan.total_shortage_mw(name, from_period) for plan in plans.values())
         for name in (SHED, RESERVE_SHORT)
     )
-    return Audit(
-        tuple(findings.violations), costs, mismatch_mw, phantom_mwh, shed_mwh, reserve_short_mwh
-    )
+    figures = mismatch_mw, phantom_mwh, shed_mwh, reserve_short_mwh, error_mw
+    return Audit(tuple(findings.violations), costs, *figures)
+
+
+def _loaded(inputs: AreaInputs, plan: Plan) -> Loaded:
+    """An area without a network is one bus, which supplies what its plan exports."""
+    if not inputs.own and (network := inputs.file.network):
+        without_ties = replace(plan, flows_mw={tie: 0 * mw for tie, mw in plan.flows_mw.items()})
+        return Loaded(network, injections_mw(inputs, network, without_ties))
+    exports_mw = np.zeros((1, inputs.brief.periods))
+    for tie in inputs.brief.ties:
+        exports_mw += plan.flows_mw[tie.name] * (1 if tie.from_area == inputs.name else -1)
+    return Loaded(None, exports_mw)
 
 
 def _base_plan(base: Result, area: str, periods: int, from_period: int) -> Plan | None:

@@ -40,7 +40,7 @@ def add_network(builder: Builder, lines: Sequence[Line], balances: Ints) -> Ints
 
 def _cycles(lines: Sequence[Line]) -> Iterator[Path]:
     """Yield the cycle that each line outside a spanning tree closes."""
-    path_to = _spanning_tree(lines)
+    path_to = spanning_tree(lines)
     for index, line in enumerate(lines):
         walk = Counter(path_to[line.from_bus])
         walk[index] += 1
@@ -49,7 +49,7 @@ def _cycles(lines: Sequence[Line]) -> Iterator[Path]:
             yield cycle
 
 
-def _spanning_tree(lines: Sequence[Line]) -> dict[int, Path]:
+def spanning_tree(lines: Sequence[Line]) -> dict[int, Path]:
     """Return a path from bus 0 to every bus. Searching breadth first keeps the cycles short."""
     exits = defaultdict(list)
     for index, line in enumerate(lines):

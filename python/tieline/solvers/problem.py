@@ -110,6 +110,11 @@ class TieEnd:
     maximum_mw: Floats
     ramp_mw: Floats | None
     initial_mw: float | None  # the export in the period before 0, if it is known
+    reactance: float = 0.0  # zero for a controllable tie; only a central solve uses it
+
+    def conducts(self) -> Bools:
+        """The periods in which the tie obeys Kirchhoff's laws, and is in service."""
+        return np.asarray(((self.minimum_mw != 0) | (self.maximum_mw != 0)) & (self.reactance != 0))
 
 
 @dataclass(frozen=True)

@@ -129,9 +129,8 @@ def tie_end(inputs: AreaInputs, tie: border_pb2.Tie, bus: int = 0) -> TieEnd:
         if excluded or abs(reachable - initial) <= NOISE_MW:
             initial = float(reachable)
 
-    end = TieEnd(
-        tie.name, bus, low[start:], high[start:], None if ramp is None else ramp[start:], initial
-    )
+    ramp = None if ramp is None else ramp[start:]
+    end = TieEnd(tie.name, bus, low[start:], high[start:], ramp, initial, tie.reactance)
     _check_ramps(end, start)
     return end
 

@@ -13,6 +13,7 @@ import numpy as np
 
 from tieline.area.engines.terms import least_shortfall_price
 from tieline.common.arrays import Floats, Ints
+from tieline.reference.central.joining import Joining
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.money import typical_price
 from tieline.solvers.problem import AreaProblem
@@ -52,25 +53,31 @@ def relax_by_area(problems: Mapping[str, AreaProblem], time_limit_s: float) -> R
 
 
 class _Exchange:
-    """Tables are [tie end, period]. A tie's two ends always hold the same multiplier."""
+    """Tables have a row for each end of a tie, and for each market flow."""
 
     def __init__(self, problems: Mapping[str, AreaProblem]) -> None:
-        ends = [tie for problem in problems.values() for tie in problem.ties]
-        owners = np.array([area for area, problem in problems.items() for _ in problem.ties])
+        ranges = [_ranges_mw(problem) for problem in problems.values()]
+        owners = np.repeat(np.arange(len(ranges)), [len(each) for each in ranges])
         self._areas = [
             (problem, ColumnRelaxation(problem), np.flatnonzero(owners == area))
-            for area, problem in problems.items()
+            for area, problem in enumerate(problems.values())
         ]
-        self._far_end = _far_ends([end.name for end in ends])
 
         price = typical_price(unit for problem in problems.values() for unit in problem.units) or 1
         self._shortfall_price = max(
             _SHORTFALL_IN_TYPICAL_PRICES * price, *map(least_shortfall_price, problems.values())
         )
-        self._targets_mw = np.zeros((len(ends), next(iter(problems.values())).periods))
-        self._multipliers = self._targets_mw - price
-        ranges_mw = np.array([end.maximum_mw.max() - end.minimum_mw.min() for end in ends])
-        self._weights = np.ones_like(self._targets_mw) * price / np.maximum(ranges_mw, 1)[:, None]
+        joining, periods = Joining([*problems.values()]), next(iter(problems.values())).periods
+        self._targets_mw = np.zeros((len(owners), periods))
+        self._multipliers = self._targets_mw - price * joining.is_export[:, None]
+        weights = price / np.maximum(np.concatenate(ranges), 1)
+        self._weights = np.outer(weights, np.ones(periods))
+        # For each period, what takes any exports to their weighted distance from allowed ones.
+        root = np.sqrt(weights)
+        self._distances = [
+            np.linalg.pinv(equations / root, 1e-10) @ equations / root[:, None]
+            for equations in map(joining.equations, range(periods))
+        ]
 
     def play_round(self) -> Floats:
         """Solve every area, move the targets and multipliers, and return how far units are on."""
@@ -82,12 +89,13 @@ class _Exchange:
             on.append(solution.on)
 
         exports_mw = self._targets_mw + _OVER_RELAXATION * (exports_mw - self._targets_mw)
-        self._targets_mw = (exports_mw - exports_mw[self._far_end]) / 2
-        self._multipliers += self._weights * (exports_mw + exports_mw[self._far_end]) / 2
+        off_mw = np.einsum("tij,jt->it", self._distances, exports_mw)
+        self._targets_mw = exports_mw - off_mw
+        self._multipliers += self._weights * off_mw
         return np.vstack(on)
 
     def bound(self) -> float:
-        """In any schedule the payments at a tie's two ends cancel, so the areas' bounds add up."""
+        """In any schedule the payments at these multipliers cancel, so the bounds add up."""
         return sum(
             relaxation.bound(self._multipliers[ends], self._shortfall_price)
             for _, relaxation, ends in self._areas
@@ -104,9 +112,9 @@ class _Exchange:
         )
 
 
-def _far_ends(ties: list[str]) -> Ints:
-    """Given the tie that each end belongs to, return the index of its other end."""
-    one, other = np.argsort(ties).reshape(-1, 2).T
-    far_end = np.zeros(len(ties), np.int64)
-    far_end[one], far_end[other] = other, one
-    return far_end
+def _ranges_mw(problem: AreaProblem) -> Floats:
+    """How far each of the area's rows can move. A market flow counts as an average tie."""
+    ranges_mw = [tie.maximum_mw.max() - tie.minimum_mw.min() for tie in problem.ties]
+    if flows := problem.market_flows:
+        ranges_mw += [np.mean(ranges_mw)] * len(flows.by_bus)
+    return np.array(ranges_mw, np.float64)

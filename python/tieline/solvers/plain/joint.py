@@ -2,13 +2,14 @@
 
 from collections import defaultdict
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.builder import Builder
 from tieline.solvers.money import money_unit, typical_price
+from tieline.solvers.network import spanning_tree
 from tieline.solvers.plain.fleet import Fleet
 from tieline.solvers.plain.search import Commitment, Effort, search
 from tieline.solvers.plain.switching import Switching
@@ -47,9 +48,13 @@ class JointModel:
 
     def __init__(self, problems: Mapping[str, AreaProblem]) -> None:
         builder = Builder()
-        self._systems = {name: System(builder, problem) for name, problem in problems.items()}
+        self._systems = {
+            name: System(builder, replace(problem, market_flows=None))
+            for name, problem in problems.items()
+        }
         self._fleets = {name: Fleet(builder, system) for name, system in self._systems.items()}
         _join_ties(builder, list(self._systems.values()))
+        _join_angles(builder, list(self._systems.values()))
         self._switching = Switching.stack([fleet.switching for fleet in self._fleets.values()])
         price = typical_price(unit for problem in problems.values() for unit in problem.units)
         self._program = Program(builder, money_unit(price), presolve=True)
@@ -91,3 +96,25 @@ def _join_ties(builder: Builder, systems: list[System]) -> None:
             ends[tie.name].append(exports)
     for one, other in ends.values():
         builder.add(builder.rows(len(one), 0, 0), np.array([one, other]))
+
+
+def _join_angles(builder: Builder, systems: list[System]) -> None:
+    """Both ends of a tie with a reactance see the same voltage angle at its midpoint."""
+    rows: dict[str, Ints] = {}
+    for system in systems:
+        problem = system.problem
+        if not any(tie.reactance for tie in problem.ties):
+            continue
+        first_bus = builder.variables(problem.periods, lower=-np.inf)  # its angle
+        path_to = spanning_tree(problem.lines)
+        for tie, exports in zip(problem.ties, system.exports, strict=True):
+            if not (periods := tie.conducts()).any():
+                continue
+            scale = (-1 if tie.name in rows else 1) / abs(tie.reactance)  # so that a row is in MW
+            if tie.name not in rows:
+                rows[tie.name] = builder.rows(int(periods.sum()), 0, 0)
+            builder.add(rows[tie.name], first_bus[periods], scale)
+            builder.add(rows[tie.name], exports[periods], -scale * tie.reactance / 2)
+            for line, sign in path_to[tie.bus].items():
+                drop = sign * problem.lines[line].reactance
+                builder.add(rows[tie.name], system.line_flows[line, periods], -scale * drop)

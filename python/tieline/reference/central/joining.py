@@ -1,0 +1,51 @@
+"""The linear equations that join the areas' exports and market flows in one period."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from scipy.linalg import block_diag, null_space
+
+from tieline.area.model.mesh import Mesh
+from tieline.common.arrays import Floats
+from tieline.common.power_flow import PowerFlow
+from tieline.solvers.problem import AreaProblem
+
+
+class Joining:
+    """Its columns are each area's exports and then its market flows, one area after another."""
+
+    def __init__(self, problems: Sequence[AreaProblem]) -> None:
+        ends = [(area, tie) for area, problem in enumerate(problems) for tie in problem.ties]
+        self._one, other = np.argsort([tie.name for _, tie in ends]).reshape(-1, 2).T
+        self._ties = [tie for _, tie in ends]
+        angles = [_midpoint_angles(problem) for problem in problems]
+        exports = block_diag(*(np.eye(*each.shape) for each in angles))
+        self.is_export = exports.any(axis=0)
+        self._agreement = exports[self._one] + exports[other]
+        self._drops = block_diag(*angles)[self._one] - block_diag(*angles)[other]
+        areas = np.eye(len(problems))[[area for area, _ in ends]]
+        self._incidence = areas[self._one] - areas[other]
+
+    def equations(self, period: int) -> Floats:
+        """The ends of a tie agree, and round a loop the differences in angle sum to zero."""
+        conducts = np.array([self._ties[end].conducts()[period] for end in self._one], bool)
+        if not conducts.any():
+            return np.asarray(self._agreement)
+        loops = null_space(self._incidence[conducts].T).T @ self._drops[conducts]
+        return np.vstack([self._agreement, loops / np.linalg.norm(loops, axis=1, keepdims=True)])
+
+
+def _midpoint_angles(problem: AreaProblem) -> Floats:
+    """[tie, export or market flow], apart from a constant."""
+    angles = np.diag([-tie.reactance / 2 for tie in problem.ties]).reshape(2 * [len(problem.ties)])
+    if problem.market_flows is None:
+        return angles
+    ties = np.flatnonzero([tie.conducts().any() for tie in problem.ties])
+    ends = [(line.from_bus, line.to_bus) for line in problem.lines]
+    network = PowerFlow(len(problem.load_share), ends, [line.reactance for line in problem.lines])
+    buses = np.array([problem.ties[tie].bus for tie in ties])
+    mesh = Mesh.on(network, ties, buses, -2 * angles.diagonal()[ties])
+    angles[np.ix_(ties, ties)] -= mesh.thevenin
+    by_market_flow = np.zeros((len(angles), len(ties)))
+    by_market_flow[ties] = np.linalg.pinv(mesh.admittance, 1e-12)
+    return np.hstack([angles, by_market_flow])

@@ -1,0 +1,91 @@
+"""One DC power flow over all areas, joined by the ties that have a reactance."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from tieline.area.validator.findings import Findings
+from tieline.area.validator.physical import PHYSICAL_MW, tolerated_mw
+from tieline.common.arrays import Bools, Floats
+from tieline.common.power_flow import PowerFlow
+from tieline.study.grid_file import Tie
+from tieline.study.network import Network
+
+
+class Loaded(NamedTuple):
+    """An area's network under its plan. One without a network is a single bus."""
+
+    network: Network | None
+    injections_mw: Floats  # [bus, period]: generation less demand, and nothing from the ties
+
+
+class _Branch(NamedTuple):
+    name: str
+    ends: tuple[int, int]
+    reactance: float
+    limit_mw: Floats
+    reverse_limit_mw: Floats
+
+
+def check_physics(
+    findings: Findings,
+    areas: Mapping[str, Loaded],
+    ties: Mapping[str, Tie],
+    schedule: Mapping[str, Floats],
+) -> float:
+    """Compare the schedule with the flows that the dispatch causes. Return the widest error."""
+    bus, injections_mw = _number_buses(areas), np.vstack([a.injections_mw for a in areas.values()])
+    branches, scheduled_mw = [], []
+    for name, tie in ties.items():
+        start, end = (bus[a, _tie_bus(areas[a], name)] for a in (tie.from_area, tie.to_area))
+        if tie.reactance is None:
+            injections_mw[[start, end]] += np.outer([-1, 1], schedule[name])
+        else:
+            limits_mw = tie.limit_mw, tie.reverse_limit_mw
+            branches.append(_Branch(f"flows/{name}", (start, end), tie.reactance, *limits_mw))
+            scheduled_mw.append(schedule[name])
+    in_service = np.array([(b.limit_mw != 0) | (b.reverse_limit_mw != 0) for b in branches])
+    for area, (network, _) in areas.items():
+        for name, line in network.lines.items() if network else ():
+            ends, limit_mw = (bus[area, line.from_bus], bus[area, line.to_bus]), line.limit_mw
+            branches.append(_Branch(f"{area}/lines/{name}", ends, line.reactance, *[limit_mw] * 2))
+
+    flows_mw, names = _flows_mw(branches, in_service, injections_mw), [b.name for b in branches]
+    forward_mw = flows_mw - tolerated_mw(np.array([b.limit_mw for b in branches]))
+    reverse_mw = -flows_mw - tolerated_mw(np.array([b.reverse_limit_mw for b in branches]))
+    message = "its physical flow exceeds the tolerated overload"
+    findings.limit("overload", names, np.maximum(forward_mw, reverse_mw), message)
+    errors_mw = np.abs(flows_mw[: len(scheduled_mw)] - scheduled_mw)
+    message = f"its physical flow is beyond {PHYSICAL_MW} MW from the schedule"
+    findings.limit("physics", names, errors_mw - PHYSICAL_MW, message)
+    return float(errors_mw[:, findings.from_period :].max())
+
+
+def _number_buses(areas: Mapping[str, Loaded]) -> dict[tuple[str, str], int]:
+    buses = (
+        (area, bus)
+        for area, (network, _) in areas.items()
+        for bus in (network.load_share if network else [""])
+    )
+    return {name: number for number, name in enumerate(buses)}
+
+
+def _tie_bus(area: Loaded, tie: str) -> str:
+    return area.network.tie_bus[tie] if area.network else ""
+
+
+def _flows_mw(branches: list[_Branch], in_service: Bools, injections_mw: Floats) -> Floats:
+    """[branch, period]. The ties come first, and `in_service` covers only them."""
+    flows_mw = np.zeros((len(branches), injections_mw.shape[1]))
+    for case in np.unique(in_service, axis=1).T:
+        periods = np.flatnonzero((in_service == case[:, None]).all(axis=0))
+        closed = np.delete(np.arange(len(branches)), np.flatnonzero(~case))
+        ends, reactances = (
+            [branches[b].ends for b in closed],
+            [branches[b].reactance for b in closed],
+        )
+        if len(closed):
+            power_flow = PowerFlow(len(injections_mw), ends, reactances)
+            flows_mw[np.ix_(closed, periods)] = power_flow.flows_mw(injections_mw[:, periods])
+    return flows_mw
