@@ -20,7 +20,7 @@ class Joining:
         self._ties = [tie for _, tie in ends]
         angles = [_midpoint_angles(problem) for problem in problems]
         exports = block_diag(*(np.eye(*each.shape) for each in angles))
-        self.is_export = exports.any(axis=0)
+        self.is_export = exports.sum(axis=0)  # 1 or 0
         self._agreement = exports[self._one] + exports[other]
         self._drops = block_diag(*angles)[self._one] - block_diag(*angles)[other]
         areas = np.eye(len(problems))[[area for area, _ in ends]]
