@@ -1,6 +1,7 @@
 package method
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -15,11 +16,13 @@ import (
 
 func (r *Run) isHeld(area int) bool { return slices.Contains(r.HeldAreas, r.Names[area]) }
 
-// forgetHeldPaces keeps a held area from being taken for a slow one, as it may have been before.
-func (r *Run) forgetHeldPaces() {
+// setHeldPaces counts a held area as quick as the quickest. It is then not taken for a slow one, as it may
+// have been before, and the others stay as slow or as quick as they were beside it.
+func (r *Run) setHeldPaces() {
+	quickest := slices.MinFunc(r.Budget.Paces, func(p, q pace) int { return cmp.Compare(p.Last, q.Last) })
 	for area := range r.Names {
 		if r.isHeld(area) {
-			r.Budget.Paces[area] = pace{}
+			r.Budget.Paces[area] = pace{Last: quickest.Last, Counted: quickest.Counted}
 		}
 	}
 }
@@ -34,7 +37,9 @@ func (b *branch) answerForHeldAreas() {
 			multipliers := make([]float64, len(exportsMW))
 			copy(multipliers, a.Curve.Multipliers.Flatten())
 			a.Residual = 0
-			b.Stage.learn(b, a, open.Task.task, &pb.Answer{Status: pb.Answer_STATUS_SOLVED, ExportsMw: exportsMW, Multipliers: multipliers})
+			b.Stage.learn(b, a, open.Task.task, &pb.Answer{
+				Status: pb.Answer_STATUS_SOLVED, ExportsMw: exportsMW, RelaxedExportsMw: exportsMW, Multipliers: multipliers, Bounded: true,
+			})
 		}
 	}
 }

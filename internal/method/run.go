@@ -67,7 +67,7 @@ func New(problem Problem) *Run {
 	r.link()
 	r.inherit(problem, main.Market)
 	r.HeldAreas = problem.Held
-	r.forgetHeldPaces()
+	r.setHeldPaces()
 	main.follow(started)
 	r.advance()
 	return r
