@@ -70,6 +70,16 @@ A second checker accepted every result. Each held plan and its flows were identi
 The last version cost 0.0004% more than the first, on the same data. With one area held it had cost 0.018% more.
 A held version hands on the warm start of the last version in which every area took part, since its own has no real prices on the held ties.
 
+With the same study and one area at 40 s a call, nobody was held in a cold run (54 s) or an intraday one (45 s) with a deadline of 900 s. With a
+deadline of 30 s that area was held, and the run committed after 21 s. Small areas, a scarce day, two areas only and integer-only engines gave valid results too.
+
+Under load, four clients submitted runs and what-ifs back to back to four areas with one worker each, while 28 workers and leaders were killed. Of 79 runs, 72 held one
+or two areas. The second checker accepted all 78 results, and 65 held plans were compared with their predecessors. One what-if missed its 60 s deadline: its
+jobs kept giving way to publishing runs, and it started again several times as workers died.
+
+**A mistake that we made.** At first a held area had no pace, which counts as possibly slow. Of three areas, a slow one would then no longer have stood out
+from the median. A held area now counts as quick.
+
 ## What is left
 
 - An area with two or more ties that have a reactance cannot be held. The flows through it depend on its neighbours' plans.

@@ -2,13 +2,24 @@
 
 import json
 import sys
+from contextlib import suppress
 from typing import Annotated
 
 from typer import Option
 
 from tieline.cli import options
 from tieline.cli.outcome import held_note
-from tieline.client import Access, Coordinator, Gateway, results
+from tieline.client import (
+    Access,
+    BadRequestError,
+    ControlRoom,
+    Coordinator,
+    Endpoint,
+    Gateway,
+    UnavailableError,
+    results,
+)
+from tieline.client.improving import gap_note_of
 
 # A reader is promised an answer within 10 s, and Python may be slow to start on a busy machine.
 PATIENCE_S = 7.0
@@ -47,5 +58,13 @@ def schedule(
         from tieline.cli import screen
 
         screen.show_schedule(found)
-        if found.held:
-            print(held_note(found.held))
+        gap_note = None if area else _gap_note(endpoint, found.version)
+        for note in filter(None, [held_note(found.held), gap_note]):
+            print(note)
+
+
+def _gap_note(coordinator: Endpoint, version: int) -> str | None:
+    """Only the run that made a version knows its gap. The flows stand without it."""
+    with suppress(BadRequestError, UnavailableError), ControlRoom(coordinator, PATIENCE_S) as room:
+        return gap_note_of(room.detail(version).run)
+    return None
