@@ -25,7 +25,7 @@ install: go ## Leave tieline and tielined in .venv/bin
 demo: install ## Start a cluster, commit a schedule for twelve areas, show it and stop
 	tieline demo
 
-test: lint .venv/pypsa ## Run every linter, type check and test
+test: lint .venv/pypsa .venv/egret ## Run every linter, type check and test
 	go test ./...
 	OPENBLAS_NUM_THREADS=1 pytest --numprocesses $(JOBS) --dist loadgroup
 
@@ -109,8 +109,10 @@ proto: go ## Regenerate the Go and Python code from proto/
 requirements: ## Pin the dependencies in pyproject.toml (needs uv)
 	uv pip compile pyproject.toml --extra analysis --extra dev --extra pglib --python-version 3.11 \
 		--no-header --no-annotate --quiet --output-file requirements.txt
-	uv pip compile pyproject.toml --extra pypsa --constraint requirements.txt --python-version 3.11 \
-		--no-header --no-annotate --quiet | grep -vxFf requirements.txt > requirements-pypsa.txt
+	for extra in pypsa egret; do \
+		uv pip compile pyproject.toml --extra $$extra --constraint requirements.txt --python-version 3.11 \
+			--no-header --no-annotate --quiet | grep -vxFf requirements.txt > requirements-$$extra.txt; \
+	done
 
 page-libraries: ## Fetch the page's libraries again, at the versions in the script (needs npm)
 	internal/serve/controlroom/fetch-libraries
@@ -126,8 +128,8 @@ go: .venv/installed
 	pip install --quiet --requirement requirements.txt --editable .
 	touch $@
 
-.venv/pypsa: .venv/installed requirements-pypsa.txt
-	pip install --quiet --requirement requirements-pypsa.txt --constraint requirements.txt
+.venv/pypsa .venv/egret: .venv/%: .venv/installed requirements-%.txt
+	pip install --quiet --requirement requirements-$*.txt --constraint requirements.txt
 	touch $@
 
 define generate

@@ -8,6 +8,7 @@ import base64
 import heapq
 import json
 import math
+import resource
 import subprocess
 import time
 from collections import defaultdict
@@ -82,7 +83,7 @@ def build_negotiator(folder: Path) -> Path:
 
 
 def rehearse(study: Study, setting: Setting) -> Rehearsal:
-    solvers = dict.fromkeys(setting.bids_only, setting.engine) | study.own_solvers
+    solvers = dict.fromkeys(setting.bids_only, setting.engine) | study.worker_solvers
     method, search = settings_without(setting.without)
     # The workers are forked. One that inherits HiGHS's thread pool without its threads crashes.
     highspy.Highs.resetGlobalScheduler(True)
@@ -235,6 +236,12 @@ def _start(inputs: bytes, solver: str, search: SearchSettings) -> None:
 
 
 def _answer(branch: int, job: bytes) -> tuple[bytes, float]:
-    started = time.process_time()
+    started = _processor_s()
     reply = _responders[branch].answer(Job.FromString(job))
-    return reply.SerializeToString(), time.process_time() - started
+    return reply.SerializeToString(), _processor_s() - started
+
+
+def _processor_s() -> float:
+    """With that of any external programs that have ended."""
+    children = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return time.process_time() + children.ru_utime + children.ru_stime

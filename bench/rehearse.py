@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from tieline.cli.options import solve_floors
+from tieline.cli.options import programs, solve_floors
 from tieline.client import BadRequestError
 from tieline.reference.audit import audit
 from tieline.study import InputError, Study, load_study, write_result
@@ -18,6 +18,8 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("study", type=Path)
     parser.add_argument("--scenario", default="")
     parser.add_argument("--solver", default="default")
+    parser.add_argument("--engine", action="append", metavar="AREA=COMMAND")
+    parser.add_argument("--engine-time-limit", default="60s", metavar="TIME")
     parser.add_argument("--deadline", type=float, default=900, metavar="SECONDS")
     parser.add_argument("--solve-floor", action="append", default=[], metavar="[AREA=]SECONDS")
     use = "when the floors of the named areas begin to apply"
@@ -53,6 +55,7 @@ def main(arguments: argparse.Namespace) -> int:
         from tieline.api.trace_plot import plot_rounds  # now, in case matplotlib is missing
     try:
         study = load_study(arguments.study, arguments.scenario)
+        study = study.with_programs(programs(arguments.engine, arguments.engine_time_limit))
         floors_s = solve_floors(arguments.solve_floor)
     except (InputError, BadRequestError) as error:
         sys.exit(str(error))

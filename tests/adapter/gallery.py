@@ -135,6 +135,13 @@ class StopsEarly(FalseGap):
         return solution and replace(solution, gap=1e5 * request.whole)
 
 
+class ProvesLittle(Misreporting):
+    """As a heuristic would, it reports a wide gap for every solution."""
+
+    def misreport(self, solution: Solution) -> Solution:
+        return replace(solution, gap=1e9)
+
+
 class BreaksItsOwnRules(Valley):
     def solve(self, request: Request) -> Solution | None:
         gas, self.gas = self.gas, self.gas | {"min_mw": 0}

@@ -1,17 +1,11 @@
+import re
 from pathlib import Path
 
 import pytest
-from tieline.area.engines.own.conformance import Conformance
-from tieline.area.model.inputs import AreaInputs
 from tieline.study import load_study
 
-from tests.adapter.example import EXAMPLE, example_study
+from tests.adapter.example import EXAMPLE, engines_study, example_study, faults
 from tests.cluster.rig import tieline
-
-
-def faults(study: Path) -> dict[str, str]:
-    findings = Conformance(AreaInputs.from_study(load_study(study), "valley")).findings()
-    return {finding.check: finding.fault for finding in findings if finding.passed is False}
 
 
 @pytest.mark.parametrize(
@@ -41,15 +35,49 @@ def faults(study: Path) -> dict[str, str]:
 def test_a_broken_solver_is_told_what_is_wrong(
     tmp_path: Path, solver: str, check: str, words: str
 ) -> None:
-    found = faults(example_study(tmp_path, solver=f"tests.adapter.gallery:{solver}"))
+    found = faults(
+        load_study(example_study(tmp_path, solver=f"tests.adapter.gallery:{solver}")), "valley"
+    )
     assert next(iter(found)) == check, found
     assert words in found[check]
+
+
+@pytest.mark.parametrize(
+    ("engine", "check", "pattern"),
+    [
+        ("Hangs", "answers", "no answer in 0.2 s"),
+        ("GivesUp", "answers", "found no plan"),
+        ("WritesWords", "answers", "not a list of numbers"),
+        (
+            "ExceedsLimits",
+            "answers",
+            r"cable exceeds its bid's limit by 10.000 MW in open period 4",
+        ),
+        ("IgnoresBase", "answers", r"cable exceeds its bid's limit by [\d.]+ MW in open period \d"),
+        ("WrongSign", "prices", r"on cable in period \d it exports [\d.]+ MW less"),
+        ("OnePrice", "steps", r"stays [\d.]+ MW on cable in period \d"),
+        ("CapsPrices", "steps", r"stays [\d.]+ MW on cable in period \d"),
+        ("BreaksItsOwnRules", "plans", r"[\d.]+ MW outside its range in open period \d"),
+        ("CostInCents", "cost", r"differ most on cable in period \d, by [\d.]+ MW"),
+        ("FalseBound", "bound", r"is false: a plan of its own is 500.00 below"),
+        ("NegatesPrices", "bus prices", r"on cable in period \d is 100.00 away"),
+        ("AcceptsAnything", "check", r"cable in period \d is 1 MW higher"),
+        ("StartsTheDayAgain", "past", r"supply misses demand by [\d.]+ MW in open period \d"),
+    ],
+)
+def test_a_broken_engine_is_told_the_period_and_size_of_its_fault(
+    tmp_path: Path, engine: str, check: str, pattern: str
+) -> None:
+    study = engines_study(tmp_path, solver=f"tests.adapter.engine_gallery:{engine}")
+    found = faults(load_study(study, only=["harbour"]), "harbour")
+    assert next(iter(found)) == check, found
+    assert re.search(pattern, found[check]), found
 
 
 @pytest.mark.parametrize("scale", [1e-3, 1e4])
 def test_a_sound_solver_passes_in_any_currency(tmp_path: Path, scale: float) -> None:
     gas = {"per_mwh": 55 * scale, "per_hour": 900 * scale}
-    assert faults(example_study(tmp_path, gas=gas)) == {}
+    assert faults(load_study(example_study(tmp_path, gas=gas)), "valley") == {}
 
 
 def test_the_command_needs_no_other_areas_file(

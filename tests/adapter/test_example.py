@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 
 from tests.adapter.example import EXAMPLE, example_study, patch_file
-from tests.cluster.rig import Rig, write_json
+from tests.cluster.rig import Rig, tieline, write_json
 
 
 @pytest.fixture
@@ -64,6 +64,15 @@ def test_a_plan_that_breaks_its_own_solvers_rules_is_refused(rig: Rig) -> None:
     refused = rig.run()
     assert refused.json(3)["latest_version"] == 0
     assert "the gas plant is outside its range" in refused.stdout + refused.stderr
+
+
+def test_a_solver_that_proves_little_conforms_and_its_run_ends(rig: Rig) -> None:
+    patch_file(rig.study / "areas/valley.json", {"solver": "tests.adapter.gallery:ProvesLittle"})
+    assert tieline("conform", rig.study, "valley").status == 0
+    rig.up()
+    report = rig.run("--out", out := rig.new_result()).json()
+    assert report["gap_bound"] > 0.99e9
+    rig.assert_valid(out)
 
 
 def test_the_lake_is_carried_when_the_horizon_rolls(rig: Rig) -> None:

@@ -56,6 +56,12 @@ def network() -> Any:
         state_of_charge_set=[np.nan] * 5 + [30], spill_cost=1, marginal_cost_storage=0.1,
     )  # fmt: skip
     n.add("Store", "tank", bus="c", e_nom=20, e_initial=10, standing_loss=0.05, e_min_pu=0.1)
+    n.add("Carrier", ["coal", "gas"], co2_emissions=[0.34, 0.2])
+    n.generators.loc[["coal", "gas"], ["carrier", "efficiency"]] = [["coal", 0.4], ["gas", 0.5]]
+    n.stores["carrier"] = "gas"
+    n.add("GlobalConstraint", "co2", sense="<=", constant=270)
+    limit = {"type": "operational_limit", "carrier_attribute": "gas"}
+    n.add("GlobalConstraint", "pipeline", sense="<=", constant=200, **limit)
     return n
 
 
@@ -117,6 +123,7 @@ def test_it_conforms(folder: Path) -> None:
         ("stores/tank/e", 5, -1, "tank/e is under its minimum"),
         ("lines/ab/s", 2, 1, "Kirchhoff's voltage law"),
         ("transformers/cd/s", 2, 241, "cd/s is over its maximum"),
+        ("generators/coal/p", 4, 1, "global_constraints/co2 is broken by 0.42"),
         ("links/ac/p", 2, -31, "ac/p is under its minimum"),
     ],
 )
@@ -144,8 +151,8 @@ def test_what_cannot_be_checked_is_refused(tmp_path: Path) -> None:
     n.storage_units["cyclic_state_of_charge"] = True
     with pytest.raises(InputError, match=r"storage_units\.dam\.cyclic_state_of_charge: is an"):
         study(tmp_path, n)
-    n.add("GlobalConstraint", "co2", constant=1)
-    with pytest.raises(InputError, match="global_constraints"):
+    n.set_investment_periods([2030])
+    with pytest.raises(InputError, match="investment_periods"):
         study(tmp_path, n)
     assert not (tmp_path / "areas").exists()
 

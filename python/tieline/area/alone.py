@@ -12,13 +12,16 @@ import numpy as np
 
 from tieline.area.engines.dive import Diver
 from tieline.area.engines.engine import NOISE_MW
-from tieline.area.engines.own.model import NoSolutionError, OwnModel
+from tieline.area.engines.own.model import NoSolutionError
+from tieline.area.engines.own.planner import OwnPlanner
+from tieline.area.engines.planner import Bids
 from tieline.area.engines.recommit import polish, recommit_exactly
 from tieline.area.engines.terms import least_shortfall_price
 from tieline.area.model.assemble import assemble_plan
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.validator import validate
+from tieline.external.engine import NoProgramError
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.money import typical_price
 from tieline.solvers.problem import AreaProblem, without_costs
@@ -61,13 +64,18 @@ def go_alone(inputs: AreaInputs) -> Alone:
 
 
 def _ask_own_solver(inputs: AreaInputs) -> Alone:
-    model = OwnModel(inputs)
-    terms = prices_only(np.zeros((len(model.ties), model.periods)), shortfall_price=0)
+    planner = OwnPlanner(inputs)
+    zeros = np.zeros((*planner.terms.shape, 2))
     try:
-        answer = model.solve(terms, model.nothing_fixed(), integral=True)
+        answer = planner.plan(Bids(zeros, zeros[..., 1:], zeros[..., 0]), np.inf)
     except NoSolutionError:
         return Alone(Finding.IMPOSSIBLE)
-    return Alone(Finding.POSSIBLE, answer.cost, answer.cost - answer.gap)
+    except NoProgramError:  # only the area's workers know its command
+        return Alone(Finding.UNKNOWN)
+    verdict = validate(inputs, answer.plan)
+    if not verdict.valid:
+        return Alone(Finding.UNKNOWN, None, answer.bound)
+    return Alone(Finding.POSSIBLE, verdict.cost, answer.bound)
 
 
 def _search(inputs: AreaInputs) -> Alone:

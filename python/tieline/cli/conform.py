@@ -18,35 +18,37 @@ def conform(
     study: options.StudyFolder,
     area: Annotated[str, Argument(metavar="AREA", help="Only its file and grid.json are read.")],
     scenario: options.Scenario = "",
+    engines: options.Engines = None,
+    engine_time_limit: options.EngineTimeLimit = "60s",
     as_json: options.Json = False,
 ) -> None:
-    """Say what an area's own solver gets wrong. The exit status is 1 if there is anything."""
-    from tieline.area.engines.own.conformance import Conformance
+    """Say what an area's own engine gets wrong. The exit status is 1 if there is anything."""
+    from tieline.area.engines.own.conformance import examine
     from tieline.area.model.inputs import AreaInputs
     from tieline.study import load_study
 
     loaded = load_study(study, scenario, only=[area])
-    if not (solver := loaded.own_solvers.get(area)):
-        raise BadRequestError(f"{study / 'areas' / area}.json: solver: is missing")
-    examination, findings = Conformance(AreaInputs.from_study(loaded, area)), []
+    loaded = loaded.with_programs(options.programs(engines, engine_time_limit))
+    if area not in loaded.worker_solvers:
+        reason = f"is missing, and there is no --engine {area}=COMMAND"
+        raise BadRequestError(f"{study / 'areas' / area}.json: solver: {reason}")
+    examination, findings = examine(AreaInputs.from_study(loaded, area)), []
     for finding in examination.findings():
         findings.append(finding)
         if not as_json:
             print(f"{_MARKS[finding.passed]:<7}It {finding.promise}.", flush=True)
             if finding.fault:
-                print(textwrap.indent(textwrap.fill(finding.fault, 85), " " * 9), flush=True)
-    conforms = all(finding.passed for finding in findings)
-    seconds = {
-        "relaxed": examination.seconds(integral=False),
-        "whole": examination.seconds(integral=True),
-    }
+                words, *output = finding.fault.splitlines()  # a program's output is left as it is
+                print(textwrap.indent("\n".join([*textwrap.wrap(words, 85), *output]), " " * 9))
+    conforms, seconds = all(finding.passed for finding in findings), examination.seconds()
     if as_json:
         checks = [asdict(finding) for finding in findings]
         print(json.dumps({"conforms": conforms, "checks": checks, "seconds": seconds}))
     elif conforms:
-        pace = "A call takes {relaxed:.2g} s, or {whole:.2g} s with integral decisions."
-        print(f"{solver} can take part in a run as {area}. {pace.format(**seconds)}")
+        relaxed = f", and a relaxed one {seconds['relaxed']:.2g} s" if seconds["relaxed"] else ""
+        pace = f"A whole plan takes {seconds['whole']:.2g} s{relaxed}."
+        print(f"The engine of {area} can take part in a run. {pace}")
     else:
-        print(f"{solver} is not ready to take part in a run.")
+        print(f"The engine of {area} is not ready to take part in a run.")
     if not conforms:
         raise Exit(Status.INVALID_RESULT)

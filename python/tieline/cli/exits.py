@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from enum import IntEnum
 
 from tieline.client import BadRequestError, UnavailableError
+from tieline.common.engine_error import EngineError
 
 log = logging.getLogger(__name__)
 
@@ -22,7 +23,7 @@ def status_of(error: Exception) -> Status | None:
     """None for an error that is a bug of ours."""
     if isinstance(error, UnavailableError):
         return Status.UNAVAILABLE
-    if isinstance(error, BadRequestError | OSError):
+    if isinstance(error, BadRequestError | EngineError | OSError):
         return Status.BAD_INPUT
     from tieline.study import InputError
 

@@ -29,6 +29,8 @@ def up(
     solver: Annotated[
         str, Option(metavar="NAME", help="default, columns, plain or MODULE:CLASS.")
     ] = "default",
+    engines: options.Engines = None,
+    engine_time_limit: options.EngineTimeLimit = "60s",
     improve_for: Annotated[
         str | None, Option(metavar="TIME", help="The default of `run --improve-for`.")
     ] = None,
@@ -44,6 +46,8 @@ def up(
     most_s = None if most is None else most.total_seconds()
     settings = Settings(str(study.resolve()), replicas, workers, solver, floors_s, most_s)
     settings = replace(settings, bids_only=sorted(set(bids_only or [])))
+    for area, program in options.programs(engines, engine_time_limit).items():
+        settings.programs[area] = program.model_dump()
     cluster = lifecycle.up(folder, settings)
     link = login.link_to(cluster.endpoint())
     tell(

@@ -3,14 +3,18 @@
 import math
 import os
 import re
+import shlex
 from contextlib import suppress
 from datetime import datetime, timedelta
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 from typer import Argument, Option
 
 from tieline.client import BadRequestError, improving
+
+if TYPE_CHECKING:
+    from tieline.external.program import ExternalProgram
 
 Dir = Annotated[
     Path,
@@ -43,6 +47,14 @@ ImproveFor = Annotated[
         metavar="TIME",
         help="Stop improving this long after submission. 0s publishes the first agreement.",
     ),
+]
+
+Engines = Annotated[
+    list[str] | None,
+    Option("--engine", metavar="AREA=COMMAND", help="The external program that plans an area."),
+]
+EngineTimeLimit = Annotated[
+    str, Option(metavar="TIME", help="For one call of a program. It is stopped after twice this.")
 ]
 
 Area = Annotated[
@@ -85,6 +97,26 @@ def solve_floors(texts: list[str]) -> dict[str, float]:
     """Reads [AREA=]SECONDS. The empty name stands for the areas that are not named."""
     pairs = (text.rpartition("=") for text in texts)
     return {area: seconds("--solve-floor", floor) for area, _, floor in pairs}
+
+
+def programs(texts: list[str] | None, time_limit: str = "60s") -> dict[str, "ExternalProgram"]:
+    """Reads AREA=COMMAND. A command is split as a shell would, and runs in the present folder."""
+    from tieline.external.program import ExternalProgram  # slow to import
+
+    if not (limit_s := seconds("--engine-time-limit", time_limit)):
+        raise BadRequestError("--engine-time-limit: must be above 0")
+    found = {}
+    for text in texts or []:
+        area, _, command = text.partition("=")
+        try:
+            found[area] = ExternalProgram(
+                command=shlex.split(command), folder=str(Path.cwd()), time_limit_s=limit_s
+            )
+        except ValueError:
+            raise BadRequestError(f"--engine: {text!r} is not AREA=COMMAND") from None
+        if fault := found[area].fault():
+            raise BadRequestError(f"--engine: {fault}")
+    return found
 
 
 def generator_range(text: str) -> tuple[int, int]:

@@ -24,9 +24,9 @@ def revise(
 ) -> None:
     """Load a forecast or a scenario at your area's gateway, for the runs that start from now on."""
     from tieline.client import revising
-    from tieline.study.documents import Source
+    from tieline.study.model_file import read_area_source
 
-    access, file = Access.open(folder), Source.read(path)
+    access, file = Access.open(folder), read_area_source(path)
     area = access.own_area(area)
     with Gateway(access.endpoint(area)) as gateway:
         if scenario:

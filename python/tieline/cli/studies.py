@@ -124,6 +124,7 @@ def check(
     base: Annotated[
         Path | None, Option(metavar="RESULT", help="The version whose past it must keep.")
     ] = None,
+    engines: options.Engines = None,
     as_json: options.Json = False,
 ) -> None:
     """Check a result against its study, and price it. The exit status is 1 if it is invalid."""
@@ -133,7 +134,8 @@ def check(
     if from_period and base is None:
         raise BadRequestError("--from-period: needs --base")
     earlier = read_result(base) if base else None
-    verdict = audit(load_study(study, scenario), read_result(result), from_period, earlier)
+    loaded = load_study(study, scenario).with_programs(options.programs(engines))
+    verdict = audit(loaded, read_result(result), from_period, earlier)
     violations = [str(violation) for violation in verdict.violations]
     if as_json:
         figures = {"cost": verdict.cost, "mismatch_mw": verdict.mismatch_mw}

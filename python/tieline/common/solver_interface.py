@@ -146,6 +146,9 @@ class Engine(ABC):
     has_network: bool = True
     """False if all ties land on one bus, so that only the sum of the exports matters."""
 
+    time_limit_s: float = 60.0
+    """The most that a call of `plan` is given. After twice as long it is taken to hang."""
+
     decisions: Sequence[str] = ()
     """The series of the plan that must be 0 or 1. Only a Solver has to name them."""
 
@@ -173,6 +176,11 @@ class Engine(ABC):
 class Solver(Engine):
     """An engine that is convex once its `decisions` are fixed or relaxed, and can do either."""
 
+    time_limit_s = 300.0  # a Request carries none, so this only says when it is taken to hang
+
+    can_relax: bool = True
+    """If False, only whole plans are asked for, as of any other engine."""
+
     @abstractmethod
     def solve(self, request: Request) -> Solution | None:
         """Return the cheapest solution that can be found, or None if there is none."""
@@ -184,7 +192,8 @@ class Solver(Engine):
             for tie, bids in call.bids.items()
             for period, bid in enumerate(bids)
         ]
-        solution = self.solve(Request(charges, fixed=[], whole=bool(self.decisions)))
+        whole = bool(self.decisions) or not self.can_relax
+        solution = self.solve(Request(charges, fixed=[], whole=whole))
         if solution is None:
             return None
         bound = solution.cost - earnings(call, solution.exports_mw) - solution.gap

@@ -1,15 +1,18 @@
 """A study: every operator's files side by side in one folder."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import Self
 
 from tieline.common.known_fields import COMMENT_PREFIX
+from tieline.external.program import SOLVER, ExternalProgram
 from tieline.study.area_file import AreaFile, parse_area_sources
 from tieline.study.documents import Source
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import check_file_name
 from tieline.study.grid_file import GridFile, parse_grid
+from tieline.study.model_file import SUFFIXES, read_area_source
 from tieline.study.own_file import OwnFile
 from tieline.study.times import unix_ms
 from tieline.v1 import border_pb2, coordinator_pb2
@@ -26,11 +29,30 @@ class Study:
     # The bytes that were checked, by area, as its gateway takes them. No patch is an empty one.
     area_json: dict[str, bytes]
     patch_json: dict[str, bytes]
+    # By area. They come from whoever gave the command, never from the study's files.
+    programs: Mapping[str, ExternalProgram] = field(default_factory=dict)
+
+    def with_programs(self, programs: Mapping[str, ExternalProgram]) -> Self:
+        """Give areas their external programs, or raise InputError if one lacks or cannot use it."""
+        for name in sorted(programs.keys() - {*self.grid.areas}):
+            raise InputError("--engine", "", f"{name!r} is not among the areas of grid.json")
+        for name, solver in self.own_solvers.items():
+            if (solver == SOLVER) != (name in programs):
+                needs = (
+                    f"no --engine for {name}" if name in programs else f"--engine {name}=COMMAND"
+                )
+                raise InputError(f"areas/{name}.json", "solver", f"{solver!r} needs {needs}")
+        return replace(self, programs=programs)
 
     @property
     def own_solvers(self) -> dict[str, str]:
         """The solver of each area that brings its own."""
         return {name: file.solver for name, file in self.areas.items() if isinstance(file, OwnFile)}
+
+    @property
+    def worker_solvers(self) -> dict[str, str]:
+        """What each area's workers must be set up with, where that is not the default."""
+        return self.own_solvers | {name: p.as_solver() for name, p in self.programs.items()}
 
     def brief(self, area: str, from_period: int = 0) -> border_pb2.Brief:
         """What the coordinator would tell an area about a run, less the run's own identifiers."""
@@ -69,7 +91,7 @@ def load_study(
         patch = patches.pop(file := f"areas/{name}.json", None)
         if only is not None and name not in only:
             continue
-        source = Source.read(folder / file)
+        source = read_area_source(folder / file)
         areas[name] = parse_area_sources(_brief(grid, name), source, patch)
         area_json[name] = source.content
         patch_json[name] = patch.content if patch else b""
@@ -90,7 +112,7 @@ def _read_patches(folder: Path, scenario: str) -> dict[str, Source]:
         raise InputError(str(root), "", f"unknown scenario {scenario!r}; the study has {known}")
     paths = [*root.glob("grid.json"), *sorted(root.glob("areas/[!.]*.json"))]
     _refuse_strays(root, paths)
-    return {path.relative_to(root).as_posix(): Source.read(path) for path in paths}
+    return {path.relative_to(root).as_posix(): read_area_source(path) for path in paths}
 
 
 def _refuse_strays(root: Path, patches: list[Path]) -> None:
@@ -99,7 +121,7 @@ def _refuse_strays(root: Path, patches: list[Path]) -> None:
         if not stray.relative_to(root).parts[0].startswith(COMMENT_PREFIX):
             raise InputError(str(stray), "", "is neither grid.json nor in the folder areas")
     for stray in sorted({*root.glob("grid"), *root.glob("grid.*"), *root.glob("areas/[!.]*")}):
-        # Notes may lie beside the patches, and so may an editor's copy of one.
-        is_note = stray.suffix == ".md" or stray.name.startswith(COMMENT_PREFIX)
+        # Notes and models may lie beside the patches, and so may an editor's copy of one.
+        is_note = stray.suffix in (".md", *SUFFIXES) or stray.name.startswith(COMMENT_PREFIX)
         if not is_note and not any(str(stray).startswith(str(patch)) for patch in patches):
             raise InputError(str(stray), "", "is not read, since a patch's name must end in .json")

@@ -1,5 +1,6 @@
 """An area's file in the operator's own format, which only the solver that it names can read."""
 
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 from datetime import datetime, timedelta
@@ -10,12 +11,18 @@ from pydantic import ValidationError
 
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Area, Engine
+from tieline.external.engine import ProgramEngine
+from tieline.external.program import SOLVER, ExternalProgram
 from tieline.study.errors import FieldError
 from tieline.study.fields import Model, Time
 from tieline.study.times import MS, start_of, time_text
 from tieline.v1 import border_pb2
 
-SHIPPED = {"pypsa": "tieline.adapter.pypsa:PypsaSolver"}
+SHIPPED = {
+    "pypsa": "tieline.adapter.pypsa:PypsaSolver",
+    "model-file": "tieline.adapter.model_file.solver:ModelFileSolver",
+    SOLVER: "tieline.external.engine:ProgramEngine",
+}
 
 
 @dataclass(frozen=True)
@@ -30,7 +37,13 @@ class OwnFile:
 
     def check_solver(self, configured: str) -> None:
         """To import a module is to run it, so no loaded file may choose one for a worker."""
-        if self.solver not in (configured, *SHIPPED):
+        if ExternalProgram.from_solver(configured):
+            if self.solver != SOLVER:
+                reason = f"is {self.solver!r}, but the worker's node.json names a program"
+                raise FieldError(reason, "solver")
+        elif self.solver == SOLVER:
+            raise FieldError(f"is {SOLVER!r}, but the worker's node.json names none", "solver")
+        elif self.solver not in (configured, *SHIPPED):
             reason = f"is {self.solver!r}, but the worker's node.json names {configured!r}"
             raise FieldError(reason, "solver")
 
@@ -41,7 +54,12 @@ class OwnFile:
         periods = brief.periods - brief.from_period if self._start else brief.periods
         self.open(border_pb2.Brief(periods=periods, period_ms=brief.period_ms, ties=brief.ties), {})
 
-    def open(self, brief: border_pb2.Brief, past: Mapping[str, Floats]) -> Engine:
+    def open(
+        self,
+        brief: border_pb2.Brief,
+        past: Mapping[str, Floats],
+        program: ExternalProgram | None = None,
+    ) -> Engine:
         """Have the solver read the file for one run, or raise what `validated` expects."""
         period, start, first = brief.period_ms * MS, start_of(brief), brief.from_period
         if start:
@@ -61,7 +79,8 @@ class OwnFile:
             closed_ties=closed_ties(brief),
         )
         try:
-            solver = find_solver(self.solver)(area)
+            found = find_solver(self.solver)
+            solver = ProgramEngine(area, program) if found is ProgramEngine else found(area)
         except (FieldError, ValidationError):
             raise
         except KeyError as error:
@@ -72,6 +91,8 @@ class OwnFile:
             raise FieldError(f"cannot be read by {self.solver}: {error}") from None
         if not getattr(solver, "typical_price", 0) > 0:
             raise FieldError(f"{self.solver} must set typical_price above 0", "solver")
+        if not 0 < solver.time_limit_s < math.inf:
+            raise FieldError(f"{self.solver} must have a finite time_limit_s above 0", "solver")
         return solver
 
     @property

@@ -25,6 +25,18 @@ _IDLE = frozenset({
     "terrain_factor", "type", "unit", "v_mag_pu_max", "v_mag_pu_min", "v_mag_pu_set", "weight",
 })  # fmt: skip
 _ALSO_IDLE = {"buses": {"x", "y"}, "generators": {"efficiency"}}
+_ON_EXPANSION = (
+    "tech_capacity_expansion_limit",
+    "transmission_expansion_cost_limit",
+    "transmission_volume_expansion_limit",
+)
+# These matter after all if the network has a global constraint.
+_COUNTED = {
+    "generators": {"carrier", "efficiency"},
+    "storage_units": {"carrier"},
+    "stores": {"carrier"},
+    "global_constraints": {"type"},
+}
 
 
 def write_area(network: "pypsa.Network", path: Path | str, tie_bus: Mapping[str, str]) -> None:
@@ -34,10 +46,14 @@ def write_area(network: "pypsa.Network", path: Path | str, tie_bus: Mapping[str,
     """
     network = network.copy()
     network.calculate_dependent_values()  # a standard type gives a line its reactance
-    hours = np.unique(network.snapshot_weightings[["objective", "stores"]])
+    constraints = network.global_constraints
+    network.remove("GlobalConstraint", constraints.index[constraints.type.isin(_ON_EXPANSION)])
+    has_budgets = not network.global_constraints.empty
+    hours = np.unique(
+        network.snapshot_weightings[["objective", "stores", *["generators"] * has_budgets]]
+    )
     dc_buses = network.buses.index[network.buses.carrier == "DC"]
     for field, used in {
-        "global_constraints": not network.global_constraints.empty,
         "investment_periods": network.has_periods,
         "scenarios": network.has_scenarios,
         "processes": not network.processes.empty,
@@ -52,6 +68,9 @@ def write_area(network: "pypsa.Network", path: Path | str, tie_bus: Mapping[str,
 
     document = {"solver": "pypsa", "snapshot_hours": float(hours[0]), "tie_bus": dict(tie_bus)}
     document |= {kind: _members(network, kind) for kind in COMPONENTS}
+    if has_budgets:
+        named = network.carriers.columns.intersection(network.global_constraints.carrier_attribute)
+        document["carriers"] = network.carriers[named].fillna(0).to_dict("index")
     if isinstance(first := network.snapshots[0], datetime):
         document["start"] = time_text(first.replace(tzinfo=UTC))  # PyPSA's times have no zone
     source = Source(str(path), json.dumps(document).encode())
@@ -65,7 +84,8 @@ def _members(network: "pypsa.Network", kind: str) -> dict[str, dict[str, Any]]:
     components = network.components[COMPONENTS[kind]]
     static, defaults = components.static, components.defaults
     inputs = defaults.default[defaults.status.str.startswith("Input")]
-    ignored = [*_IDLE, *_ALSO_IDLE.get(kind, ()), "name"]
+    counted = set() if network.global_constraints.empty else _COUNTED.get(kind, set())
+    ignored = list({*_IDLE, *_ALSO_IDLE.get(kind, ()), "name"} - counted)
     members: dict[str, dict[str, Any]] = {
         name: {} for name in (static.index[static.active] if "active" in static else static.index)
     }

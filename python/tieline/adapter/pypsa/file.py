@@ -4,7 +4,7 @@ It has only what `rules.py` can check. Any other attribute is refused, never dro
 """
 
 from collections.abc import Iterator
-from typing import Annotated, Any, Self
+from typing import Annotated, Any, Literal, Self
 
 import numpy as np
 from pydantic import (
@@ -19,7 +19,7 @@ from pydantic import (
 from tieline.adapter import Area
 from tieline.common.arrays import Floats
 from tieline.study.errors import FieldError
-from tieline.study.fields import Amount, Count, Flag, Model, Name, Number, Series, Time
+from tieline.study.fields import Amount, Count, Flag, Model, Name, Number, Positive, Series, Time
 
 _SERIES: TypeAdapter[Floats] = TypeAdapter(Series)
 
@@ -59,7 +59,6 @@ ValuesOrGaps = Annotated[Floats, PlainValidator(_open)]
 Values = Annotated[ValuesOrGaps, AfterValidator(_complete)]
 Amounts = Annotated[Values, AfterValidator(_not_negative)]
 Efficiencies = Annotated[Values, AfterValidator(_positive)]
-Positive = Annotated[Number, Field(gt=0)]
 
 
 def _default(value: float | None) -> Any:
@@ -81,6 +80,8 @@ class Load(Component):
 
 class Generator(Component):
     bus: str
+    carrier: str = ""
+    efficiency: Positive = 1
     p_nom: Amount = 0
     p_min_pu: Values = _default(0)
     p_max_pu: Values = _default(1)
@@ -102,6 +103,7 @@ class Generator(Component):
 
 class StorageUnit(Component):
     bus: str
+    carrier: str = ""
     p_nom: Amount = 0
     p_min_pu: Values = _default(-1)
     p_max_pu: Values = _default(1)
@@ -119,6 +121,7 @@ class StorageUnit(Component):
 
 class Store(Component):
     bus: str
+    carrier: str = ""
     e_nom: Amount = 0
     e_min_pu: Values = _default(0)
     e_max_pu: Values = _default(1)
@@ -149,6 +152,15 @@ class Link(Component):
     marginal_cost: Values = _default(0)
 
 
+class GlobalConstraint(Component):
+    """A budget, such as of emissions, from the file's first period to the horizon's end."""
+
+    type: Literal["primary_energy", "operational_limit"] = "primary_energy"
+    carrier_attribute: str = "co2_emissions"
+    sense: Literal["<=", "==", ">="] = "=="
+    constant: Number = 0
+
+
 # PyPSA's name for the members of each list.
 COMPONENTS = {
     "buses": "Bus",
@@ -159,7 +171,17 @@ COMPONENTS = {
     "lines": "Line",
     "transformers": "Transformer",
     "links": "Link",
+    "global_constraints": "GlobalConstraint",
 }
+_COUNTED_SERIES = {"generators": "p", "storage_units": "state_of_charge", "stores": "e"}
+
+
+def level_at_start(series: str, store: Component, area: Area) -> float:
+    """A store's level when the file's first period begins: as published, or else as stated."""
+    past = area.past.get(series, ())
+    if len(past) > area.from_period:
+        return float(past[-area.from_period - 1])
+    return store.e_initial if isinstance(store, Store) else dict(store)["state_of_charge_initial"]
 
 
 class NetworkFile(Model):
@@ -167,6 +189,8 @@ class NetworkFile(Model):
 
     solver: str
     start: Time | None = None
+    share_market_flows: bool = False
+    single_bus: bool = False
     snapshot_hours: Positive = 1
     tie_bus: dict[str, str] = Field(default_factory=dict)
     # Each search for commitments ends at this proven relative gap, or after this time.
@@ -181,6 +205,9 @@ class NetworkFile(Model):
     lines: dict[Name, Line] = Field(default_factory=dict)
     transformers: dict[Name, Line] = Field(default_factory=dict)
     links: dict[Name, Link] = Field(default_factory=dict)
+    # For each carrier, the attributes that global constraints name, such as co2_emissions.
+    carriers: dict[Name, dict[Name, Number]] = Field(default_factory=dict)
+    global_constraints: dict[Name, GlobalConstraint] = Field(default_factory=dict)
 
     @classmethod
     def read(cls, area: Area) -> Self:
@@ -200,6 +227,27 @@ class NetworkFile(Model):
         for kind in COMPONENTS:
             for name, component in getattr(self, kind).items():
                 yield kind, name, component
+
+    def counted(self, constraint: GlobalConstraint) -> Iterator[tuple[str, Component, float]]:
+        """Each output or level that a constraint counts, its component, and a MWh's weight."""
+        for kind, name, component in self.components():
+            if isinstance(component, Generator | StorageUnit | Store):
+                weight = float(component.carrier == constraint.carrier_attribute)
+                if constraint.type == "primary_energy":
+                    carrier = self.carriers.get(component.carrier, {})
+                    weight = carrier.get(constraint.carrier_attribute, 0)
+                    weight /= getattr(component, "efficiency", 1)
+                if weight:
+                    yield f"{kind}/{name}/{_COUNTED_SERIES[kind]}", component, weight
+
+    @model_validator(mode="after")
+    def _check_carriers(self) -> Self:
+        for name, constraint in self.global_constraints.items():
+            known = {"co2_emissions"}.union(*self.carriers.values())
+            if constraint.type == "primary_energy" and constraint.carrier_attribute not in known:
+                reason = "is an attribute of none of the carriers"
+                raise FieldError(reason, "global_constraints", name, "carrier_attribute")
+        return self
 
     @model_validator(mode="after")
     def _check_buses(self) -> Self:

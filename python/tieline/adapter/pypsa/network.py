@@ -8,13 +8,16 @@ import numpy as np
 import pandas as pd
 import pypsa
 
+from tieline.adapter import Area
 from tieline.adapter.pypsa.file import (
     COMPONENTS,
     Component,
     Generator,
+    GlobalConstraint,
     NetworkFile,
     StorageUnit,
     Store,
+    level_at_start,
 )
 from tieline.common.arrays import Floats
 
@@ -23,10 +26,12 @@ pypsa.options.api.legacy_string_dtype = False
 logging.getLogger("pypsa.consistency").setLevel(logging.ERROR)
 
 
-def build_network(file: NetworkFile, periods: int, past: Mapping[str, Floats]) -> pypsa.Network:
+def build_network(file: NetworkFile, area: Area) -> pypsa.Network:
     """The area without its ties."""
-    network = pypsa.Network()
-    network.set_snapshots(range(periods), default_snapshot_weightings=float(file.snapshot_hours))
+    network, past = pypsa.Network(), area.past
+    network.set_snapshots(
+        range(area.periods), default_snapshot_weightings=float(file.snapshot_hours)
+    )
     for kind, class_name in COMPONENTS.items():
         members = {
             name: dict(component)
@@ -35,7 +40,28 @@ def build_network(file: NetworkFile, periods: int, past: Mapping[str, Floats]) -
         }
         if members:
             network.add(class_name, list(members), **_columns(members))
+    if file.carriers:
+        table = pd.DataFrame(file.carriers, dtype=float).T.fillna(0)
+        network.add("Carrier", list(file.carriers), **{str(name): table[name] for name in table})
+    for name, constraint in file.global_constraints.items():
+        network.global_constraints.loc[name, "constant"] -= _spent(file, constraint, area)
     return network
+
+
+def _spent(file: NetworkFile, constraint: GlobalConstraint, area: Area) -> float:
+    """How much of a budget the file's periods before the open ones have used."""
+    spent, hours = 0.0, file.snapshot_hours
+    for series, component, weight in file.counted(constraint):
+        if series not in area.past:
+            continue
+        if isinstance(component, Generator):
+            spent += weight * hours * area.past[series][::-1][: area.from_period].sum()
+        else:
+            (level_mwh,) = _carried_over(
+                series.rpartition("/")[0], component, area.past, hours
+            ).values()
+            spent += weight * (level_at_start(series, component, area) - level_mwh)
+    return spent
 
 
 def _columns(members: dict[str, dict[str, Any]]) -> dict[str, Any]:

@@ -9,9 +9,18 @@ from itertools import pairwise
 import numpy as np
 
 from tieline.adapter import Area, Dispatch
-from tieline.adapter.pypsa.file import Generator, NetworkFile, StorageUnit, Store
+from tieline.adapter.pypsa.file import (
+    Generator,
+    GlobalConstraint,
+    NetworkFile,
+    StorageUnit,
+    Store,
+    level_at_start,
+)
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
+
+_ROUNDING_MWH = 1e-5  # of one series over the horizon, since a plan has seven decimals
 
 Excesses = Iterator[tuple[str, Floats]]
 """What would be wrong, and by how much in each period. Zero, less or NaN is right."""
@@ -63,6 +72,22 @@ class Rules:
             yield from self._within(f"links/{name}/p", link.p_min_pu, link.p_max_pu, link.p_nom)
         yield from self._balances()
         yield from self._power_flow()
+        for name, constraint in self._file.global_constraints.items():
+            yield f"global_constraints/{name} is broken", self._over_budget(constraint)
+
+    def _over_budget(self, constraint: GlobalConstraint) -> Floats:
+        """It falls due in the last period."""
+        area, used, rounding = self._area, 0.0, 0.0
+        for series, component, weight in self._file.counted(constraint):
+            if isinstance(component, Generator):
+                past_mw = np.asarray(area.past.get(series, []))[::-1][: area.from_period]
+                used += weight * self._hours * (past_mw.sum() + self._plan[series].sum())
+            else:
+                used += weight * (level_at_start(series, component, area) - self._plan[series][-1])
+            rounding += abs(weight) * _ROUNDING_MWH
+        over = used - constraint.constant
+        excess = {"<=": over, "==": abs(over), ">=": -over}[constraint.sense] - rounding
+        return np.append(np.zeros(area.periods - 1), excess if rounding else 0)
 
     def _generator(self, name: str, generator: Generator) -> Excesses:
         item, periods = f"generators/{name}", self._area.periods

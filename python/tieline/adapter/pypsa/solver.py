@@ -13,7 +13,7 @@ from tieline.adapter.pypsa.rules import Rules
 from tieline.study.errors import FieldError
 
 if TYPE_CHECKING:
-    from tieline.adapter.pypsa.model import Model
+    from tieline.adapter.matrix import MatrixModel
 
 
 class PypsaSolver(Solver):
@@ -23,7 +23,7 @@ class PypsaSolver(Solver):
         if not find_spec("pypsa"):
             raise FieldError("needs PyPSA: install tieline[pypsa]", "solver")
         self._area, self._file = area, NetworkFile.read(area)
-        self._model: Model | None = None
+        self._model: MatrixModel | None = None
         generators = self._file.generators
         self.decisions = [f"generators/{n}/status" for n, g in generators.items() if g.committable]
         prices = [price for g in generators.values() if (price := np.abs(g.marginal_cost).mean())]
@@ -31,9 +31,10 @@ class PypsaSolver(Solver):
 
     def solve(self, request: Request) -> Solution | None:
         if self._model is None:
-            from tieline.adapter.pypsa.model import Model
+            from tieline.adapter.matrix import MatrixModel
+            from tieline.adapter.pypsa.model import matrix_area
 
-            self._model = Model(self._area, self._file, request.charges, self.typical_price)
+            self._model = MatrixModel(matrix_area(self._area, self._file, self.typical_price))
         return self._model.solve(request)
 
     def violations(self, dispatch: Dispatch) -> Iterable[str]:

@@ -5,6 +5,7 @@ from pkgutil import resolve_name
 from typing import Any
 
 from tieline.common.solver_interface import Engine
+from tieline.external.program import SOLVER, ExternalProgram
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import Relaxation
 from tieline.study.own_file import SHIPPED
@@ -44,4 +45,5 @@ def _own(name: str) -> type[Engine] | None:
 
 
 def _find(name: str) -> Any:
+    name = SOLVER if ExternalProgram.from_solver(name) else name
     return resolve_name((BUILT_IN | SHIPPED).get(name, name))

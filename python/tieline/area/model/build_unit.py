@@ -35,7 +35,7 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
     generator, from_period = inputs.file.thermal_generators[name], inputs.brief.from_period
     low, high = generator.power_output_minimum, generator.power_output_maximum
     periods = len(past.on) - from_period
-    state = _state_at(generator, past, from_period)
+    state = state_at(generator, past, from_period)
     if from_period > 0:
         idling = state.on and low == 0 and state.output_mw <= NOISE_MW
         if high == 0 and not idling:
@@ -84,7 +84,7 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
     )
 
 
-def _state_at(generator: ThermalGenerator, past: UnitPlan, from_period: int) -> _State:
+def state_at(generator: ThermalGenerator, past: UnitPlan, from_period: int) -> _State:
     on = generator.unit_on_t0
     held = generator.time_up_t0 if on else generator.time_down_t0
     for now in past.on[:from_period].tolist():

@@ -1,6 +1,6 @@
 """All that an area knows about one run."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from typing import Self
 
@@ -11,6 +11,7 @@ from tieline.area.model.overhead import overhead
 from tieline.area.model.plan import Initial, Plan
 from tieline.area.model.rolling import carry_ties, carry_units, roll, stated_initial
 from tieline.common.solver_interface import Engine
+from tieline.external.program import ExternalProgram
 from tieline.study import AreaFile, InputError, OwnFile, Study, parse_area
 from tieline.study.documents import validated
 from tieline.study.placing import place
@@ -29,6 +30,7 @@ class AreaInputs:
     brief: border_pb2.Brief
     base: Plan | None = None  # the plan of the version that the run starts from
     initial: Initial | None = None  # for a run with times; `content` and `brief` agree with it
+    program: ExternalProgram | None = None  # the area's engine, if its operator has named one
 
     def __post_init__(self) -> None:
         if self.brief.from_period > 0 and self.base is None:
@@ -61,21 +63,22 @@ class AreaInputs:
         """Read what a worker gets from its gateway, or raise InputError."""
         name, brief = inputs.area, inputs.brief
         file = parse_area(name, brief, inputs.area_json, inputs.patch_json, only_solver)
-        if not inputs.base_plan_json:
-            return cls.over_horizon(name, file, brief)
         try:
-            base = _read_base_plan(name, brief.periods, inputs.base_plan_json)
+            held = inputs.base_plan_json
+            base = _read_base_plan(name, brief.periods, held) if held else None
         except InputError:
             if brief.from_period > 0:
                 raise
             base = None  # a plan for another horizon must not stop a run that keeps none of it
-        return cls.over_horizon(name, file, brief, base)
+        program = ExternalProgram.from_solver(only_solver or "")
+        return replace(cls.over_horizon(name, file, brief, base), program=program)
 
     @classmethod
     def from_study(
         cls, study: Study, name: str, from_period: int = 0, base: Plan | None = None
     ) -> Self:
-        return cls.over_horizon(name, study.areas[name], study.brief(name, from_period), base)
+        inputs = cls.over_horizon(name, study.areas[name], study.brief(name, from_period), base)
+        return replace(inputs, program=study.programs.get(name))
 
     @property
     def file(self) -> AreaFile:
@@ -100,7 +103,9 @@ class AreaInputs:
             for name, series in self.past.series.items()
             if self.brief.from_period or name in earlier
         }
-        return validated(lambda _: file.open(self.brief, past), {}, f"areas/{self.name}.json")
+        return validated(
+            lambda _: file.open(self.brief, past, self.program), {}, f"areas/{self.name}.json"
+        )
 
     @cached_property
     def mesh(self) -> Mesh | None:

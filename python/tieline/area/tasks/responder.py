@@ -15,6 +15,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.tasks.answers import Tasks
 from tieline.area.tasks.meshed import MeshedTasks, check_bids_suffice
 from tieline.area.tasks.plans_only import PlansOnlyTasks
+from tieline.common.engine_error import EngineError
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.study import InputError
 from tieline.study.meshed import meshed_ties
@@ -56,10 +57,13 @@ class Responder:
             reply = _failure(Answer.STATUS_BAD_INPUT, str(error))
         except InfeasibleAreaError as error:
             reply = _failure(Answer.STATUS_INFEASIBLE, str(error))
-        except Exception:  # an operator's own solver may raise anything
-            reply = _failure(Answer.STATUS_SOLVER_FAILED, traceback.format_exc())
+        except Exception as error:  # an operator's own solver may raise anything
+            text = str(error) if isinstance(error, EngineError) else traceback.format_exc()
+            reply = _failure(Answer.STATUS_SOLVER_FAILED, text)
             vars(self).pop("_tasks", None)  # its warm state may be what failed
             self._builtin = None
+        if reply.answer.status == Answer.STATUS_SOLVER_FAILED:  # nothing of a faulty plan may leave
+            reply = _failure(Answer.STATUS_SOLVER_FAILED, reply.failure)
         reply.job = job.id
         return reply
 

@@ -10,6 +10,8 @@ from tieline.area.model.plan import Plan
 from tieline.area.validator.findings import Findings
 from tieline.area.validator.system import check_flow
 from tieline.common.solver_interface import Dispatch
+from tieline.common.time_limit import interrupted_if_hung
+from tieline.external.engine import NoProgramError
 
 
 def check_own(findings: Findings, inputs: AreaInputs, plan: Plan) -> float | None:
@@ -25,9 +27,16 @@ def check_own(findings: Findings, inputs: AreaInputs, plan: Plan) -> float | Non
         for name in solver.decisions:
             faulty = ~np.isin(plan.series[name], (0, 1))
             findings.forbid("whole", [f"series/{name}"], faulty, "is neither 0 nor 1")
-        for text in solver.violations(dispatch):
-            findings.add("own", "", text)
-        return float(solver.cost(dispatch))
+        with interrupted_if_hung(solver.time_limit_s):
+            for text in solver.violations(dispatch):
+                findings.add("own", "", text)
+            cost = float(solver.cost(dispatch))
+        if not np.isfinite(cost):
+            findings.add("own", "", f"its cost is {cost}")
+        return cost
+    except NoProgramError:
+        findings.add("own", "", "only its external program can check this plan")
+        return None
     except KeyError as error:  # as when the file has gained a unit since the plan was made
         findings.add("missing", f"series/{error.args[0]}", "is missing")
         return None

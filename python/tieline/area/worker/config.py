@@ -10,6 +10,7 @@ from pydantic import BaseModel, Field, ValidationError
 from tieline.client import BadRequestError, Credentials, Endpoint
 from tieline.client.trust import Trust
 from tieline.common.known_fields import dotted, unknown_fields
+from tieline.external.program import ExternalProgram
 
 # Our own solvers wait for nothing but the machine.
 _IDLE_LIMIT_S = 5.0
@@ -38,6 +39,7 @@ class WorkerConfig(BaseModel):
     tls: Tls
     monitor: Monitor | None = None
     solver: str = "default"
+    program: ExternalProgram | None = None
     warm_runs: int = Field(default=3, ge=1)
     beacons: Path = Path("/dev/shm/tieline-beacons")
     solve_floor_s: float = Field(default=0.0, ge=0, allow_inf_nan=False)
@@ -62,6 +64,13 @@ class WorkerConfig(BaseModel):
         config.tls = Tls(**{name: path.parent / file for name, file in config.tls if file})
         if not config.gateways and not config.tls.trust:
             raise BadRequestError(f"{path}: tls.trust: is required, unless there are gateways")
+        if program := config.program:
+            if config.solver != "default":
+                raise BadRequestError(f"{path}: solver: cannot be given together with program")
+            program.folder = str((path.parent / program.folder).absolute())
+            if reason := program.fault():
+                raise BadRequestError(f"{path}: program.command: {reason}")
+            config.solver = program.as_solver()
         config.beacons = path.parent / config.beacons
         if config.monitor:
             config.monitor.token_file = path.parent / config.monitor.token_file

@@ -115,6 +115,8 @@ def _settings(cluster: Cluster, node: Node, solver: str) -> dict[str, object]:
     settings["beacons"] = os.path.relpath(cluster.folder / "beacons", node.folder)
     if not solver and {node.area, "all"} & set(cluster.settings.bids_only):
         solver = "bids-only"
+    if program := cluster.settings.programs.get(node.area or ""):
+        return settings | {"program": program, "solve_floor_s": floor_s}
     return settings | {"solver": solver or cluster.settings.solver, "solve_floor_s": floor_s}
 
 

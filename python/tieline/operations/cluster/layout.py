@@ -13,7 +13,7 @@ import json
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
-from typing import Literal, Self
+from typing import Any, Literal, Self
 
 from tieline.client import Access, BadRequestError, Coordinator, Endpoint, Gateway
 
@@ -38,6 +38,8 @@ class Settings:
     # How long a run may look for a cheaper agreement, unless it names a time itself.
     improve_for_s: float | None = None
     bids_only: list[str] = field(default_factory=list)  # areas, or "all"
+    # By area: the external program that is its engine, as a worker's node.json has it.
+    programs: dict[str, dict[str, Any]] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

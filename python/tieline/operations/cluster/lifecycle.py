@@ -45,6 +45,7 @@ def up(folder: Path, settings: Settings) -> Cluster:
             if checked and (added := checked.areas_new_to(cluster)):
                 from tieline.operations.cluster.founding import extend
 
+                _check_programs(checked, settings)
                 cluster = extend(cluster, added, checked.study.own_solvers)
         launch = _Launch(cluster)
         if checked:
@@ -83,8 +84,9 @@ def _checked_study(settings: Settings) -> loading.CheckedStudy:
         if area in checked.study.own_solvers:
             raise BadRequestError(f"--bids-only: areas/{area}.json names a solver of its own")
     for area in checked.study.areas:
-        if {area, "all"} & set(settings.bids_only):
+        if {area, "all"} & set(settings.bids_only) or area in settings.programs:
             _check_bids_suffice(checked, area)
+    _check_programs(checked, settings)
     return checked
 
 
@@ -94,6 +96,13 @@ def _check_bids_suffice(checked: loading.CheckedStudy, area: str) -> None:
 
     if any(tie.reactance for tie in checked.study.grid.ties.values()):
         check_bids_suffice(AreaInputs.from_study(checked.study, area))
+
+
+def _check_programs(checked: loading.CheckedStudy, settings: Settings) -> None:
+    from tieline.external.program import ExternalProgram  # slow to import
+
+    programs = {area: ExternalProgram(**fields) for area, fields in settings.programs.items()}
+    checked.study.with_programs(programs)
 
 
 def _check_solver(name: str) -> None:

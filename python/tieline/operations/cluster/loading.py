@@ -277,7 +277,8 @@ def _digest(study: Path, scenario: str | None = None) -> str:
     """Of the study's own files, or of one scenario's patches."""
     root = study / "scenarios" / scenario if scenario else study
     digest = hashlib.sha256()
-    for path in [*root.glob("grid.json"), *sorted(root.glob("areas/*.json"))]:
+    models = sorted([*root.glob("areas/*.lp"), *root.glob("areas/*.mps")])
+    for path in [*root.glob("grid.json"), *sorted(root.glob("areas/*.json")), *models]:
         if path.is_file():
             content = path.read_bytes()
             digest.update(f"{path.relative_to(root)!r} {len(content)} ".encode() + content)

@@ -43,9 +43,13 @@ class OwnEngine:
         return np.reshape(rows, (len(names), self._model.periods)) > 0.5
 
     def bounds(self, multipliers: Floats, shortfall_price: float) -> Bounds:
-        relaxed = self._lowest(multipliers, integral=False)
-        integral = self._lowest(multipliers, integral=True) if self.decisions else relaxed
-        return Bounds(relaxed, max(relaxed, integral))
+        """Pricing can do no better than the solver's own relaxed answers, so it is held against
+        one of those. Only the bound on the final gap must be proven."""
+        found, gap = self._lowest(multipliers, integral=False)
+        whole, whole_gap = (
+            self._lowest(multipliers, integral=True) if self.decisions else (found, gap)
+        )
+        return Bounds(found, max(found - gap, whole - whole_gap))
 
     def least_exports(self, direction: Floats, shortfall_price: float) -> float:
         """The solver cannot be told to forget its costs, so a very high price outweighs them."""
@@ -85,12 +89,12 @@ class OwnEngine:
             answer = min(answer, other, key=lambda candidate: candidate.objective)
         return self._optimum(terms, answer)
 
-    def _lowest(self, multipliers: Floats, *, integral: bool) -> float:
-        """A proven lower bound on cost + multipliers * exports."""
+    def _lowest(self, multipliers: Floats, *, integral: bool) -> tuple[float, float]:
+        """The least cost + multipliers * exports that the solver finds, and its gap."""
         answer = self._solve(
             prices_only(multipliers, 0), self._model.nothing_fixed(), integral=integral
         )
-        return answer.cost + float(np.vdot(multipliers, answer.exports_mw)) - answer.gap
+        return answer.cost + float(np.vdot(multipliers, answer.exports_mw)), answer.gap
 
     def _dive(self, terms: Terms, fixings: Fixings, share: float) -> tuple[Fixings, OwnAnswer]:
         """Fix the most doubtful share of what is fractional, as the best integral solution does."""

@@ -13,20 +13,22 @@ from tieline.area.model.build import tie_end
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Floats
+from tieline.common.engine_error import EngineError
 from tieline.common.solver_interface import Request, Solver
+from tieline.common.time_limit import interrupted_if_hung
 from tieline.solvers.relaxation import FREE, Fixings, Terms
 from tieline.study.times import start_of
 
 # How dear an area's last MW is taken to be. It bounds what the area pays to meet a target.
 DEAREST_IN_TYPICAL_PRICES = 1000
-_INTEGER_TOLERANCE = 1e-4  # ten times what solvers allow by default
+INTEGER_TOLERANCE = 1e-4  # ten times what solvers allow by default
 
 
 class NoSolutionError(Exception):
     """The solver says that the request has none."""
 
 
-class FaultySolutionError(Exception):
+class FaultySolutionError(EngineError):
     """A solution does not answer its request. The text says how, for the solver's author."""
 
 
@@ -65,7 +67,9 @@ class OwnModel:
             for row, period in np.argwhere(fixings != FREE).tolist()
         ]
         curves = bid_curves_for(self.ties, terms)
-        solution = self.solver.solve(Request(curves, fixed, integral and len(fixed) < fixings.size))
+        request = Request(curves, fixed, integral and len(fixed) < fixings.size)
+        with interrupted_if_hung(self.solver.time_limit_s):
+            solution = self.solver.solve(request)
         if solution is None:
             raise NoSolutionError("solve returned None")
         if not (np.isfinite(solution.cost) and 0 <= solution.gap < np.inf):
@@ -96,7 +100,7 @@ class OwnModel:
             "though a decision lies between 0 and 1": on.clip(0, 1),
             "though `whole` asks for 0 or 1": on.round() if integral else on,
         }.items():
-            for row, period in np.argwhere(np.abs(on - allowed) > _INTEGER_TOLERANCE):
+            for row, period in np.argwhere(np.abs(on - allowed) > INTEGER_TOLERANCE):
                 name, value = self.solver.decisions[row], on[row, period] + 0.0
                 raise FaultySolutionError(f"{name} is {value:.4g} in open period {period}, {rule}")
 
@@ -120,7 +124,10 @@ def table_of(field: str, series: Mapping[str, ArrayLike], names: list[str], peri
     for row, name in zip(table, names, strict=True):
         if name not in series:
             raise FaultySolutionError(f"{field} lacks {name!r}")
-        values = np.asarray(series[name], dtype=float)
+        try:
+            values = np.asarray(series[name], dtype=float)
+        except (TypeError, ValueError):
+            raise FaultySolutionError(f"{field}[{name!r}] is not a list of numbers") from None
         if values.shape != row.shape or not np.isfinite(values).all():
             raise FaultySolutionError(
                 f"{field}[{name!r}] must have a finite number for each of the "

@@ -1,6 +1,7 @@
 """An operator's engine that only takes bids, with its answers checked for shape and limits."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 
 import numpy as np
 
@@ -11,37 +12,48 @@ from tieline.area.engines.own.model import (
     plan_of_series,
     table_of,
 )
+from tieline.area.engines.own.pglib_view import PglibView
 from tieline.area.engines.planner import Bids, Planner, WholePlan
 from tieline.area.engines.terms import TermsReader
 from tieline.area.model.build import tie_end
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Solver
+from tieline.common.time_limit import interrupted_if_hung
+from tieline.external.engine import ProgramEngine
 from tieline.solvers.problem import TieEnd
-
-_LONGEST_CALL_S = 600.0  # an engine is always given a finite time limit
 
 
 def planner_for(inputs: AreaInputs) -> Planner | None:
     """Return the area's engine if it only takes bids, or None if it can be relaxed."""
-    if inputs.own and not isinstance(inputs.own_solver(), Solver):
-        return OwnPlanner(inputs)
-    return None
+    if not inputs.own:
+        return OwnPlanner(inputs) if inputs.program else None
+    engine = inputs.own_solver()
+    return None if isinstance(engine, Solver) and engine.can_relax else OwnPlanner(inputs)
 
 
 class OwnPlanner:
-    """One run's link to the engine that an area's file names."""
+    """One run's link to the engine that an area's file names, or to the worker's program."""
 
     def __init__(self, inputs: AreaInputs) -> None:
-        self._inputs, self._engine = inputs, inputs.own_solver()
+        self._to_plan: Callable[[Floats, Mapping[str, Floats]], Plan]
+        if inputs.own:
+            self._engine, self._to_plan = inputs.own_solver(), partial(plan_of_series, inputs)
+        else:
+            view = PglibView(inputs)
+            self._engine, self._to_plan = ProgramEngine(view.area(), inputs.program), view.plan
         self._periods = inputs.brief.periods - inputs.brief.from_period
         self.ties: Sequence[TieEnd] = [tie_end(inputs, tie) for tie in inputs.brief.ties]
         price, self.has_network = self._engine.typical_price, self._engine.has_network
+        self.typical_price = price
         self.terms = TermsReader(self.ties, self._periods, price, DEAREST_IN_TYPICAL_PRICES * price)
 
     def plan(self, bids: Bids, time_limit_s: float) -> WholePlan:
-        result = self._engine.plan(bids.call(self.ties, min(time_limit_s, _LONGEST_CALL_S)))
+        most_s = self._engine.time_limit_s
+        with interrupted_if_hung(most_s):
+            result = self._engine.plan(bids.call(self.ties, min(time_limit_s, most_s)))
         if result is None:
             raise NoSolutionError("the engine finds no plan within the bids' limits")
         ties, periods, prices = [tie.name for tie in self.ties], self._periods, None
@@ -52,7 +64,7 @@ class OwnPlanner:
             prices = table_of("prices", result.prices, ties, periods)
         if result.bound is not None and not np.isfinite(result.bound):
             raise FaultySolutionError("bound must be a finite number, or be left out")
-        plan = plan_of_series(self._inputs, exports_mw, dict(zip(result.plan, rows, strict=True)))
+        plan = self._to_plan(exports_mw, dict(zip(result.plan, rows, strict=True)))
         return WholePlan(plan, exports_mw, prices, result.bound)
 
     def _check_limits(self, bids: Bids, exports_mw: Floats) -> None:

@@ -1,0 +1,125 @@
+"""Egret as the engine of an area with a pglib-uc file. It imports nothing of Tieline.
+
+    python egret_engine.py plan REQUEST ANSWER
+
+Each bid step becomes a generator at its tie's bus, and each bid's base a load there.
+"""
+
+import json
+import sys
+import time
+from itertools import zip_longest
+from pathlib import Path
+
+from egret.data.model_data import ModelData
+from egret.model_library.unit_commitment.uc_utils import SlackType
+from egret.models.unit_commitment import create_tight_unit_commitment_model
+from egret.parsers.pglib_uc_parser import create_model_data_dict
+from pyomo.contrib.appsi.base import TerminationCondition
+from pyomo.contrib.appsi.solvers import Highs
+from pyomo.environ import value
+
+GAP = 1e-3
+ONE_BUS = {"load_share": {"copperplate": 1}, "lines": {}, "generator_bus": {}, "tie_bus": {}}
+NO_STEP = {"mw": 0, "price": 0}
+
+
+def series(values):
+    return {"data_type": "time_series", "values": list(values)}
+
+
+def add_units(elements, file, network):
+    for name, unit in file["thermal_generators"].items():
+        generator, least_mw = elements["generator"][f"{name}_T"], unit["power_output_minimum"]
+        generator["fixed_commitment"] = series(unit["fixed_on"])
+        # In pglib-uc a unit's ramps also hold when it starts and stops.
+        for limit, ramp in (("startup", "ramp_up_limit"), ("shutdown", "ramp_down_limit")):
+            generator[f"{limit}_capacity"] = min(unit[f"ramp_{limit}_limit"], least_mw + unit[ramp])
+    for name, generator in elements["generator"].items():
+        generator["bus"] = network["generator_bus"].get(name[:-2], "copperplate")
+
+
+def add_network(elements, file, network):
+    elements["bus"] = {bus: {} for bus in network["load_share"]}
+    elements["load"] = {
+        f"demand {bus}": {"bus": bus, "p_load": series(share * mw for mw in file["demand"])}
+        for bus, share in network["load_share"].items()
+    }
+    for name, line in network["lines"].items():
+        elements["branch"][name] = {
+            "from_bus": line["from"],
+            "to_bus": line["to"],
+            "branch_type": "line",
+            "angle_diff_min": -90,
+            "angle_diff_max": 90,
+            "reactance": line["reactance"] / 1e4,  # which keeps the angles within Egret's limits
+            "rating_long_term": min(line["limit_mw"]),  # Egret takes one for all periods
+        }
+
+
+def add_bids(elements, tie, bids, bus):
+    """Return the names of the generators, whose output is an import."""
+    elements["load"][f"base {tie}"] = {"bus": bus, "p_load": series(b["base_mw"] for b in bids)}
+    generators = {}
+    for side, sign in (("above", -1), ("below", 1)):
+        for k, steps in enumerate(zip_longest(*(bid[side] for bid in bids), fillvalue=NO_STEP)):
+            generators[f"{tie} {side} {k}"] = {
+                "generator_type": "renewable",
+                "bus": bus,
+                "p_min": series(min(sign * step["mw"], 0) for step in steps),
+                "p_max": series(max(sign * step["mw"], 0) for step in steps),
+                "p_cost": series(step["price"] for step in steps),
+            }
+    elements["generator"] |= generators
+    return list(generators)
+
+
+def plan(request, folder):
+    started, file, bids = time.monotonic(), request["file"], request["bids"]
+    (folder / "area.json").write_text(json.dumps(file))
+    data, network = create_model_data_dict(folder / "area.json"), file.get("network", ONE_BUS)
+    elements, buses = data["elements"], network["tie_bus"]
+    data["system"]["reference_bus"] = next(iter(network["load_share"]))
+    add_units(elements, file, network)
+    add_network(elements, file, network)
+    steps = {tie: add_bids(elements, tie, bids[tie], buses.get(tie, "copperplate")) for tie in bids}
+    model = create_tight_unit_commitment_model(
+        ModelData(data), network_constraints="btheta_power_flow", slack_type=SlackType.NONE
+    )
+    if any(file["reserves"]):
+        model.ReserveShortfall.fix(0)
+
+    highs = Highs()
+    highs.config.mip_gap, highs.config.load_solution = GAP, False
+    highs.config.time_limit = max(request["time_limit_s"] - (time.monotonic() - started), 1)
+    highs.highs_options = {"threads": 1}
+    results = highs.solve(model)
+    if results.termination_condition == TerminationCondition.infeasible:
+        return {"infeasible": True}
+    results.solution_loader.load_vars()
+    return answer(model, file, bids, steps)
+
+
+def answer(model, file, bids, steps):
+    def values(variable, name):
+        return [value(variable[name, t]) for t in model.TimePeriods]
+
+    found, exports_mw = {}, {}
+    for name in file["thermal_generators"]:
+        found[f"thermal/{name}/on"] = values(model.UnitOn, f"{name}_T")
+        found[f"thermal/{name}/mw"] = values(model.PowerGenerated, f"{name}_T")
+        found[f"thermal/{name}/reserve_mw"] = values(model.ReserveProvided, f"{name}_T")
+    for name in file["renewable_generators"]:
+        found[f"renewable/{name}"] = values(model.NondispatchablePowerUsed, f"{name}_R")
+    for tie, names in steps.items():
+        imports_mw = [values(model.NondispatchablePowerUsed, name) for name in names]
+        exports_mw[tie] = [
+            bid["base_mw"] - sum(mw[t] for mw in imports_mw) for t, bid in enumerate(bids[tie])
+        ]
+    return {"exports_mw": exports_mw, "plan": found}
+
+
+if __name__ == "__main__":
+    _, request_path, answer_path = map(Path, sys.argv[1:])
+    request = json.loads(request_path.read_text())
+    answer_path.write_text(json.dumps(plan(request, request_path.parent)))

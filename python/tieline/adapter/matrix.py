@@ -1,0 +1,181 @@
+"""An area's model as a matrix, kept in HiGHS from one request to the next.
+
+A modelling language takes seconds to build a model, and HiGHS a fraction of that to solve it again
+from its last basis.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Self
+
+import highspy
+import numpy as np
+from scipy import sparse
+
+from tieline.common.arrays import Floats, Ints
+from tieline.common.solver_interface import Charge, Request, Solution
+from tieline.solvers.builder import Builder
+from tieline.solvers.money import money_unit
+from tieline.solvers.program import (
+    INFEASIBLE,
+    InfeasibleError,
+    Program,
+    SolverError,
+    as_highs_indices,
+    load_highs,
+    run_highs,
+)
+
+# HiGHS closes most areas' searches ten times sooner without these, so they get the second try.
+_THOROUGH = (
+    "mip_allow_restart",
+    "mip_heuristic_run_feasibility_jump",
+    "mip_heuristic_run_rens",
+    "mip_heuristic_run_rins",
+    "mip_heuristic_run_root_reduced_cost",
+)
+ABSENT = -1  # in a series, a variable that the model leaves out, and which counts as zero
+
+
+@dataclass(frozen=True)
+class Matrix:
+    """Minimise costs @ x, with x and rows @ x within their bounds, and some of x whole numbers."""
+
+    costs: Floats
+    lower: Floats
+    upper: Floats
+    rows: sparse.csr_array
+    row_lower: Floats
+    row_upper: Floats
+    integers: Ints
+
+    def with_fewer_rows(self) -> Self:
+        """Turn rows of one variable into its bounds. They are five sixths of PyPSA's rows."""
+        rows = self.rows.copy()
+        rows.eliminate_zeros()
+        single = np.diff(rows.indptr) == 1
+        singles, lower, upper = rows[single], self.lower.copy(), self.upper.copy()
+        ends = np.sort([self.row_lower[single], self.row_upper[single]] / singles.data, axis=0)
+        np.maximum.at(lower, singles.indices, ends[0])
+        np.minimum.at(upper, singles.indices, ends[1])
+        kept = {"row_lower": self.row_lower[~single], "row_upper": self.row_upper[~single]}
+        return replace(self, lower=lower, upper=upper, rows=rows[~single], **kept)
+
+
+@dataclass(frozen=True)
+class MatrixArea:
+    """A matrix, and what its variables mean. Each series has one variable for each open period."""
+
+    matrix: Matrix
+    exports: Mapping[str, Ints]
+    series: Mapping[str, Ints]
+    typical_price: float
+    # A search for whole numbers ends at this proven relative gap, or after this time.
+    mip_gap: float
+    time_limit_s: float
+
+
+class MatrixModel:
+    """Answers the requests of one run."""
+
+    def __init__(self, area: MatrixArea) -> None:
+        self._area, self._matrix = area, area.matrix.with_fewer_rows()
+        self._programs: dict[bool, _ChargedProgram] = {}
+
+    def solve(self, request: Request) -> Solution | None:
+        # The optimum at plain prices is far from that near the targets, so each keeps its basis.
+        plain = all(len({price for *_, price in charge.blocks}) <= 1 for charge in request.charges)
+        if plain not in self._programs or not self._programs[plain].fits(request.charges):
+            self._programs[plain] = _ChargedProgram(self._area, self._matrix, request.charges)
+        program = self._programs[plain].with_numbers(request.charges)
+        try:
+            self._fix(program, request)
+            searches = request.whole and self._matrix.integers.size
+            values, gap = self._search(program) if searches else (program.solve().values, 0)
+        except InfeasibleError:
+            return None
+        values = np.append(values[: len(self._matrix.costs)], 0)  # the last is for ABSENT
+        return Solution(
+            exports_mw={tie: values[row] for tie, row in self._area.exports.items()},
+            plan={name: values[row] for name, row in self._area.series.items()},
+            cost=float(self._matrix.costs @ values[:-1]),
+            gap=gap,
+        )
+
+    def _fix(self, program: Program, request: Request) -> None:
+        integers = self._matrix.integers
+        lower, upper = np.append(self._matrix.lower, 0), np.append(self._matrix.upper, 0)
+        for name, period, state in request.fixed:
+            variable = self._area.series[name][period]
+            if not lower[variable] <= state <= upper[variable]:
+                raise InfeasibleError
+            lower[variable] = upper[variable] = state
+        program.set_bounds(integers, lower[integers], upper[integers])
+
+    def _search(self, program: Program) -> tuple[Floats, float]:
+        """Branch and bound, on a copy so that the linear programme keeps its basis."""
+        highs, integers = load_highs(program.highs.getLp()), self._matrix.integers
+        kinds = np.full(len(integers), highspy.HighsVarType.kInteger)
+        highs.changeColsIntegrality(len(kinds), as_highs_indices(integers), kinds)
+        highs.setOptionValue("mip_rel_gap", self._area.mip_gap)
+        highs.setOptionValue("time_limit", self._area.time_limit_s / 2)
+        for thorough in (False, True):
+            for option in _THOROUGH:
+                highs.setOptionValue(option, thorough)
+            run_highs(highs)
+            if highs.getModelStatus() != highspy.HighsModelStatus.kTimeLimit:
+                break
+        if highs.getModelStatus() in INFEASIBLE:
+            raise InfeasibleError
+        if not highs.getSolution().value_valid:  # a late commitment is better than none
+            highs.setOptionValue("time_limit", np.inf)
+            highs.setOptionValue("mip_max_improving_sols", 1)
+            run_highs(highs)
+        if not highs.getSolution().value_valid:
+            raise SolverError(f"HiGHS ended with {highs.getModelStatus().name}")
+        info = highs.getInfo()
+        # A search that was stopped may not even have proved what the relaxation does.
+        bound = info.mip_dual_bound
+        if highs.getModelStatus() != highspy.HighsModelStatus.kOptimal:
+            bound = max(bound, program.solve().objective / program.money_unit)
+        gap = max(info.objective_function_value - bound, 0)
+        return np.array(highs.getSolution().col_value), gap * program.money_unit
+
+
+class _ChargedProgram:
+    """The matrix, with a row for each charge and a variable for each of its blocks."""
+
+    def __init__(self, area: MatrixArea, matrix: Matrix, charges: Sequence[Charge]) -> None:
+        builder, entries = Builder(), matrix.rows.tocoo()
+        variables = builder.variables(len(matrix.costs), matrix.lower, matrix.upper, matrix.costs)
+        rows = builder.rows(len(matrix.row_lower), matrix.row_lower, matrix.row_upper)
+        builder.add(rows[entries.row], variables[entries.col], entries.data)
+
+        self._form = _form(charges)
+        counts = [len(charge.blocks) for charge in charges]
+        self._rows, self._blocks = builder.rows(len(charges)), builder.variables(sum(counts))
+        builder.add(np.repeat(self._rows, counts), self._blocks, -1)
+        for row, charge in zip(self._rows, charges, strict=True):
+            for tie, period, sign in charge.exports:
+                if (variable := area.exports[tie][period]) != ABSENT:
+                    builder.add(row, variable, sign)
+        self._program = Program(builder, money_unit(area.typical_price), presolve=True)
+        # Devex pricing, which saves a quarter of the time on a large network.
+        self._program.highs.setOptionValue("simplex_dual_edge_weight_strategy", 1)
+
+    def fits(self, charges: Sequence[Charge]) -> bool:
+        """The relaxed requests of a run all have one form, but bids may differ in their steps."""
+        return _form(charges) == self._form
+
+    def with_numbers(self, charges: Sequence[Charge]) -> Program:
+        program, targets_mw = self._program, [charge.target_mw for charge in charges]
+        blocks = [block for charge in charges for block in charge.blocks]
+        low_mw, high_mw, prices = np.reshape(blocks, (-1, 3)).T
+        program.set_row_bounds(self._rows, targets_mw, targets_mw)
+        program.set_bounds(self._blocks, low_mw, high_mw)
+        program.set_costs(self._blocks, prices)
+        return program
+
+
+def _form(charges: Sequence[Charge]) -> list[object]:
+    return [(charge.exports, len(charge.blocks)) for charge in charges]

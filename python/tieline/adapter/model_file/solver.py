@@ -1,0 +1,169 @@
+"""HiGHS solves the file's model. The check multiplies out its rows, and uses no solver."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+from functools import cached_property
+
+import numpy as np
+
+from tieline.adapter import Area, Dispatch, Request, Solution, Solver
+from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea, MatrixModel
+from tieline.adapter.model_file.reading import PERIOD, read_model
+from tieline.area.engines.own.model import INTEGER_TOLERANCE
+from tieline.area.model.assemble import DECIMALS
+from tieline.area.validator.findings import TOLERANCE_MW
+from tieline.common.arrays import Floats, Ints
+from tieline.common.engine_error import EngineError
+from tieline.common.known_fields import suggestion
+from tieline.study.errors import FieldError
+from tieline.study.fields import Amount, Model, Positive, Time
+
+
+class ModelFile(Model):
+    """The area's file, once `read_area_source` has packed the model into it."""
+
+    solver: str
+    start: Time | None = None
+    share_market_flows: bool = False
+    single_bus: bool = False
+    model_file: str
+    packed_model: str
+    exports: dict[str, str]  # by tie, the name of its series
+    typical_price: Positive
+    # By default the period is the last number in a name, as in x_3, x(a_3), x[a,3] or x_a_3_.
+    period_pattern: str = r"[_(\[,.](\d+)[_)\]]*$"
+    # Each search for whole numbers ends at this proven relative gap, or after this time.
+    mip_gap: Amount = 1e-4
+    time_limit_s: Positive = 10
+
+
+class ModelFileSolver(Solver):
+    """In an intraday run the variables of past periods keep their published values."""
+
+    def __init__(self, area: Area) -> None:
+        self._area, self._file = area, ModelFile.from_document(area.file)
+        file, self.typical_price = self._file, self._file.typical_price
+        self.has_network = not file.single_bus
+        self.time_limit_s = max(self.time_limit_s, file.time_limit_s)
+        self._named = read_model(file.model_file, file.packed_model, file.period_pattern)
+        self._whole = self._series()
+        self._open = {name: row[area.from_period :] for name, row in self._whole.items()}
+        # A tie that the file does not name is closed, and a variable that it lacks counts as zero.
+        closed = np.full(area.periods, ABSENT)
+        self._exports = {
+            tie: self._open.get(file.exports.get(tie, ""), closed) for tie in area.ties
+        }
+
+        matrix = self._named.matrix
+        binary = np.zeros(len(matrix.costs) + 1, bool)
+        binary[matrix.integers] = (matrix.lower >= 0)[matrix.integers]
+        binary &= np.append(matrix.upper <= 1, False)
+        kinds = {name: binary[row[row != ABSENT]] for name, row in self._whole.items()}
+        self.decisions = [name for name, kind in kinds.items() if kind.all()]
+        decided = {variable for name in self.decisions for variable in self._whole[name].tolist()}
+        self.can_relax = decided >= {*matrix.integers.tolist()}
+
+    def solve(self, request: Request) -> Solution | None:
+        return self._model.solve(request)
+
+    def violations(self, dispatch: Dispatch) -> Iterator[str]:
+        matrix, values, named = self._matrix, self._values(dispatch), self._named
+        off_bounds = np.maximum(matrix.lower - values, values - matrix.upper)
+        for variable in np.flatnonzero(off_bounds > TOLERANCE_MW).tolist():
+            yield f"{self._placed(variable)} is beyond its bound by {off_bounds[variable]:.4f}"
+        for variable in matrix.integers:
+            if abs(values[variable] - round(values[variable])) > INTEGER_TOLERANCE:
+                yield f"{self._placed(variable)} is {values[variable]:.4f}, and must be whole"
+        sums = matrix.rows @ values
+        off_rows = np.maximum(matrix.row_lower - sums, sums - matrix.row_upper)
+        rounding = 10.0**-DECIMALS * abs(matrix.rows).sum(axis=1)
+        for row in np.flatnonzero(off_rows > TOLERANCE_MW + rounding):
+            period = self._periods[matrix.rows[[row]].indices].max(initial=0)
+            yield f"row {named.rows[row]} is broken by {off_rows[row]:.4f} in period {period}"
+
+    def cost(self, dispatch: Dispatch) -> float:
+        return float(self._matrix.costs @ self._values(dispatch))
+
+    def _series(self) -> dict[str, Ints]:
+        """Each series over the model's periods. A variable of no period is in all of them."""
+        periods, named = self._numbers(), self._named
+        series = {
+            name: np.array([variables.get(number, ABSENT) for number in periods])
+            for name, variables in named.numbered.items()
+            if any(number in periods for number in variables)
+        }
+        placed = {variable for row in series.values() for variable in row.tolist()}
+        others = (pair for pair in enumerate(named.variables) if pair[0] not in placed)
+        return series | {name: np.full(len(periods), variable) for variable, name in others}
+
+    def _numbers(self) -> range:
+        """The numbers by which the model calls its periods, as its exports show them."""
+        area, numbered = self._area, self._named.numbered
+        for tie in sorted({*area.ties} - {*area.closed_ties, *self._file.exports}):
+            raise FieldError("is missing", "exports", tie)
+        count, first = area.from_period + area.periods, None
+        for tie, name in self._file.exports.items():
+            if name not in numbered:
+                reason = (
+                    f"{name!r} is no series of the model, with {PERIOD} for the period's number"
+                )
+                raise FieldError(reason + suggestion(name, numbered), "exports", tie)
+            first = min(numbered[name]) if first is None else first
+            # A file with a `start` is first read before anybody knows which horizon it is for.
+            count = len(numbered[name]) if self._file.start and not area.start else count
+            if sorted(numbered[name]) != list(range(first, first + count)):
+                reason = f"must have a variable for each of {count} periods, numbered from {first}"
+                raise FieldError(f"{name!r} {reason}", "exports", tie)
+        if first is None:
+            first = min((min(variables) for variables in numbered.values()), default=0)
+        return range(first, first + count)
+
+    @cached_property
+    def _periods(self) -> Ints:
+        """Each variable's period. One without is put in the last, so that it is never past."""
+        periods = np.zeros(len(self._named.variables) + 1, np.int64)
+        for row in self._whole.values():
+            np.maximum.at(periods, row, np.arange(len(row)))
+        return periods[:-1]
+
+    @cached_property
+    def _matrix(self) -> Matrix:
+        """The past is fixed and costs nothing, and rows of the past alone no longer bind."""
+        matrix, area, start = self._named.matrix, self._area, self._area.from_period
+        fixed, values = np.append(self._periods < start, False), np.zeros(len(matrix.costs) + 1)
+        if start and min(map(len, area.past.values()), default=0) < start:
+            raise EngineError(f"no published plan covers the model's first {start} periods")
+        for name, row in self._whole.items():
+            values[row[:start]] = area.past[name][-start:] if start and name in area.past else 0
+        for tie in self._file.exports.keys() - {*area.ties}:  # the grid has lost this tie
+            fixed[self._open[self._file.exports[tie]]] = True
+        fixed, values = fixed[:-1], values[:-1]
+        binds = abs(matrix.rows) @ (self._periods >= start) > 0 if start else np.True_
+        return replace(
+            matrix,
+            costs=np.where(fixed, 0, matrix.costs),
+            lower=np.where(fixed, values, matrix.lower),
+            upper=np.where(fixed, values, matrix.upper),
+            row_lower=np.where(binds, matrix.row_lower, -np.inf),
+            row_upper=np.where(binds, matrix.row_upper, np.inf),
+            integers=matrix.integers[~fixed[matrix.integers]],
+        )
+
+    @cached_property
+    def _model(self) -> MatrixModel:
+        searches = self._file.mip_gap, self._file.time_limit_s
+        return MatrixModel(
+            MatrixArea(self._matrix, self._exports, self._open, self.typical_price, *searches)
+        )
+
+    def _values(self, dispatch: Dispatch) -> Floats:
+        """Every variable, with the exports as the neighbours will see them."""
+        values = np.append(self._matrix.lower, 0)
+        for name, row in self._open.items():
+            values[row] = dispatch.plan[name]
+        for tie, row in self._exports.items():
+            values[row] = dispatch.exports_mw[tie]
+        return values[:-1]
+
+    def _placed(self, variable: int) -> str:
+        return f"{self._named.variables[variable]}, in period {self._periods[variable]},"

@@ -1,0 +1,133 @@
+"""An area with a pglib-uc file, as an external program sees it.
+
+The program gets a pglib-uc file of the open periods alone, in which the past has become the
+initial conditions. It therefore needs no notion of an intraday run, and Tieline's own validator
+checks its plans.
+"""
+
+from collections.abc import Mapping
+from types import SimpleNamespace
+from typing import Any, cast
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from tieline.area.engines.own.model import INTEGER_TOLERANCE, FaultySolutionError, table_of
+from tieline.area.model.assemble import Dispatch, assemble_plan
+from tieline.area.model.build import build_problem
+from tieline.area.model.build_unit import state_at
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan, UnitPlan
+from tieline.common.arrays import Floats
+from tieline.common.solver_interface import Area
+from tieline.solvers.money import typical_price
+from tieline.solvers.problem import Unit
+from tieline.study.network import Network
+from tieline.study.times import MS, start_of
+
+
+class PglibView:
+    """Writes the file for one run, and reads the plans that come back."""
+
+    def __init__(self, inputs: AreaInputs) -> None:
+        self._inputs, self.problem = inputs, build_problem(inputs)
+
+    def area(self) -> Area:
+        brief, problem = self._inputs.brief, self.problem
+        period, start = brief.period_ms * MS, start_of(brief)
+        return Area(
+            file=self._file(),
+            ties=[tie.name for tie in problem.ties],
+            periods=problem.periods,
+            from_period=0,
+            period_hours=period.total_seconds() / 3600,
+            past={},
+            start=start + brief.from_period * period if start else None,
+        )
+
+    def plan(self, exports_mw: Floats, series: Mapping[str, ArrayLike]) -> Plan:
+        problem = self.problem
+
+        def table(names: list[str]) -> Floats:
+            return table_of("plan", series, names, problem.periods)
+
+        on, output_mw, reserve_mw = (
+            table([f"thermal/{unit.name}/{field}" for unit in problem.units])
+            for field in ("on", "mw", "reserve_mw")
+        )
+        for row, period in np.argwhere(np.abs(on - (on > 0.5)) > INTEGER_TOLERANCE):
+            name, value = problem.units[row].name, on[row, period]
+            raise FaultySolutionError(
+                f"thermal/{name}/on is {value:.4g} in open period {period}, and must be 0 or 1"
+            )
+        series = {
+            **{relief.name: np.zeros(problem.periods) for relief in problem.reliefs},
+            **series,
+        }
+        dispatch = SimpleNamespace(
+            exports_mw=exports_mw,
+            on=on,
+            output_mw=output_mw,
+            reserve_mw=reserve_mw,
+            renewable_mw=table([f"renewable/{farm.name}" for farm in problem.renewables]),
+            relief_mw=table([relief.name for relief in problem.reliefs]),
+        )
+        return assemble_plan(self._inputs, problem, cast(Dispatch, dispatch))
+
+    def _file(self) -> dict[str, Any]:
+        file, problem = self._inputs.file, self.problem
+        document = {
+            "time_periods": problem.periods,
+            "demand": problem.demand_mw.tolist(),
+            "reserves": problem.reserve_mw.tolist(),
+            "thermal_generators": {unit.name: self._unit(unit) for unit in problem.units},
+            "renewable_generators": {
+                farm.name: {
+                    "name": farm.name,
+                    "power_output_minimum": farm.minimum_mw.tolist(),
+                    "power_output_maximum": farm.maximum_mw.tolist(),
+                }
+                for farm in problem.renewables
+            },
+            "network": self._network(file.network) if file.network else None,
+            "shedding_price": file.shedding_price,
+            "reserve_shortfall_price": file.reserve_shortfall_price,
+            "typical_price": typical_price(problem.units) or 1.0,
+            "single_bus": not problem.lines,
+        }
+        return {key: value for key, value in document.items() if value is not None}
+
+    def _unit(self, unit: Unit) -> dict[str, Any]:
+        brief, generator = self._inputs.brief, self._inputs.file.thermal_generators[unit.name]
+        past = self._inputs.past.thermal.get(unit.name, UnitPlan.off(brief.periods))
+        state, on = state_at(generator, past, brief.from_period), unit.initially_on
+        held = max(state.held_periods if state.on == on else 0, 1)  # a unit may have just tripped
+        curve = zip(
+            (unit.minimum_mw + unit.curve_mw).tolist(), unit.curve_cost.tolist(), strict=True
+        )
+        obliged = zip(unit.must_be_on.tolist(), unit.must_be_off.tolist(), strict=True)
+        return generator.model_dump() | {
+            "name": unit.name,
+            "must_run": int(unit.must_be_on.all()),
+            "unit_on_t0": int(on),
+            "power_output_t0": unit.initial_mw,
+            "time_up_t0": held * on,
+            "time_down_t0": held * (not on),
+            "piecewise_production": [{"mw": mw, "cost": cost} for mw, cost in curve],
+            "fixed_on": [1 if runs else 0 if rests else None for runs, rests in obliged],
+        }
+
+    def _network(self, network: Network) -> dict[str, Any]:
+        lines = {
+            name: line.model_dump(by_alias=True, exclude={"limit_mw"})
+            | {"limit_mw": line.limit_mw[self._inputs.brief.from_period :].tolist()}
+            for name, line in network.lines.items()
+        }
+        return {
+            "load_share": dict(
+                zip(network.load_share, self.problem.load_share.tolist(), strict=True)
+            ),
+            "lines": lines,
+            "generator_bus": network.generator_bus,
+            "tie_bus": network.tie_bus,
+        }

@@ -1,0 +1,31 @@
+"""Packing an MPS or LP file into the area's file that names it, so the two are one revision."""
+
+import base64
+import json
+import zlib
+from pathlib import Path
+
+from tieline.study.documents import Source
+from tieline.study.errors import InputError
+
+SOLVER = "model-file"
+SUFFIXES = (".lp", ".mps")
+
+
+def read_area_source(path: Path) -> Source:
+    """Read an area's file or a patch on it. Only this reads a `model_file`, and never a worker."""
+    source = Source.read(path)
+    if b'"model_file"' not in source.content:
+        return source
+    document = source.decode()
+    if document.get("solver", SOLVER) != SOLVER or "model_file" not in document:
+        return source
+    name = document["model_file"]
+    if not (isinstance(name, str) and name.endswith(SUFFIXES) and Path(name).name == name):
+        raise InputError(source.name, "model_file", "must name an .lp or .mps file in its folder")
+    packed = base64.b64encode(zlib.compress(Source.read(path.with_name(name)).content)).decode()
+    return Source(source.name, json.dumps(document | {"packed_model": packed}).encode())
+
+
+def unpack(packed: str) -> bytes:
+    return zlib.decompress(base64.b64decode(packed))

@@ -1,0 +1,104 @@
+"""The example's engine, broken in one way after another."""
+
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+
+import numpy as np
+from harbour import Harbour
+from tieline.adapter import Area, Bid, Call, Dispatch, Result, Step
+
+
+class Mistaken(Harbour):
+    """Misreads each bid, or misreports its result."""
+
+    def misread(self, bid: Bid) -> Bid:
+        return Bid(bid.base_mw, self.misread_steps(bid.above), self.misread_steps(bid.below))
+
+    def misread_steps(self, steps: Sequence[Step]) -> Sequence[Step]:
+        return steps
+
+    def misreport(self, result: Result) -> Result | None:
+        return result
+
+    def plan(self, call: Call) -> Result | None:
+        bids = {tie: list(map(self.misread, row)) for tie, row in call.bids.items()}
+        result = super().plan(replace(call, bids=bids))
+        return result and self.misreport(result)
+
+
+class Hangs(Harbour):
+    time_limit_s = 0.1
+
+    def plan(self, call: Call) -> None:
+        time.sleep(600)
+
+
+class GivesUp(Mistaken):
+    def misreport(self, result: Result) -> None:
+        return None
+
+
+class WritesWords(Mistaken):
+    def misreport(self, result: Result) -> Result:
+        return replace(result, plan={"on": ["yes"] * 8})
+
+
+class ExceedsLimits(Mistaken):
+    def misread_steps(self, steps: Sequence[Step]) -> Sequence[Step]:
+        return [Step(1.1 * mw, price) for mw, price in steps]
+
+
+class IgnoresBase(Mistaken):
+    def misread(self, bid: Bid) -> Bid:
+        return bid._replace(base_mw=0)
+
+
+class WrongSign(Mistaken):
+    def misread_steps(self, steps: Sequence[Step]) -> Sequence[Step]:
+        return [Step(mw, -price) for mw, price in steps]
+
+
+class OnePrice(Mistaken):
+    def misread_steps(self, steps: Sequence[Step]) -> Sequence[Step]:
+        return [Step(mw, steps[0].price) for mw, _ in steps]
+
+
+class CapsPrices(Mistaken):
+    def misread_steps(self, steps: Sequence[Step]) -> Sequence[Step]:
+        return [
+            Step(mw, min(max(price, 0), 49.9) if abs(price) > 1e4 else price) for mw, price in steps
+        ]
+
+
+class BreaksItsOwnRules(Harbour):
+    def plan(self, call: Call) -> Result | None:
+        gas, self.gas = self.gas, self.gas | {"max_mw": 190}
+        result, self.gas = super().plan(call), gas
+        return result
+
+
+class CostInCents(Harbour):
+    def cost(self, dispatch: Dispatch) -> float:
+        return 100 * super().cost(dispatch)
+
+
+class FalseBound(Mistaken):
+    def misreport(self, result: Result) -> Result:
+        return replace(result, bound=(result.bound or 0) + 500)
+
+
+class NegatesPrices(Mistaken):
+    def misreport(self, result: Result) -> Result:
+        return replace(result, prices={"cable": np.full(len(self.demand_mw), -50)})
+
+
+class AcceptsAnything(Harbour):
+    def violations(self, dispatch: Dispatch) -> Iterator[str]:
+        yield from ()
+
+
+class StartsTheDayAgain(Harbour):
+    def __init__(self, area: Area) -> None:
+        super().__init__(area)
+        self.demand_mw = np.array(area.file["demand_mw"])[: area.periods]

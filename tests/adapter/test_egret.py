@@ -1,0 +1,39 @@
+"""Egret, a third party's engine, as the external program of an area with a pglib-uc file."""
+
+import shlex
+import sys
+from importlib.util import find_spec
+from pathlib import Path
+
+import pytest
+from tieline.area.model.plan import Plan
+from tieline.generate import Networks, Settings, generate
+from tieline.reference.audit import audit
+from tieline.reference.central import solve_central
+from tieline.study import load_study, read_result
+
+from tests.cluster.rig import NORTH, Rig
+from tests.docs.markdown import ROOT
+
+COMMAND = shlex.join([sys.executable, str(ROOT / "examples/egret/egret_engine.py")])
+
+
+@pytest.mark.skipif(not find_spec("egret"), reason="`make test` installs it")
+def test_a_day_ahead_run_and_an_intraday_run_after_an_outage(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1, "--engine", f"{NORTH}={COMMAND}")
+    rig.study = tmp_path / "networks"
+    generate(rig.study, Settings(2, (12, 14), periods=4, seed=2, networks=Networks.ALL, buses=4))
+    study = load_study(rig.study)
+    with rig.running():
+        rig.run("--out", out := rig.new_result()).json()
+        verdict, central = audit(study, base := read_result(out)), solve_central(study, 60, 1e-4, 1)
+        assert verdict.violations == ()
+        assert verdict.cost == pytest.approx(central.cost, rel=0.02)
+
+        units = Plan.from_json(NORTH, 4, base.plan_json[NORTH]).thermal
+        running = (name for name, unit in units.items() if unit.on.all())
+        unit = min(running, key=lambda name: units[name].output_mw.max())
+        assert rig("outage", unit, "--area", NORTH, "--from", 2).status == 0
+        rig.run("--out", out := rig.new_result(), "--from-period", 2).json()
+        later = Plan.from_json(NORTH, 4, read_result(out).plan_json[NORTH])
+        assert later.thermal[unit].on.tolist() == [True, True, False, False]

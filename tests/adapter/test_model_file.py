@@ -1,0 +1,85 @@
+"""An area that is an MPS or LP file."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import highspy
+import numpy as np
+import pytest
+from tieline.area.alone import go_alone
+from tieline.area.engines.own.planner import planner_for
+from tieline.area.model.inputs import AreaInputs
+from tieline.study import InputError, Study, load_study
+
+from tests.adapter.example import ENGINES, engines_study, faults, patch_file
+
+MODEL = (ENGINES / "areas" / "valley.lp").read_text()
+ALONE_COST = 250 * 55 + 2 * 900  # the lake leaves 250 MWh to two hours of gas
+
+
+def valley(folder: Path, model: str = MODEL, **changes: Any) -> Study:
+    (engines_study(folder, "valley", **changes) / "areas" / "valley.lp").write_text(model)
+    return load_study(folder, only=["valley"])
+
+
+def cost_alone(study: Study) -> float | None:
+    return go_alone(AreaInputs.from_study(study, "valley")).cost
+
+
+def test_an_mps_file_that_maximises_and_counts_from_one_is_the_same_area(tmp_path: Path) -> None:
+    assert cost_alone(valley(tmp_path)) == pytest.approx(ALONE_COST)
+    highs = highspy.Highs()  # type: ignore[no-untyped-call]
+    highs.readModel(str(tmp_path / "areas" / "valley.lp"))
+    lp = highs.getLp()
+    lp.col_names_ = [f"x[{name[:-2]},{int(name[-1]) + 1}]" for name in lp.col_names_]
+    lp.sense_, lp.col_cost_ = highspy.ObjSense.kMaximize, -np.array(lp.col_cost_)
+    highs.passModel(lp)
+    highs.writeModel(str(tmp_path / "areas" / "valley.mps"))
+    exports = {"pass": "x[pass,{t}]", "ridge": "x[ridge,{t}]"}
+    study = valley(tmp_path, model_file="valley.mps", exports=exports)
+    assert cost_alone(study) == pytest.approx(ALONE_COST)
+    assert faults(study, "valley") == {}
+
+
+def test_a_model_with_a_general_integer_takes_only_bids(tmp_path: Path) -> None:
+    assert planner_for(AreaInputs.from_study(valley(tmp_path), "valley")) is None
+    model = MODEL.replace(" cost:", " cost: 10 crews").replace("End", "General\n crews\nEnd")
+    study = valley(tmp_path, model.replace("Bounds", " crew: gas_4 - 50 crews <= 0\nBounds"))
+    assert planner_for(AreaInputs.from_study(study, "valley"))
+    assert faults(study, "valley") == {}
+
+
+def test_a_tie_that_the_grid_has_lost_carries_nothing(tmp_path: Path) -> None:
+    engines_study(tmp_path)
+    patch_file(tmp_path / "grid.json", {"ties": {"ridge": None}})
+    assert cost_alone(load_study(tmp_path, only=["valley"])) == pytest.approx(ALONE_COST)
+
+
+def test_a_scenario_brings_its_own_model(tmp_path: Path) -> None:
+    (patches := engines_study(tmp_path) / "scenarios" / "dry" / "areas").mkdir(parents=True)
+    (patches / "valley.json").write_text(json.dumps({"model_file": "dry.lp"}))
+    (patches / "dry.lp").write_text(MODEL.replace("= 700", "= 690"))
+    study = load_study(tmp_path, "dry", only=["valley"])
+    assert cost_alone(study) == pytest.approx(ALONE_COST + 10 * 55)
+
+
+@pytest.mark.parametrize(
+    ("model", "changes", "message"),
+    [
+        ("Minimize what", {}, "model_file: HiGHS cannot read valley.lp"),
+        (MODEL.replace(" cost:", " cost: [ gas_0^2 ] / 2"), {}, "model_file: .* quadratic"),
+        (MODEL.replace("pass_7", "pass_8"), {}, "exports.pass: .* each of 8 periods"),
+        (MODEL, {"model_file": "../grid.lp"}, "model_file: must name an .lp or .mps file in its"),
+        (MODEL, {"exports": {"pass": None}}, "exports.pass: is missing"),
+        (MODEL, {"exports": {"pass": "pass"}}, "exports.pass: .* did you mean 'pass_{t}'"),
+        (MODEL, {"period_pattern": "("}, "period_pattern: must be a regular expression"),
+        (MODEL, {"command": ["sh"]}, "command: is an unknown field"),
+    ],
+    ids=range(8),
+)
+def test_a_bad_file_names_its_field(
+    tmp_path: Path, model: str, changes: dict[str, Any], message: str
+) -> None:
+    with pytest.raises(InputError, match=f"valley.json: {message}"):
+        valley(tmp_path, model, **changes)
