@@ -20,6 +20,8 @@ AREAS = ["north", "middle", "south"]
 # first.
 TIES = {"upper-tie": ("north", "middle"), "lower-tie": ("middle", "south")}
 TIE_LIMIT_MW = 60.22140760
+# In these scenarios a second tie closes a loop with the north's first, and both have a reactance.
+LOOP, LOOP_WITHOUT_CONSENT, LOOP_TIE = "loop", "loop-without-consent", "second-upper-tie"
 
 # It is part of the name of each of the north's units, buses and lines, and of each of its errors.
 NAME = "Zanzibarite"
@@ -46,12 +48,18 @@ def write_study(folder: Path) -> Path:
         name: {"from": start, "to": end, "kind": "ac", "limit_mw": TIE_LIMIT_MW}
         for name, (start, end) in TIES.items()
     }
-    files = {
+    files: dict[str, Any] = {
         "grid.json": {"periods": PERIODS, "areas": AREAS, "ties": ties},
         "areas/north.json": _north(),
         "areas/middle.json": _area(50, coal=unit_document(0, 200, 25)),
         "areas/south.json": _area(80, gas=unit_document(0, 200, 40)),
     }
+    loop = {"upper-tie": {"reactance": 0.1}, LOOP_TIE: ties["upper-tie"] | {"reactance": 0.3}}
+    consent, placed = {"share_market_flows": True}, {"tie_bus": {LOOP_TIE: f"{NAME}-plant"}}
+    for scenario in (LOOP, LOOP_WITHOUT_CONSENT):
+        files[f"scenarios/{scenario}/grid.json"] = {"ties": loop}
+        files[f"scenarios/{scenario}/areas/north.json"] = consent | {"network": placed}
+        files[f"scenarios/{scenario}/areas/middle.json"] = consent
     return write(folder, files)
 
 

@@ -21,7 +21,15 @@ from tieline.v1.coordinator_pb2 import Run
 
 from tests.catalogue.handmade import unit_document
 from tests.privacy import nodes
-from tests.privacy.markers import NAME, NUMBERS, RESERVE_SHORT_MW, SHED_MW, TIE_LIMIT_MW
+from tests.privacy.markers import (
+    LOOP,
+    LOOP_WITHOUT_CONSENT,
+    NAME,
+    NUMBERS,
+    RESERVE_SHORT_MW,
+    SHED_MW,
+    TIE_LIMIT_MW,
+)
 from tests.privacy.wiretap import Connection, Half, Wiretap
 from tests.waiting import PATIENCE_S, eventually
 
@@ -129,6 +137,9 @@ class _Script:
         runs["what-if"] = self._run(what_if=True)
         runs["shedding"] = self._run(what_if=True, scenario="shedding")
         self.recording.shedding_plan = json.loads(self.north.what_if_plan(runs["shedding"].id))
+        runs[LOOP] = self._run(what_if=True, scenario=LOOP)
+        self.north.load_area(b'{"share_market_flows": false}', LOOP_WITHOUT_CONSENT)
+        runs[LOOP_WITHOUT_CONSENT] = self._run(what_if=True, scenario=LOOP_WITHOUT_CONSENT)
         for scenario in ("bad-patch", "stuck-unit", "short-area", "raising-solver"):
             runs[scenario] = self._run(scenario=scenario)
         runs["lumpy-unit"] = self._run_until("lumpy-unit", "confirm")

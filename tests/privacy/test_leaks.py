@@ -14,11 +14,14 @@ import pytest
 from google.protobuf.message import Message
 from google.protobuf.unknown_fields import UnknownFieldSet
 from tieline.operations.cluster import Node
-from tieline.v1.border_pb2 import Answer, Instruction, Report, Task
+from tieline.v1.border_pb2 import Answer, Decline, Instruction, Report, Task
 from tieline.v1.coordinator_pb2 import Run
 
 from tests.privacy.markers import (
     AREAS,
+    LOOP,
+    LOOP_TIE,
+    LOOP_WITHOUT_CONSENT,
     MARGINAL_PRICE,
     NAME,
     NUMBERS,
@@ -70,6 +73,8 @@ def test_the_recording_covers_every_kind_of_ending(recording: Recording) -> None
         "intraday": (Run.OUTCOME_COMMITTED, 0),
         "what-if": (Run.OUTCOME_EVALUATED, 0),
         "shedding": (Run.OUTCOME_EVALUATED, 0),
+        LOOP: (Run.OUTCOME_EVALUATED, 0),
+        LOOP_WITHOUT_CONSENT: (Run.OUTCOME_REFUSED, Run.REFUSAL_BAD_INPUT),
         "declined": (Run.OUTCOME_REFUSED, Run.REFUSAL_DECLINED),
         "bad-patch": (Run.OUTCOME_REFUSED, Run.REFUSAL_BAD_INPUT),
         "stuck-unit": (Run.OUTCOME_REFUSED, Run.REFUSAL_NO_AGREEMENT),
@@ -133,9 +138,10 @@ def test_a_priced_shortage_is_no_shortfall_at_the_border(recording: Recording) -
 
 
 def test_an_area_sends_and_is_sent_no_names_but_those_of_its_ties(recording: Recording) -> None:
-    public = {run.id for run in recording.runs.values()} | PATCHES.keys()
+    public = {run.id for run in recording.runs.values()} | {*PATCHES, LOOP, LOOP_WITHOUT_CONSENT}
     for area in AREAS:
-        own = {name for tie, ends in TIES.items() if area in ends for name in (tie, *ends)}
+        ties = TIES | {LOOP_TIE: TIES["upper-tie"]}
+        own = {name for tie, ends in ties.items() if area in ends for name in (tie, *ends)}
         crossed = (values(message) for party, message in recording.messages() if party == area)
         names = {value for message in crossed for value in message if isinstance(value, str)}
         assert names - public == own
@@ -145,11 +151,41 @@ def test_an_area_is_sent_terms_for_its_own_ties_only(recording: Recording) -> No
     for area, message in recording.messages():
         if isinstance(message, Instruction) and message.order.HasField("task"):
             task, brief = message.order.task, message.order.brief
-            size = sum(area in ends for ends in TIES.values()) * (PERIODS - brief.from_period)
+            rows = sum(area in ends for ends in TIES.values())
+            if brief.scenario.startswith(LOOP) and area in TIES["upper-tie"]:
+                rows += 1 if task.HasField("check") else 3  # a tie, and two market flows
+            size = rows * (PERIODS - brief.from_period)
             kind = getattr(task, task.WhichOneof("kind") or "")
             fields = getattr(kind, "terms", kind).ListFields()
-            tables = [values for f, values in fields if f.is_repeated and f.name != "net_weights"]
+            series = "net_weights", "margins_mw"
+            tables = [values for f, values in fields if f.is_repeated and f.name not in series]
             assert {len(values) for values in tables} <= {size}
+
+
+def replies_of_the_north(recording: Recording) -> Iterator[tuple[str, Report]]:
+    """Each with the scenario of the order that it replies to."""
+    north = [message for area, message in recording.messages() if area == "north"]
+    orders = (m for m in north if isinstance(m, Instruction) and m.HasField("order"))
+    scenarios = {(m.epoch, m.sequence): m.order.brief.scenario for m in orders}
+    for m in north:
+        if isinstance(m, Report) and m.WhichOneof("body") in ("answer", "decline"):
+            yield scenarios[m.epoch, m.sequence], m
+
+
+def test_more_crosses_only_with_reactances_and_consent(recording: Recording) -> None:
+    replies = list(replies_of_the_north(recording))
+    more = {s for s, m in replies if m.answer.thevenin or len(m.answer.exports_mw) > PERIODS}
+    assert more == {LOOP}
+    assert {len(m.answer.exports_mw) for s, m in replies if s == LOOP} == {0, 4 * PERIODS}
+    # The gateway itself declines, so no worker's answer could have crossed.
+    causes = {m.decline.cause for s, m in replies if s == LOOP_WITHOUT_CONSENT}
+    assert causes == {Decline.CAUSE_NO_CONSENT}
+
+
+def test_a_survey_does_reveal_the_reactance_between_two_ties(recording: Recording) -> None:
+    """A documented limit. Here one line is all that lies between them."""
+    surveys = [m.answer.thevenin for _, m in replies_of_the_north(recording) if m.answer.thevenin]
+    assert list(surveys[0]) == pytest.approx(NUMBERS["reactance"] / 4 * np.array([1, -1, -1, 1]))
 
 
 def test_an_area_sends_only_the_protocols_own_headers(recording: Recording) -> None:
