@@ -6,6 +6,7 @@ Each bid step becomes a generator at its tie's bus, and each bid's base a load t
 """
 
 import json
+import math
 import sys
 import time
 from itertools import zip_longest
@@ -17,7 +18,7 @@ from egret.models.unit_commitment import create_tight_unit_commitment_model
 from egret.parsers.pglib_uc_parser import create_model_data_dict
 from pyomo.contrib.appsi.base import TerminationCondition
 from pyomo.contrib.appsi.solvers import Highs
-from pyomo.environ import value
+from pyomo.environ import Reals, Var, value
 
 GAP = 1e-3
 ONE_BUS = {"load_share": {"copperplate": 1}, "lines": {}, "generator_bus": {}, "tie_bus": {}}
@@ -78,11 +79,11 @@ def plan(request, folder):
     started, file, bids = time.monotonic(), request["file"], request["bids"]
     (folder / "area.json").write_text(json.dumps(file))
     data, network = create_model_data_dict(folder / "area.json"), file.get("network", ONE_BUS)
-    elements, buses = data["elements"], network["tie_bus"]
+    elements, buses = data["elements"], dict.fromkeys(bids, "copperplate") | network["tie_bus"]
     data["system"]["reference_bus"] = next(iter(network["load_share"]))
     add_units(elements, file, network)
     add_network(elements, file, network)
-    steps = {tie: add_bids(elements, tie, bids[tie], buses.get(tie, "copperplate")) for tie in bids}
+    steps = {tie: add_bids(elements, tie, bids[tie], buses[tie]) for tie in bids}
     model = create_tight_unit_commitment_model(
         ModelData(data), network_constraints="btheta_power_flow", slack_type=SlackType.NONE
     )
@@ -97,7 +98,26 @@ def plan(request, folder):
     if results.termination_condition == TerminationCondition.infeasible:
         return {"infeasible": True}
     results.solution_loader.load_vars()
-    return answer(model, file, bids, steps)
+    duals = dispatch(model, highs)
+    prices = {tie: [price(model, duals, buses[tie], t) for t in model.TimePeriods] for tie in bids}
+    return answer(model, file, bids, steps) | {"prices": prices}
+
+
+def dispatch(model, highs):
+    """Solve again with the commitment fixed, which gives prices. Return the constraints' duals."""
+    for variable in model.component_data_objects(Var):
+        if variable.is_integer():
+            state = round(variable.value or 0)
+            variable.domain, variable.bounds = Reals, (state, state)
+    highs.config.time_limit, highs.config.load_solution = math.inf, True
+    return highs.solve(model).solution_loader.get_duals()
+
+
+def price(model, duals, bus, t):
+    """Egret counts demand in its reserve constraint too, so that has a part in the price."""
+    balance = model.TransmissionBlock[t].eq_p_balance[bus]
+    reserves = getattr(model, "EnforceReserveRequirements", {})
+    return duals[balance] + (duals[reserves[t]] if t in reserves else 0)
 
 
 def answer(model, file, bids, steps):

@@ -5,9 +5,13 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from tieline.area.engines.own.conformance import examine
+from tieline.area.model.inputs import AreaInputs
 from tieline.generate import Networks, Settings
+from tieline.reference.audit import audit
+from tieline.study import load_study, read_result
 
-from tests.cluster.rig import NORTH
+from tests.cluster.rig import NORTH, Rig
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
 from bench.own_solver import WHAT_IF, compare
@@ -34,3 +38,24 @@ def test_a_day_of_runs_matches_pypsas_central_solve(tmp_path: Path) -> None:
     )
     assert np.ptp(before) > 10
     assert after[: settings.event_period] == before[: settings.event_period]
+
+
+def test_it_takes_part_with_reactances_on_its_ties(tmp_path: Path) -> None:
+    settings = Settings(
+        2, (8, 10), ties=4, periods=3, seed=3, networks=Networks.ALL, buses=6, reactances=True
+    )
+    mixed = MixedStudy(tmp_path / "mixed", settings, count=1)
+    study = load_study(mixed.folder)
+    ours, same = (AreaInputs.from_study(s, NORTH).mesh for s in (study, load_study(mixed.source)))
+    assert ours and same
+    assert ours.thevenin == pytest.approx(same.thevenin)
+    findings = examine(AreaInputs.from_study(study, NORTH)).findings()
+    assert next(finding for finding in findings if finding.check == "market flows").passed
+
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    rig.study = mixed.folder
+    with rig.running():
+        rig.run("--out", out := rig.new_result()).json()
+    verdict = audit(study, read_result(out))
+    assert verdict.violations == ()
+    assert verdict.physical_error_mw is not None

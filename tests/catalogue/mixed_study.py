@@ -37,22 +37,22 @@ class MixedStudy:
     """Writes `folder`, in which the first `count` areas are PyPSA networks with storage."""
 
     def __init__(self, scratch: Path, settings: Settings, count: int) -> None:
-        self.folder, self._source = scratch / "study", scratch / "source"
+        self.folder, self.source = scratch / "study", scratch / "source"
         self.settings = settings
-        for folder in (self.folder, self._source):
+        for folder in (self.folder, self.source):
             generate(folder, settings)
             for path in folder.glob("areas/*.json"):
                 write_json(path, _simplified(json.loads(path.read_bytes())))
-        study = load_study(self._source)
+        study = load_study(self.source)
         self.own = study.grid.areas[:count]
         self._sizes_mw = {area: float(_file(study, area).demand.mean()) / 10 for area in self.own}
         for area in self.own:
             path = self.folder / "areas" / f"{area}.json"
             self._write(study, area, path)
-            for scenario in scenario_names(self._source):
+            for scenario in scenario_names(self.source):
                 patch = self.folder / "scenarios" / scenario / "areas" / path.name
                 if patch.exists():
-                    self._write(load_study(self._source, scenario), area, patch)
+                    self._write(load_study(self.source, scenario), area, patch)
                     write_json(
                         patch, _changes(*(json.loads(p.read_bytes()) for p in (path, patch)))
                     )
@@ -65,7 +65,7 @@ class MixedStudy:
         time_limit_s: float = 120,
     ) -> Central:
         """Solve all areas as one network, from the past that `base` has."""
-        study = load_study(self._source, scenario)
+        study = load_study(self.source, scenario)
         network = _empty(study)
         buses = {area: self._add_area(network, study, area, f"{area} ") for area in study.areas}
         for name, tie in study.grid.ties.items():
@@ -91,7 +91,9 @@ class MixedStudy:
 
     def _write(self, study: Study, area: str, path: Path) -> None:
         network = _empty(study)
-        write_area(network, path, self._add_area(network, study, area, ""))
+        tie_bus = self._add_area(network, study, area, "")
+        network.buses["v_nom"] = 380  # all reactances are then in ohms, which changes no flow
+        write_area(network, path, tie_bus, share_market_flows=self.settings.reactances)
 
     def _add_area(
         self, network: pypsa.Network, study: Study, area: str, tag: str

@@ -7,11 +7,14 @@ from tieline.common.solver_interface import (
     Charge,
     Dispatch,
     Engine,
+    Line,
+    Network,
     Request,
     Result,
     Solution,
     Solver,
     Step,
+    WeightedSum,
 )
 
 __all__ = [
@@ -21,9 +24,12 @@ __all__ = [
     "Charge",
     "Dispatch",
     "Engine",
+    "Line",
+    "Network",
     "Request",
     "Result",
     "Solution",
     "Solver",
     "Step",
+    "WeightedSum",
 ]

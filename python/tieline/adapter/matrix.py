@@ -86,7 +86,7 @@ class MatrixModel:
         # The optimum at plain prices is far from that near the targets, so each keeps its basis.
         plain = all(len({price for *_, price in charge.blocks}) <= 1 for charge in request.charges)
         if plain not in self._programs or not self._programs[plain].fits(request.charges):
-            self._programs[plain] = _ChargedProgram(self._area, self._matrix, request.charges)
+            self._programs[plain] = _ChargedProgram(self._area, self._matrix, request)
         program = self._programs[plain].with_numbers(request.charges)
         try:
             self._fix(program, request)
@@ -145,11 +145,19 @@ class MatrixModel:
 class _ChargedProgram:
     """The matrix, with a row for each charge and a variable for each of its blocks."""
 
-    def __init__(self, area: MatrixArea, matrix: Matrix, charges: Sequence[Charge]) -> None:
-        builder, entries = Builder(), matrix.rows.tocoo()
+    def __init__(self, area: MatrixArea, matrix: Matrix, request: Request) -> None:
+        builder, entries, charges = Builder(), matrix.rows.tocoo(), request.charges
         variables = builder.variables(len(matrix.costs), matrix.lower, matrix.upper, matrix.costs)
         rows = builder.rows(len(matrix.row_lower), matrix.row_lower, matrix.row_upper)
         builder.add(rows[entries.row], variables[entries.col], entries.data)
+        exports = dict(area.exports)
+        for name, weights in request.market_flows.items():
+            terms = [(area.exports[tie], weight) for tie, weight in weights.exports.items()]
+            terms += [(area.series[line], weight) for line, weight in weights.series.items()]
+            periods = len(next(iter(area.exports.values())))
+            exports[name], sums = builder.variables(periods, -np.inf), builder.rows(periods, 0, 0)
+            for summed, weight in [*terms, (exports[name], -1)]:
+                builder.add(sums, summed, weight)
 
         self._form = _form(charges)
         counts = [len(charge.blocks) for charge in charges]
@@ -157,7 +165,7 @@ class _ChargedProgram:
         builder.add(np.repeat(self._rows, counts), self._blocks, -1)
         for row, charge in zip(self._rows, charges, strict=True):
             for tie, period, sign in charge.exports:
-                if (variable := area.exports[tie][period]) != ABSENT:
+                if (variable := exports[tie][period]) != ABSENT:
                     builder.add(row, variable, sign)
         self._program = Program(builder, money_unit(area.typical_price), presolve=True)
         # Devex pricing, which saves a quarter of the time on a large network.

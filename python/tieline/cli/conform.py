@@ -25,6 +25,7 @@ def conform(
     """Say what an area's own engine gets wrong. The exit status is 1 if there is anything."""
     from tieline.area.engines.own.conformance import examine
     from tieline.area.model.inputs import AreaInputs
+    from tieline.area.tasks.meshed import check_bids_suffice
     from tieline.study import load_study
 
     loaded = load_study(study, scenario, only=[area])
@@ -32,7 +33,10 @@ def conform(
     if area not in loaded.worker_solvers:
         reason = f"is missing, and there is no --engine {area}=COMMAND"
         raise BadRequestError(f"{study / 'areas' / area}.json: solver: {reason}")
-    examination, findings = examine(AreaInputs.from_study(loaded, area)), []
+    inputs = AreaInputs.from_study(loaded, area)
+    if inputs.program:
+        check_bids_suffice(inputs)
+    examination, findings = examine(inputs), []
     for finding in examination.findings():
         findings.append(finding)
         if not as_json:

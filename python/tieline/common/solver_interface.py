@@ -7,7 +7,7 @@ Every series covers the open periods only, those that the run may change, number
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any, NamedTuple
 
@@ -106,6 +106,29 @@ class Charge(NamedTuple):
     blocks: Sequence[tuple[float, float, float]]  # lowest MW, highest MW, price
 
 
+class WeightedSum(NamedTuple):
+    """In each period, the sum of some exports and of some of the plan's series, each weighted."""
+
+    exports: Mapping[str, float]
+    series: Mapping[str, float]
+
+
+class Line(NamedTuple):
+    """A line or transformer. Its reactance is in the unit that grid.json uses for the ties."""
+
+    from_bus: str
+    to_bus: str
+    reactance: float
+    limit_mw: Floats
+
+
+class Network(NamedTuple):
+    """An area's DC network."""
+
+    lines: Mapping[str, Line]  # by the name of the plan's series that is the line's flow
+    tie_bus: Mapping[str, str]
+
+
 @dataclass(frozen=True)
 class Request:
     """Minimise the area's own cost plus the blocks' costs.
@@ -117,6 +140,8 @@ class Request:
     charges: Sequence[Charge]
     fixed: Sequence[tuple[str, int, int]]  # decision, period, and the 0 or 1 that it must take
     whole: bool  # the other decisions must be 0 or 1; if not, they may be anything between
+    # Only for a solver that has a `network`. A charge may name one of these in place of a tie.
+    market_flows: Mapping[str, WeightedSum] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -184,6 +209,10 @@ class Solver(Engine):
     @abstractmethod
     def solve(self, request: Request) -> Solution | None:
         """Return the cheapest solution that can be found, or None if there is none."""
+
+    def network(self) -> Network | None:
+        """Optional: needed only for ties that have a reactance and land on several buses."""
+        return None
 
     def plan(self, call: Call) -> Result | None:
         """A bid is a charge on one tie in one period."""

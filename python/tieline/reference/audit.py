@@ -9,7 +9,8 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import RESERVE_SHORT, SHED, Plan
 from tieline.area.validator import Violation, validate
 from tieline.area.validator.findings import Findings
-from tieline.area.validator.system import check_flow, injections_mw, surplus_mw
+from tieline.area.validator.physical import injections_at_mw
+from tieline.area.validator.system import check_flow, surplus_mw
 from tieline.common.arrays import Floats
 from tieline.reference.physics import Loaded, check_physics
 from tieline.study import InputError, Result, Study
@@ -88,9 +89,9 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
 
 def _loaded(inputs: AreaInputs, plan: Plan) -> Loaded:
     """An area without a network is one bus, which supplies what its plan exports."""
-    if not inputs.own and (network := inputs.file.network):
-        without_ties = replace(plan, flows_mw={tie: 0 * mw for tie, mw in plan.flows_mw.items()})
-        return Loaded(network, injections_mw(inputs, network, without_ties))
+    if network := inputs.network:
+        no_flows_mw = {tie: 0 * mw for tie, mw in plan.flows_mw.items()}
+        return Loaded(network, injections_at_mw(inputs, network, plan, no_flows_mw))
     exports_mw = np.zeros((1, inputs.brief.periods))
     for tie in inputs.brief.ties:
         exports_mw += plan.flows_mw[tie.name] * (1 if tie.from_area == inputs.name else -1)

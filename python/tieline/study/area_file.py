@@ -24,6 +24,7 @@ from tieline.study.fields import (
 from tieline.study.meshed import check_consent, check_single_bus
 from tieline.study.network import Network
 from tieline.study.own_file import OwnFile, Start, closed_ties
+from tieline.study.own_network import own_network
 from tieline.v1 import border_pb2
 
 
@@ -185,8 +186,8 @@ def parse_area_sources(
             own = OwnFile(document)
             if only_solver is not None:
                 own.check_solver(only_solver)
-            check_single_bus(brief, document)
-            own.check(brief)
+            if own_network(own.check(brief), brief) is None:
+                check_single_bus(brief, document)
             return own
         AreaFile.check_known(document)
         timed = document.get("start") is not None

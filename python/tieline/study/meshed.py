@@ -26,7 +26,7 @@ def check_consent(brief: Brief, document: dict[str, Any]) -> None:
 
 
 def check_single_bus(brief: Brief, document: dict[str, Any]) -> None:
-    """An operator's own solver takes no terms on market flows, so its area must have none."""
+    """An operator's engine that states no network takes no terms on market flows."""
     if (ties := meshed_ties(brief)) and document.get("single_bus") is not True:
         one, other = (brief.ties[tie].name for tie in ties[:2])
         raise FieldError(

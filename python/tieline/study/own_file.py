@@ -47,12 +47,14 @@ class OwnFile:
             reason = f"is {self.solver!r}, but the worker's node.json names {configured!r}"
             raise FieldError(reason, "solver")
 
-    def check(self, brief: border_pb2.Brief) -> None:
+    def check(self, brief: border_pb2.Brief) -> Engine:
         """Have the solver read the file, as for a run that begins where the file does."""
         if "outages" in self.document:
             raise FieldError("is for pglib-uc files: revise this file in its own terms", "outages")
         periods = brief.periods - brief.from_period if self._start else brief.periods
-        self.open(border_pb2.Brief(periods=periods, period_ms=brief.period_ms, ties=brief.ties), {})
+        return self.open(
+            border_pb2.Brief(periods=periods, period_ms=brief.period_ms, ties=brief.ties), {}
+        )
 
     def open(
         self,

@@ -39,9 +39,12 @@ _COUNTED = {
 }
 
 
-def write_area(network: "pypsa.Network", path: Path | str, tie_bus: Mapping[str, str]) -> None:
+def write_area(
+    network: "pypsa.Network", path: Path | str, tie_bus: Mapping[str, str], **keys: Any
+) -> None:
     """Write a network, whose snapshots are the grid's periods, with the bus of each tie.
 
+    `keys` are further keys of the file, such as `share_market_flows`.
     It raises InputError, and writes nothing, if the network uses what the adapter cannot check.
     """
     network = network.copy()
@@ -73,7 +76,7 @@ def write_area(network: "pypsa.Network", path: Path | str, tie_bus: Mapping[str,
         document["carriers"] = network.carriers[named].fillna(0).to_dict("index")
     if isinstance(first := network.snapshots[0], datetime):
         document["start"] = time_text(first.replace(tzinfo=UTC))  # PyPSA's times have no zone
-    source = Source(str(path), json.dumps(document).encode())
+    source = Source(str(path), json.dumps(document | keys).encode())
     periods = len(network.snapshots)
     parse(lambda file: NetworkFile.read(Area(file, [*tie_bus], periods, 0, hours[0], {})), source)
     write_whole(Path(path), source.content)

@@ -191,6 +191,8 @@ class NetworkFile(Model):
     start: Time | None = None
     share_market_flows: bool = False
     single_bus: bool = False
+    # The ties' reactances are in ohms at this voltage. By default it is that of their buses.
+    tie_v_nom: Positive | None = None
     snapshot_hours: Positive = 1
     tie_bus: dict[str, str] = Field(default_factory=dict)
     # Each search for commitments ends at this proven relative gap, or after this time.
@@ -227,6 +229,16 @@ class NetworkFile(Model):
         for kind in COMPONENTS:
             for name, component in getattr(self, kind).items():
                 yield kind, name, component
+
+    def branches(self) -> dict[str, tuple[Line, float]]:
+        """By the series of its flow: each line and transformer, and its reactance per unit."""
+        lines = {
+            f"lines/{name}/s": (line, line.x / self.buses[line.bus0].v_nom ** 2)
+            for name, line in self.lines.items()
+        }
+        return lines | {
+            f"transformers/{n}/s": (t, t.x / t.s_nom) for n, t in self.transformers.items()
+        }
 
     def counted(self, constraint: GlobalConstraint) -> Iterator[tuple[str, Component, float]]:
         """Each output or level that a constraint counts, its component, and a MWh's weight."""

@@ -176,19 +176,13 @@ class Rules:
     def _power_flow(self) -> Excesses:
         """The lines' limits, and that some voltage angles explain their flows."""
         file, column = self._file, {bus: index for index, bus in enumerate(self._file.buses)}
-        branches = {
-            f"lines/{name}/s": (line, file.buses[line.bus0].v_nom ** 2 / line.x)
-            for name, line in file.lines.items()
-        } | {
-            f"transformers/{n}/s": (line, line.s_nom / line.x)
-            for n, line in file.transformers.items()
-        }
+        branches = file.branches()
         if not branches:
             return
         per_angle = np.zeros((len(branches), len(column)))
-        for row, (item, (line, susceptance)) in zip(per_angle, branches.items(), strict=True):
-            row[column[line.bus0]] += susceptance
-            row[column[line.bus1]] -= susceptance
+        for row, (item, (line, reactance)) in zip(per_angle, branches.items(), strict=True):
+            row[column[line.bus0]] += 1 / reactance
+            row[column[line.bus1]] -= 1 / reactance
             yield from self._within(item, -line.s_max_pu, line.s_max_pu, line.s_nom)
         flows_mw = np.array([self._plan[item] for item in branches])
         angles = np.linalg.lstsq(per_angle, flows_mw)[0]

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from tieline.adapter import Area, Dispatch, Request, Solution, Solver
+from tieline.adapter import Area, Dispatch, Line, Network, Request, Solution, Solver
 from tieline.adapter.pypsa.file import NetworkFile
 from tieline.adapter.pypsa.rules import Rules
 from tieline.study.errors import FieldError
@@ -23,6 +23,7 @@ class PypsaSolver(Solver):
         if not find_spec("pypsa"):
             raise FieldError("needs PyPSA: install tieline[pypsa]", "solver")
         self._area, self._file = area, NetworkFile.read(area)
+        self.has_network = len(self._file.buses) > 1
         self._model: MatrixModel | None = None
         generators = self._file.generators
         self.decisions = [f"generators/{n}/status" for n, g in generators.items() if g.committable]
@@ -36,6 +37,20 @@ class PypsaSolver(Solver):
 
             self._model = MatrixModel(matrix_area(self._area, self._file, self.typical_price))
         return self._model.solve(request)
+
+    def network(self) -> Network:
+        file, area = self._file, self._area
+        buses = {tie: file.tie_bus[tie] for tie in area.ties}
+        voltages = {file.buses[buses[tie]].v_nom for tie in buses.keys() - {*area.closed_ties}}
+        if file.tie_v_nom is None and len(voltages) > 1:
+            reason = "is needed for ties with a reactance, because the ties' buses differ in v_nom"
+            raise FieldError(reason, "tie_v_nom")
+        ohms = (file.tie_v_nom or max(voltages, default=1)) ** 2
+        lines = {
+            name: Line(line.bus0, line.bus1, ohms * per_unit, line.s_nom * line.s_max_pu)
+            for name, (line, per_unit) in file.branches().items()
+        }
+        return Network(lines, buses)
 
     def violations(self, dispatch: Dispatch) -> Iterable[str]:
         return Rules(self._area, self._file, dispatch).violations()

@@ -14,6 +14,8 @@ from tieline.common.solver_interface import Engine
 from tieline.external.program import ExternalProgram
 from tieline.study import AreaFile, InputError, OwnFile, Study, parse_area
 from tieline.study.documents import validated
+from tieline.study.network import Network
+from tieline.study.own_network import own_network
 from tieline.study.placing import place
 from tieline.v1 import border_pb2, worker_pb2
 
@@ -110,7 +112,15 @@ class AreaInputs:
     @cached_property
     def mesh(self) -> Mesh | None:
         """None unless its dispatch can change its market flows."""
-        return None if self.own else Mesh.of(self.file.network, self.brief)
+        return Mesh.of(self.network, self.brief)
+
+    @cached_property
+    def network(self) -> Network | None:
+        """An own solver is asked for its network only if a tie has a reactance."""
+        if not self.own:
+            return self.file.network
+        has_reactance = any(tie.HasField("reactance") for tie in self.brief.ties)
+        return own_network(self.own_solver(), self.brief) if has_reactance else None
 
     @property
     def follows_on(self) -> bool:

@@ -69,7 +69,7 @@ class Responder:
 
     def _do(self, job: Job) -> FinishJobRequest:
         if meshed_ties(self._inputs.brief):
-            if self._solver_name in _BUILT_IN_PLANNERS:
+            if self._solver_name in _BUILT_IN_PLANNERS or self._inputs.program:
                 check_bids_suffice(self._inputs)
             return MeshedTasks(self._inputs, lambda job: self._tasks.do(job)).do(job)
         return self._tasks.do(job)

@@ -1,5 +1,6 @@
 """A valid plan on the interconnected network, where ties with a reactance carry what they must."""
 
+from collections.abc import Mapping
 from dataclasses import replace
 
 import numpy as np
@@ -8,6 +9,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator.system import injections_mw
 from tieline.common.arrays import Bools, Floats
+from tieline.study.network import Network
 
 PHYSICAL_MW = 5  # between a tie's scheduled flow and its physical flow
 OVERLOAD_MW, OVERLOAD_SHARE = 1, 0.01  # a physical flow may pass its limit by the larger of these
@@ -21,25 +23,40 @@ def tolerated_mw(limit_mw: Floats) -> Floats:
 def market_flows_mw(inputs: AreaInputs, plan: Plan) -> Floats:
     """[tie that has one, open period]. It has no rows if they are all zero."""
     start, periods = inputs.brief.from_period, inputs.brief.periods
-    if inputs.mesh is None or inputs.file.network is None:
+    if inputs.mesh is None or inputs.network is None:
         return np.zeros((0, periods - start))
     exports_mw = np.array([sign * plan.flows_mw[tie] for tie, sign in _signs(inputs).items()])
-    at_buses_mw = injections_mw(inputs, inputs.file.network, plan)
+    at_buses_mw = injections_at_mw(inputs, inputs.network, plan, plan.flows_mw)
     return inputs.mesh.market_flows_mw(at_buses_mw, exports_mw)[:, start:]
 
 
 def overloads(inputs: AreaInputs, plan: Plan, exports_mw: Floats, margins_mw: Floats) -> Bools:
     """The open periods in which these exports take a line too near to what is tolerated."""
-    network, start = inputs.file.network, inputs.brief.from_period
+    network, start = inputs.network, inputs.brief.from_period
     assert network is not None
     flows_mw = {
         tie: np.append(plan.flows_mw[tie][:start], sign * mw)
         for (tie, sign), mw in zip(_signs(inputs).items(), exports_mw, strict=True)
     }
-    at_buses_mw = injections_mw(inputs, network, replace(plan, flows_mw=flows_mw))
+    at_buses_mw = injections_at_mw(inputs, network, plan, flows_mw)
     limits_mw = np.array([line.limit_mw for line in network.lines.values()])
     spare_mw = tolerated_mw(limits_mw) - np.abs(network.power_flow().flows_mw(at_buses_mw))
     return np.asarray(~(spare_mw[:, start:] >= margins_mw).all(axis=0))
+
+
+def injections_at_mw(
+    inputs: AreaInputs, network: Network, plan: Plan, flows_mw: Mapping[str, Floats]
+) -> Floats:
+    """[bus, period]: what the plan's dispatch injects, if the ties carry these flows instead."""
+    if not inputs.own:
+        return injections_mw(inputs, network, replace(plan, flows_mw=flows_mw))
+    at = {bus: np.zeros(inputs.brief.periods) for bus in network.load_share}
+    for name, line in network.lines.items():
+        at[line.from_bus] += plan.series[name]
+        at[line.to_bus] -= plan.series[name]
+    for tie, sign in _signs(inputs).items():
+        at[network.tie_bus[tie]] += sign * (plan.flows_mw[tie] - flows_mw[tie])
+    return np.array(list(at.values()))
 
 
 def _signs(inputs: AreaInputs) -> dict[str, int]:

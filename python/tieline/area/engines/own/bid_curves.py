@@ -5,7 +5,7 @@ The squares of `Terms` are interpolated between breakpoints that double away fro
 they are for the built-in solvers.
 """
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -17,21 +17,27 @@ from tieline.solvers.penalty import FIRST_BREAKPOINT_MW
 from tieline.solvers.problem import TieEnd
 from tieline.solvers.relaxation import Terms
 
+_WIDEST_MARKET_FLOW_MW = 1e5  # it has no limit
 
-def bid_curves_for(ties: Sequence[TieEnd], terms: Terms) -> list[Charge]:
-    """Each tie's curve in each period; then those on net export; then the ramps."""
+
+def bid_curves_for(
+    ties: Sequence[TieEnd], terms: Terms, market_flows: Collection[str] = ()
+) -> list[Charge]:
+    """Each tie's and market flow's curve in each period; those on net export; then the ramps."""
     if not ties:
         return []
-    low_mw = np.array([tie.minimum_mw for tie in ties])
-    high_mw = np.array([tie.maximum_mw for tie in ties])
+    names, real = [tie.name for tie in ties], slice(len(ties))
+    widest_mw = np.full((len(market_flows), terms.targets_mw.shape[1]), _WIDEST_MARKET_FLOW_MW)
+    low_mw = np.array([*(tie.minimum_mw for tie in ties), *-widest_mw])
+    high_mw = np.array([*(tie.maximum_mw for tie in ties), *widest_mw])
     targets_mw = terms.targets_mw.clip(low_mw, high_mw)
     curves: list[Charge] = []
-    for row, tie in enumerate(ties):
+    for row, name in enumerate([*names, *market_flows]):
         ranges = low_mw[row], targets_mw[row], high_mw[row]
         prices = terms.multipliers[row], terms.tie_weights[row], terms.pin_prices[row]
-        curves += _on_sum([tie.name], *ranges, *prices)
-    ranges = low_mw.sum(axis=0), targets_mw.sum(axis=0), high_mw.sum(axis=0)
-    curves += _on_sum([tie.name for tie in ties], *ranges, 0, terms.net_weights, 0)
+        curves += _on_sum([name], *ranges, *prices)
+    ranges = low_mw[real].sum(axis=0), targets_mw[real].sum(axis=0), high_mw[real].sum(axis=0)
+    curves += _on_sum(names, *ranges, 0, terms.net_weights, 0)
     return curves + [curve for tie in ties for curve in _ramps(tie)]
 
 

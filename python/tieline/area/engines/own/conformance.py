@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterator
+from copy import deepcopy
 from dataclasses import dataclass, replace
 from functools import cache
 
@@ -43,8 +44,11 @@ class _Call:
 
 class Conformance(Examination):
     def __init__(self, inputs: AreaInputs) -> None:
-        super().__init__(inputs)
-        self._model = OwnModel(inputs)
+        self._meshed, brief = inputs, deepcopy(inputs.brief)
+        for tie in brief.ties:  # Market flows have a check of their own.
+            tie.ClearField("reactance")
+        super().__init__(replace(inputs, brief=brief))
+        self._model = OwnModel(self._inputs)
         self._price = self._model.solver.typical_price
         self._calls: list[_Call] = []
         self._at = cache(self._solve_at)
@@ -54,6 +58,8 @@ class Conformance(Examination):
             "penalty": ("follows the penalty on each tie and on their sum", self._penalty),
             "decisions": ("keeps fixed decisions, and makes the others integral", self._decisions),
         }
+        if self._meshed.mesh:
+            basics["market flows"] = "follows the penalty on its market flows", self._market_flows
         return basics, {
             "convexity": ("is convex when nothing need be integral", self._convexity),
             "memory": ("answers the same whatever it was asked before", self._memory),
@@ -105,6 +111,24 @@ class Conformance(Examination):
                     f"It ignores the penalty on net export, and stays {off_mw:,.1f} MW from its "
                     f"target {where}. A charge may add up the exports of several ties."
                 )
+
+    def _market_flows(self) -> Iterator[str]:
+        """Its own market flows are targets that it can meet, while the price pulls it elsewhere."""
+        model, ties = OwnModel(self._meshed), len(self._ties)
+        on_ties = np.indices(model.terms.shape)[0] < ties
+        buying, selling = (
+            prices_only(-on_ties.astype(float) * price * self._price, 0) for price in (BUYING, 3)
+        )
+        targets_mw = model.solve(buying, model.nothing_fixed()).exports_mw
+        pin_prices = ~on_ties * _PIN_IN_TYPICAL_PRICES * self._price
+        terms = replace(selling, targets_mw=targets_mw, pin_price=pin_prices)
+        found_mw = model.solve(terms, model.nothing_fixed()).exports_mw
+        off_mw, where = self._worst(np.abs(found_mw - targets_mw)[ties:].max(axis=0))
+        if off_mw > NEAR_MW:
+            yield (
+                f"A market flow stays {off_mw:,.1f} MW from its target {where}. A charge may name "
+                "one of the request's `market_flows` in place of a tie."
+            )
 
     def _decisions(self) -> Iterator[str]:
         """The model raises on a decision that is not as it should be."""

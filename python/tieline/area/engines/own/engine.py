@@ -10,6 +10,7 @@ import numpy as np
 from tieline.area.engines.engine import NOISE_MW, Bounds, Optimum
 from tieline.area.engines.own.model import NoSolutionError, OwnAnswer, OwnModel
 from tieline.area.engines.recommit import fixed_except, to_release
+from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.stretch import fractional
 from tieline.common.arrays import Bools, Floats
@@ -82,8 +83,10 @@ class OwnEngine:
         except NoSolutionError:
             on = self._decide(terms, self._model.nothing_fixed()) > 0
             answer = self._solve(terms, on.astype(np.int8))
-        missed = np.abs(answer.exports_mw - terms.targets_mw).sum(axis=0) > NOISE_MW
-        if missed.any():
+        off_mw, ties = np.abs(answer.exports_mw - terms.targets_mw), len(self._model.ties)
+        missed = off_mw[:ties].sum(axis=0) > NOISE_MW
+        missed |= (off_mw[ties:] > DEFAULT_SETTINGS.market_flow_miss_mw).any(axis=0)
+        if self.decisions and missed.any():
             fixings = fixed_except(on, to_release(missed, task.margin_periods))
             other = self._solve(terms, self._decide(terms, fixings))
             answer = min(answer, other, key=lambda candidate: candidate.objective)
@@ -133,7 +136,8 @@ class OwnEngine:
     def _optimum(self, terms: Terms, answer: OwnAnswer) -> Optimum:
         """The solver reports no prices, but at its optimum they equal the slope of the terms."""
         off_mw = answer.exports_mw - terms.targets_mw
-        slopes = terms.tie_weights * off_mw + terms.net_weights * off_mw.sum(axis=0)
+        slopes, ties = terms.tie_weights * off_mw, slice(len(self._model.ties))
+        slopes[ties] += terms.net_weights * off_mw[ties].sum(axis=0)
         return Optimum(
             exports_mw=answer.exports_mw,
             multipliers=terms.multipliers + slopes,

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from tieline.area.engines.own.bid_curves import amount_due, bid_curves_for, breaches
+from tieline.area.engines.own.market_flows import market_flow_sums
 from tieline.area.engines.terms import TermsReader
 from tieline.area.model.assemble import join_flows, join_series
 from tieline.area.model.build import tie_end
@@ -36,7 +37,7 @@ class FaultySolutionError(EngineError):
 class OwnAnswer:
     """A solution, in tables."""
 
-    exports_mw: Floats  # [tie, period]
+    exports_mw: Floats  # [tie, period], and then any market flows
     on: Floats  # [decision, period]
     plan: dict[str, Floats]
     cost: float
@@ -55,7 +56,9 @@ class OwnModel:
         self.periods = inputs.brief.periods - inputs.brief.from_period
         self.ties = [tie_end(inputs, tie) for tie in inputs.brief.ties]
         price = self.solver.typical_price
-        self.terms = TermsReader(self.ties, self.periods, price, DEAREST_IN_TYPICAL_PRICES * price)
+        self._market_flows = market_flow_sums(inputs)
+        prices, flows = (price, DEAREST_IN_TYPICAL_PRICES * price), len(self._market_flows)
+        self.terms = TermsReader(self.ties, self.periods, *prices, market_flows=flows)
 
     def nothing_fixed(self) -> Fixings:
         return np.full((len(self.solver.decisions), self.periods), FREE, np.int8)
@@ -66,8 +69,8 @@ class OwnModel:
             (decisions[row], period, int(fixings[row, period]))
             for row, period in np.argwhere(fixings != FREE).tolist()
         ]
-        curves = bid_curves_for(self.ties, terms)
-        request = Request(curves, fixed, integral and len(fixed) < fixings.size)
+        curves = bid_curves_for(self.ties, terms, self._market_flows)
+        request = Request(curves, fixed, integral and len(fixed) < fixings.size, self._market_flows)
         with interrupted_if_hung(self.solver.time_limit_s):
             solution = self.solver.solve(request)
         if solution is None:
@@ -77,14 +80,21 @@ class OwnModel:
         exports_mw = table_of("exports_mw", solution.exports_mw, ties, self.periods)
         series = table_of("plan", solution.plan, list(solution.plan), self.periods)
         on = table_of("plan", solution.plan, decisions, self.periods)
-        by_tie = dict(zip(ties, exports_mw, strict=True))
+        by_tie, plan = (
+            dict(zip(ties, exports_mw, strict=True)),
+            dict(zip(solution.plan, series, strict=True)),
+        )
+        for name, weights in self._market_flows.items():
+            lines_mw = table_of("plan", plan, list(weights.series), self.periods)
+            by_tie[name] = np.dot(list(weights.series.values()), lines_mw)
+            by_tie[name] += sum(weight * by_tie[tie] for tie, weight in weights.exports.items())
         for breach in breaches(curves, by_tie):
             raise FaultySolutionError(f"{breach}, so not every charge is obeyed")
         self._check_decisions(on, fixings, integral=integral)
         return OwnAnswer(
-            exports_mw=exports_mw,
+            exports_mw=np.reshape(list(by_tie.values()), self.terms.shape),
             on=np.where(fixings != FREE, fixings, on.round() if integral else on),
-            plan=dict(zip(solution.plan, series, strict=True)),
+            plan=plan,
             cost=float(solution.cost),
             objective=solution.cost + float(amount_due(curves, by_tie)),
             gap=float(solution.gap),
@@ -92,7 +102,7 @@ class OwnModel:
 
     def plan(self, answer: OwnAnswer) -> Plan:
         series = answer.plan | dict(zip(self.solver.decisions, answer.on.round(), strict=True))
-        return plan_of_series(self.inputs, answer.exports_mw, series)
+        return plan_of_series(self.inputs, answer.exports_mw[: len(self.ties)], series)
 
     def _check_decisions(self, on: Floats, fixings: Fixings, *, integral: bool) -> None:
         for rule, allowed in {
