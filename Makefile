@@ -15,12 +15,18 @@ SHELL := bash
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
-.PHONY: install demo test simulate fuzz faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-slow \
+.PHONY: install wheel demo test simulate fuzz faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-slow \
 	planted lint format bench bench-failover proto requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
 	python -c 'from tieline.solvers.columns import fill_cache; fill_cache()'
+
+wheel: go ## Build dist/tieline-*.whl for this platform, with the daemon inside
+	CGO_ENABLED=0 go build -buildvcs=false -trimpath -ldflags '-s -w' -o build/wheel/tielined ./cmd/tielined
+	rm -f dist/tieline-*.whl
+	TIELINE_DAEMON=build/wheel/tielined pip wheel --quiet --no-deps --wheel-dir dist .
+	@ls dist/tieline-*.whl
 
 demo: install ## Start a cluster, commit a schedule for twelve areas, show it and stop
 	tieline demo
@@ -118,7 +124,7 @@ page-libraries: ## Fetch the page's libraries again, at the versions in the scri
 	internal/serve/controlroom/fetch-libraries
 
 clean: ## Remove all that was installed or built
-	rm -rf .venv build
+	rm -rf .venv build dist
 
 go: .venv/installed
 	@go list -m >/dev/null 2>&1 || pip install --quiet $(GO_PACKAGE)

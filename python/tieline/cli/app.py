@@ -1,6 +1,7 @@
 """The commands, in the order in which the help lists them."""
 
 from collections.abc import Callable
+from typing import Annotated
 
 import typer
 
@@ -23,6 +24,7 @@ from tieline.cli import (
     trace,
     views,
 )
+from tieline.client.protocol import PROTOCOL
 
 app = typer.Typer(
     help="Independent grid operators agree on one jointly cheapest schedule.",
@@ -31,6 +33,27 @@ app = typer.Typer(
     no_args_is_help=True,
     pretty_exceptions_enable=False,
 )
+
+
+def _print_version(asked: bool) -> None:
+    if asked:
+        from importlib.metadata import version  # slow to import
+
+        print(f"tieline version {version('tieline')} (protocol {PROTOCOL})")
+        raise typer.Exit
+
+
+@app.callback()
+def _common_options(
+    _: Annotated[
+        bool,
+        typer.Option(
+            "--version", callback=_print_version, is_eager=True, help="Print the release."
+        ),
+    ] = False,
+) -> None:
+    pass
+
 
 PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     "Runs": (runs.run, runs.follow, runs.runs, trace.trace, runs.cancel, login.login),

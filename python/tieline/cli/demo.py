@@ -2,7 +2,7 @@
 
 import signal
 import sys
-from contextlib import redirect_stdout, suppress
+from contextlib import ExitStack, nullcontext, redirect_stdout, suppress
 from datetime import timedelta
 from functools import partial
 from pathlib import Path
@@ -11,7 +11,7 @@ from typing import Annotated
 
 from typer import Exit, Option
 
-from tieline.cli import login, options
+from tieline.cli import login, options, waiting
 from tieline.cli.exits import Status, tell
 from tieline.cli.outcome import report_of, summary_of
 from tieline.cli.runs import await_outcome
@@ -42,13 +42,16 @@ def demo(
         say(f"Generating twelve areas of {GENERATORS[0]} to {GENERATORS[1]} units.")
         generate.generate(study, generate.Settings(generators=GENERATORS))
         say("Starting 13 groups of three replicas, and a worker for each area.")
-        with (
-            lifecycle.running(folder, Settings(str(study), improve_for_s=IMPROVE_FOR_S)) as cluster,
-            Coordinator(cluster.endpoint()) as coordinator,
-        ):
+        with ExitStack() as stack:
+            settings = Settings(str(study), improve_for_s=IMPROVE_FOR_S)
+            with waiting.reminding(waiting.STARTING):
+                cluster = stack.enter_context(lifecycle.running(folder, settings))
+            coordinator = stack.enter_context(Coordinator(cluster.endpoint()))
             say(login.invitation(login.link_to(cluster.endpoint())))
             say("Agreeing on the flows of 30 ties in 48 periods.")
-            run = await_outcome(coordinator, coordinator.submit(DEADLINE))
+            # On a terminal the run shows its own progress.
+            with nullcontext() if sys.stderr.isatty() else waiting.reminding("Still negotiating"):
+                run = await_outcome(coordinator, coordinator.submit(DEADLINE))
             if run.version and not as_json:
                 screen.show_schedule(coordinator.schedule())
             if run.version:

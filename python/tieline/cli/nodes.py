@@ -7,7 +7,7 @@ from typing import Annotated
 
 from typer import Argument, Exit, Option
 
-from tieline.cli import login, options
+from tieline.cli import login, options, waiting
 from tieline.cli.exits import Status, tell
 from tieline.client import Access, BadRequestError, Coordinator, Gateway
 from tieline.operations.cluster import Cluster, Settings, leaving, loading
@@ -48,7 +48,8 @@ def up(
     settings = replace(settings, bids_only=sorted(set(bids_only or [])))
     for area, program in options.programs(engines, engine_time_limit).items():
         settings.programs[area] = program.model_dump()
-    cluster = lifecycle.up(folder, settings)
+    with waiting.reminding(waiting.STARTING):
+        cluster = lifecycle.up(folder, settings)
     link = login.link_to(cluster.endpoint())
     tell(
         f"{len(cluster.nodes)} nodes are running. {folder / 'cluster.json'} lists them.\n"

@@ -39,6 +39,7 @@ def up(folder: Path, settings: Settings) -> Cluster:
             from tieline.operations.cluster.founding import found  # slow to import
 
             cluster = found(folder, settings, checked.study.grid.areas, checked.study.own_solvers)
+            _compile_solver(settings.solver)
         else:
             cluster = _reopen(folder, settings)
             checked = loading.changed_study(cluster)
@@ -113,6 +114,14 @@ def _check_solver(name: str) -> None:
             choose_solver(name)
     except (ImportError, AttributeError, ValueError) as error:
         raise BadRequestError(f"--solver: {name!r} cannot be loaded: {error}") from None
+
+
+def _compile_solver(name: str) -> None:
+    """On few cores, a worker that compiles beside dozens of running nodes would take very long."""
+    from tieline.area.engines.solver_choice import BUILT_IN, load_solver  # slow to import
+
+    if name in BUILT_IN:
+        load_solver(name)
 
 
 def _reopen(folder: Path, settings: Settings) -> Cluster:

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import sysconfig
 import time
 from collections.abc import Iterable
 from contextlib import suppress
@@ -20,11 +21,14 @@ _REAP_S = 2.0
 
 
 def program(name: str) -> Path:
-    """One of the programs that are installed beside this interpreter."""
-    path = Path(sys.executable).with_name(name)
-    if not path.exists():
-        raise UnavailableError(f"{path} is missing: run `make install`")
-    return path
+    """One of the programs that are installed with this package."""
+    # Outside a virtual environment, pip puts them in the system's or the user's scripts folder.
+    schemes = sysconfig.get_default_scheme(), sysconfig.get_preferred_scheme("user")
+    folders = [Path(sys.executable).parent, *(sysconfig.get_path("scripts", s) for s in schemes)]
+    for folder in folders:
+        if (path := Path(folder, name)).exists():
+            return path
+    raise UnavailableError(f"{name} is missing: install Tieline's wheel, or run `make install`")
 
 
 def start(node: Node) -> psutil.Process:
