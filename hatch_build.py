@@ -16,6 +16,7 @@ class DaemonHook(BuildHookInterface):
             raise RuntimeError("Tieline runs on Linux only")
         # pip installs a wheel's scripts beside the `tieline` command.
         build_data["shared_scripts"] = {daemon: "tielined"}
+        build_data["shared_data"] = {"deploy/systemd": "share/tieline/systemd"}
         # The daemon is linked statically, so it needs no particular Python or C library.
         machine = platform.machine()
         build_data["tag"] = f"py3-none-manylinux_2_17_{machine}"

@@ -1,5 +1,6 @@
 """`demo`."""
 
+import os
 import signal
 import sys
 from contextlib import ExitStack, nullcontext, redirect_stdout, suppress
@@ -21,6 +22,8 @@ from tieline.operations.cluster import Settings
 GENERATORS = (20, 40)
 DEADLINE = timedelta(minutes=15)
 IMPROVE_FOR_S = 3.0
+# On fewer cores the heartbeats and probes of 39 replicas can leave little time for the solvers.
+CORES_FOR_REPLICATION = 4
 
 
 def demo(
@@ -41,9 +44,11 @@ def demo(
         study, folder, out = (Path(scratch, name) for name in ("study", "cluster", "result"))
         say(f"Generating twelve areas of {GENERATORS[0]} to {GENERATORS[1]} units.")
         generate.generate(study, generate.Settings(generators=GENERATORS))
-        say("Starting 13 groups of three replicas, and a worker for each area.")
+        replicas = 3 if len(os.sched_getaffinity(0)) >= CORES_FOR_REPLICATION else 1
+        size = "three replicas" if replicas == 3 else "one replica, as there are few cores"
+        say(f"Starting 13 groups of {size}, and a worker for each area.")
         with ExitStack() as stack:
-            settings = Settings(str(study), improve_for_s=IMPROVE_FOR_S)
+            settings = Settings(str(study), replicas, improve_for_s=IMPROVE_FOR_S)
             with waiting.reminding(waiting.STARTING):
                 cluster = stack.enter_context(lifecycle.running(folder, settings))
             coordinator = stack.enter_context(Coordinator(cluster.endpoint()))
