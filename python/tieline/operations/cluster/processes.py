@@ -24,7 +24,10 @@ def program(name: str) -> Path:
     """One of the programs that are installed with this package."""
     # Outside a virtual environment, pip puts them in the system's or the user's scripts folder.
     schemes = sysconfig.get_default_scheme(), sysconfig.get_preferred_scheme("user")
-    folders = [Path(sys.executable).parent, *(sysconfig.get_path("scripts", s) for s in schemes)]
+    folders = [
+        str(Path(sys.executable).parent),
+        *(sysconfig.get_path("scripts", s) for s in schemes),
+    ]
     for folder in folders:
         if (path := Path(folder, name)).exists():
             return path
