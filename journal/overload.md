@@ -55,7 +55,8 @@ Honest load was 40 what-ifs at once, on two small areas with 80 workers each and
 away. A warm batch took 1.7 s at 60651ae, which has the limits, against 1.6 s at eb95a54. On a busier host it took 2.8 s at
 f540fc5 against 2.2 s at eb95a54 (medians of nine). That comparison includes every other change between the two, and the cause was
 not traced. In that series the count of evaluated what-ifs was 38 or 39 in five batches of 24, in both versions. It counted lines of
-output that 40 commands shared, so it may only be a miscount, which was not checked.
+output that 40 commands shared, and it was a miscount. With unbuffered output a report and its newline were two writes, so two reports could share
+a line: 40 commands that ended together gave 36 to 39 lines, and 40 reports. A report is now one write.
 
 ## What failed, and wrong guesses
 

@@ -181,5 +181,6 @@ def _conclude(decided: Run, status: Status, error: str, *, as_json: bool) -> NoR
     if error:
         log.error("%s", error)
         report["error"] = error
-    print(json.dumps(report) if as_json else summary_of(decided))
+    # One write, even if output is unbuffered, so that commands which share a pipe keep their lines.
+    print(f"{json.dumps(report) if as_json else summary_of(decided)}\n", end="")
     raise Exit(status)
