@@ -242,6 +242,17 @@ def test_a_pre_empted_call_loses_nothing(rig: Rig) -> None:
     assert gateway.inputs_read == ["w", "run"]
 
 
+@pytest.mark.parametrize("settings", [{"solver": SCRIPTED}])
+def test_a_background_solver_is_paused_only_once_it_has_loaded(rig: Rig, tmp_path: Path) -> None:
+    rig.gateway.unwanted.add("what-if")
+    rig.gateway.give("what-if", "w", background=True)
+    rig.gateway.give(f"deadlock {tmp_path}/endless", keep="w")
+    eventually((tmp_path / "endless").exists)
+    solver = rig.solver("background")
+    eventually(lambda: processes.is_paused(solver))
+    assert any("numpy" in mapped.path for mapped in solver.memory_maps())
+
+
 def test_a_pre_empted_call_that_is_withdrawn_is_stopped_although_its_run_goes_on(rig: Rig) -> None:
     gateway = rig.gateway
     gateway.give("first", "w", background=True)

@@ -97,6 +97,9 @@ class Lane:
     def busy(self) -> bool:
         return self._last is not None and not self._last.done()
 
+    def loading(self) -> bool:
+        return (process := self._process) is not None and not process.ready
+
     def _stop(self, call: Call) -> None:
         signals = chain([signal.SIGINT], repeat(signal.SIGKILL))
         must_load_by = time.monotonic() + LOADING_GRACE_S

@@ -120,9 +120,13 @@ class Worker:
             self._job_began.clear()
 
     def _share_machine(self) -> None:
-        """Pauses our background solver while the other works, and else gives it what is spare."""
-        if self._foreground.busy():
+        """Pauses our background solver while the other works, and else gives it what is spare.
+
+        It may finish loading all the same. That takes seconds, and so minutes of time slices.
+        """
+        if foreground_busy := self._foreground.busy():
             self._activity.mark_busy()
+        if foreground_busy and not self._background.loading():
             self._background.confine([])
         elif self._background.busy():
             self._background.confine(self._activity.room())
