@@ -295,7 +295,7 @@ def test_a_background_solver_keeps_to_a_few_processors_while_others_are_busy(
             rig.gateway.give("later", background=True)
         return len(os.sched_getaffinity(solver.pid))
 
-    eventually(lambda: processors(others) == math.ceil(len(others) / 4))
+    eventually(lambda: processors(others) == math.ceil(len(others) / 8))
     eventually(lambda: processors([]) == len(others))
 
 
@@ -308,4 +308,4 @@ def test_each_busy_worker_takes_a_processor_from_the_half_that_is_left(
     for worker in [ActivityFiles(tmp_path / "beacons") for _ in range(6)]:
         rooms.append(len(worker.room()))
         worker.mark_busy()
-    assert rooms == [8, 3, 2, 2, 2, 2]
+    assert rooms == [8, 3, 2, 1, 1, 1]

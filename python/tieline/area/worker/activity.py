@@ -21,7 +21,7 @@ _BUSY_S = 0.5
 # A file that has not been touched for this long is removed.
 _STALE_S = 60.0
 # Background solvers may always use this share of the processors, whenever those are idle.
-_LEAST_SHARE = 1 / 4
+_LEAST_SHARE = 1 / 8
 _SUFFIX = ".beacon"
 
 
