@@ -19,7 +19,7 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "stuck-stiffening": {"Penalty.StuckShare": NEVER},
     "patient-rounds": {"Price.PatientRounds": NEVER},
     "halving": {"Price.Softening": 1},
-    "zones": {"Price.ZoneSpread": 0},
+    "zones": {"Price.ZoneSpreads": [0]},
     "feasibility-stage": {"Price.FeasibilityRounds": 0},
     "repricing": {"Fix.CalmTolerance": NEVER, "Fix.ClashTolerance": NEVER},
     "turns": {"Fix.ClashTolerance": NEVER},

@@ -67,7 +67,7 @@ func (m *market) learnByRounds(a *area, earlier, asked point, calls int) {
 // splitHasAPrice reports whether the area's latest prices differed between its ties in any period.
 func (m *market) splitHasAPrice(a *area) bool {
 	prices := a.Latest.Multipliers[:a.Ties]
-	return prices.Map(func(i, t int) float64 { return prices[i][t] - prices[0][t] }).Largest() > m.settings.Price.ZoneSpread*m.TypicalPrice
+	return prices.Map(func(i, t int) float64 { return prices[i][t] - prices[0][t] }).Largest() > slices.Max(m.settings.Price.ZoneSpreads)*m.TypicalPrice
 }
 
 // rescaleMoney sets the money scale from the first plans, where no area could quote.

@@ -29,6 +29,10 @@ type area struct {
 	Ends       []coupling.End
 	Ties       int
 	CapacityMW float64
+	// Unlimited projects onto the ways in which it might pass any amount of power between its ties: see zones.go.
+	Unlimited table.Table
+	// Junctions groups its ends in each period by the prices that it has quoted there: see loops.go.
+	Junctions [][]int
 
 	Penalty penalty
 	// Steering is, for each period, the weight on its market flows over that on its net export.
@@ -76,7 +80,8 @@ func (p point) toward(other point, share float64) point {
 func newMarket(c *coupling.Coupling) *market {
 	m := &market{coupling: c, FlowsMW: c.Project(table.Zeros(len(c.Ties), c.Periods))}
 	for index, ends := range c.Ends {
-		m.Areas = append(m.Areas, &area{Index: index, Ends: ends, Ties: len(ends) - len(c.Meshes[index].Ends), CapacityMW: c.CapacityMW(index)})
+		ties := len(ends) - len(c.Meshes[index].Ends)
+		m.Areas = append(m.Areas, &area{Index: index, Ends: ends, Ties: ties, CapacityMW: c.CapacityMW(index), Unlimited: unlimitedTransits(c, index)})
 	}
 	return m
 }
@@ -112,6 +117,7 @@ func (m *market) clear() {
 	for i, a := range m.Areas {
 		a.Terms.Multipliers = curves[i].MultipliersAt(a.Terms.ExportsMW)
 	}
+	m.removeLoops()
 }
 
 // curve is the area's supply curve. A pinned area's is vertical at its latest exports.
@@ -153,6 +159,8 @@ func (m *market) asked(a *area, terms *pb.Terms) point {
 func (m *market) record(a *area, answer *pb.Answer) {
 	a.Latest = m.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers())
 	a.Shortfall, a.Confirmed = answer.GetShortfall(), false
+	m.learnJunctions(a)
+	m.learnUnlimited(a)
 }
 
 func (m *market) readPoint(a *area, exportsMW, multipliers []float64) point {

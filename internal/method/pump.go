@@ -54,6 +54,7 @@ func (p *pump) stroke(b *branch) {
 		}
 		return m.shiftToEndMW(k, t, func(*area) bool { return true }) + p.jumpMW(m, k, t, math.Abs(mismatchesMW[k][t]), random)
 	})
+	m.setFlows(m.withoutLoops(func(a *area) bool { return !a.Pinned }))
 }
 
 func (p *pump) countMisses(b *branch, mismatchesMW table.Table) {

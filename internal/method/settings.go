@@ -56,8 +56,11 @@ type PriceSettings struct {
 	Softening float64
 	// When calls are dear or time is short, the tolerances widen by at most this factor.
 	MostLeniency float64
-	// Prices that differ by less than this share are made equal for a bound: see provingPrices.
-	ZoneSpread float64
+	// An area's prices on two ties are the same if they differ by less than this share: see loops.go.
+	SamePrice float64
+	// For a bound, ties that meet get one price if theirs differ by less than one of these shares: see zones.go.
+	// Prices that are close may still be truly different, so each failed test tries the next.
+	ZoneSpreads []float64
 	// Multipliers of this many typical prices suggest that no price can bring agreement.
 	RunawayPrices float64
 	// The feasibility stage lasts at most so many rounds.
@@ -244,7 +247,7 @@ func DefaultSettings() *Settings {
 		},
 		Price: PriceSettings{
 			Step: 0.75, MismatchTolerance: 2e-2, ResidualTolerance: 1e-3, EstimateTolerance: 1e-4,
-			PatientRounds: 20, Softening: 0.5, MostLeniency: 4, ZoneSpread: 0.01, RunawayPrices: 20, FeasibilityRounds: 40,
+			PatientRounds: 20, Softening: 0.5, MostLeniency: 4, SamePrice: 1e-6, ZoneSpreads: []float64{0.01, 0}, RunawayPrices: 20, FeasibilityRounds: 40,
 		},
 		Fix: FixSettings{
 			RungsMW: []float64{1000, 600, 400, 250, 150, 100, 50, 25}, MostRepricing: 6, CalmTolerance: 1e-4, ClashTolerance: 0.01,

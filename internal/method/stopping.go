@@ -82,11 +82,10 @@ func (p *pricing) leniency(b *branch) float64 {
 	return min(max(math.Sqrt(b.run.Budget.haste()), float64(p.Rounds)/float64(2*s.PatientRounds)), s.MostLeniency)
 }
 
-// askForBounds opens a test. A slow area whose last call proved a bound is not called. Prices that are
-// close may still be truly different, so each failed test tries narrower zones, in a cycle of three.
+// askForBounds opens a test. A slow area whose last call proved a bound is not called.
 func askForBounds(b *branch, failedTests int, earlier *stoppingTest) *stoppingTest {
 	m, test := b.Market, &stoppingTest{}
-	spread := m.settings.Price.ZoneSpread / math.Pow(4, float64(failedTests%3))
+	spread := m.settings.Price.ZoneSpreads[failedTests%len(m.settings.Price.ZoneSpreads)]
 	if earlier == nil {
 		test.Prices = m.provingPrices(spread, hasTangent)
 	} else {

@@ -99,10 +99,21 @@ func (tie Tie) FlowIn(flows []*pb.Flow) []float64 {
 	return nil
 }
 
+// largestTieMW is about what the largest real ties carry. A higher limit is a way to write that there is none.
+const largestTieMW = 10_000
+
+// IsUnlimited reports whether the tie never has a practical limit, either way.
+func (tie Tie) IsUnlimited() bool {
+	return min(slices.Min(tie.HighMW), -slices.Max(tie.LowMW), slices.Min(tie.RampMW)) > 10*largestTieMW
+}
+
+// IsControllable reports whether the flow may be scheduled whatever the others are.
+func (tie Tie) IsControllable() bool { return tie.Reactance == 0 && !tie.Market }
+
 // CapacityMW sums, over an area's ties, the most that each ever carries either way. It is a measure of
 // the area's trade, so a limit that is only a way to write "no limit" counts as an ordinary large one.
 func (c *Coupling) CapacityMW(area int) float64 {
-	const largestTieMW, mostTimesMedian = 10_000, 8
+	const mostTimesMedian = 8
 	var limitsMW []float64
 	for _, tie := range c.RealTies() {
 		limitsMW = append(limitsMW, min(max(slices.Max(tie.HighMW), -slices.Min(tie.LowMW)), largestTieMW))

@@ -31,6 +31,28 @@ func (tie Tie) breaksRamps(flowsMW []float64) bool {
 	return false
 }
 
+// negligibleMW is more than the rounding of flows leaves, even beside a limit of a billion MW.
+const negligibleMW = 1e-4
+
+// room returns the range in which the flow of one period may move while the others stay.
+func (tie Tie) room(flowsMW []float64, t int) (lowMW, highMW float64) {
+	beforeMW := tie.InitialMW
+	if t > 0 {
+		beforeMW = flowsMW[t-1]
+	}
+	lowMW, highMW = max(tie.LowMW[t], beforeMW-tie.RampMW[t]), min(tie.HighMW[t], beforeMW+tie.RampMW[t])
+	if next := t + 1; next < len(flowsMW) {
+		lowMW, highMW = max(lowMW, flowsMW[next]-tie.RampMW[next]), min(highMW, flowsMW[next]+tie.RampMW[next])
+	}
+	return lowMW, highMW
+}
+
+// IsFree reports whether neither a limit nor a ramp holds the flow of one period.
+func (tie Tie) IsFree(flowsMW []float64, t int) bool {
+	lowMW, highMW := tie.room(flowsMW, t)
+	return lowMW+negligibleMW < flowsMW[t] && flowsMW[t] < highMW-negligibleMW
+}
+
 // nearest returns the flows within the tie's limits and ramps that have the least weighted sum of squared
 // distances from the wanted ones.
 func (tie Tie) nearest(wantedMW, weights []float64) []float64 {

@@ -1,0 +1,78 @@
+package method
+
+import (
+	"tieline/internal/method/coupling"
+	"tieline/internal/method/table"
+)
+
+// A flow round a loop of ties usually costs nothing, so ADMM leaves whatever its first rounds put there.
+// But the loop may also relieve an area's network, which the coordinator cannot see. The areas' prices
+// tell the two cases apart: an area that quotes the same price on two ties does not care how its export is
+// split between them. A loop is removed if that holds at every area on its way. If an area's network then
+// objects, its next prices differ, and the clearing brings back as much of the loop as is useful. Those ends
+// then stay apart for the rest of the run, or the loop would be removed and brought back again and again.
+
+// quotesAlike reports whether the area's latest prices show it indifferent between two ties. They cannot show
+// that for a tie with a reactance, whose flow follows Kirchhoff's laws.
+func (m *market) quotesAlike(a *area, i, j, t int) bool {
+	ties, prices := m.coupling.Ties, a.Latest.Multipliers
+	return ties[a.Ends[i].Tie].IsControllable() && ties[a.Ends[j].Tie].IsControllable() && m.alike(prices[i][t], prices[j][t], m.settings.Price.SamePrice)
+}
+
+// junction returns the first of the area's ends at which it has always quoted the same price as at this one.
+func (a *area) junction(end, t int) int {
+	if a.Junctions == nil {
+		return end
+	}
+	return a.Junctions[t][end]
+}
+
+// learnJunctions parts the ends at which the area's latest prices differ.
+func (m *market) learnJunctions(a *area) {
+	junctions := make([][]int, m.coupling.Periods)
+	for t := range junctions {
+		for i := range a.Ends {
+			first := 0
+			for first < i && !(m.quotesAlike(a, i, first, t) && (a.Junctions == nil || a.junction(first, t) == a.junction(i, t))) {
+				first++
+			}
+			junctions[t] = append(junctions[t], first)
+		}
+	}
+	a.Junctions = junctions
+}
+
+// withoutLoops returns the market's flows without the loops that pass only through the chosen areas.
+func (m *market) withoutLoops(chosen func(*area) bool) table.Table {
+	junctions := make([]coupling.Junctions, m.coupling.Periods)
+	for t := range junctions {
+		junctions[t] = make(coupling.Junctions, len(m.coupling.Ties))
+		for k, tie := range m.coupling.Ties {
+			for n, side := range tie.Sides {
+				a, end := m.Areas[side.Area], side.End
+				if chosen(a) {
+					end = a.junction(end, t)
+				}
+				junctions[t][k][n] = 2*a.Ends[end].Tie + int(1-a.Ends[end].Sign)/2
+			}
+		}
+	}
+	return m.coupling.WithoutLoops(m.FlowsMW, junctions)
+}
+
+// removeLoops moves the areas' curves and answers along with their targets, since by their own prices the
+// moved answers are just as good. That cannot be done to an answer that has a validated plan behind it.
+func (m *market) removeLoops() {
+	flowsMW := m.withoutLoops(func(a *area) bool { return !a.Pinned && !a.Confirmed })
+	shiftMW := flowsMW.Map(func(k, t int) float64 { return flowsMW[k][t] - m.FlowsMW[k][t] })
+	if shiftMW.Largest() == 0 {
+		return
+	}
+	for _, a := range m.Areas {
+		byMW := m.coupling.Exports(a.Index, shiftMW)
+		for _, p := range []*point{&a.Curve, &a.Latest} {
+			p.ExportsMW = p.ExportsMW.Map(func(i, t int) float64 { return p.ExportsMW[i][t] + byMW[i][t] })
+		}
+	}
+	m.setFlows(flowsMW)
+}
