@@ -178,6 +178,7 @@ def _fresh_solve(study: Study, setting: Setting) -> dict[str, float]:
             setting.negotiator,
             floor=lambda _area, _seconds: LEAST_CALL_S,
             base=replace(setting.base, warm_start=None),
+            without=("keeping",),
             from_period=setting.from_period,
             processor_limit_s=setting.processor_limit_s,
         ),

@@ -32,7 +32,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 	}
 	if holding(b) {
 		// The base's flows yield only for a saving that is worth it, whatever the rounding of the residuals.
-		found.Score = min(found.GapBound/roundingFactor, found.GapBound-r.Settings.Warm.GoodEnoughGap/2*r.Equilibrium.ValueTraded)
+		found.Score = min(found.GapBound/roundingFactor, found.GapBound-r.worthwhileSaving()/2)
 		baseMW := r.Base.FlowsMW[:len(r.Coupling.RealTies())]
 		if b.Stage.name() == keepStage || baseMW.Map(func(k, t int) float64 { return found.FlowsMW[k][t] - baseMW[k][t] }).Largest() <= exactMW {
 			found.FlowsMW = slices.Concat(baseMW, found.FlowsMW[len(baseMW):])

@@ -6,8 +6,8 @@ type attempt struct {
 	Number int
 	// Holding says that this one only confirms the base version's flows: see keep.go.
 	Holding bool
-	// Repairing says that it starts from the base version's plans: see repair.go.
-	Repairing bool
+	// FirstPremium, if set, is the number of usual prices at which confirming starts.
+	FirstPremium float64
 	// Fixed has the areas as settling found them.
 	Fixed        []*area
 	SettledAgain bool

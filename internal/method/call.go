@@ -132,7 +132,7 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 		theveninSize = (len(a.Ends) - a.Ties) * (len(a.Ends) - a.Ties)
 	}
 	relaxedSize := 0
-	if task.GetPlan() != nil {
+	if task.GetPlan() != nil || task.GetKeep().GetTerms() != nil {
 		relaxedSize = size
 	}
 	if entries := len(answer.GetShortfall()); entries != 0 && entries != periods {

@@ -1,6 +1,7 @@
 package method
 
 import (
+	"cmp"
 	"math"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -84,11 +85,15 @@ func (c *confirming) task(b *branch, a *area) *pb.Task {
 		c.Pump.HeldUntil = b.StageRounds + b.run.Settings.SlowAreas.HeldRounds
 	}
 	try := b.StageRounds / s.RoundsPerTry
-	return &pb.Task{Kind: &pb.Task_Confirm{Confirm: &pb.ConfirmTask{
+	task := &pb.ConfirmTask{
 		TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: multipliers.Flatten(), Premiums: premiums.Flatten(),
 		MarginPeriods: s.MarginPeriods[try%len(s.MarginPeriods)], Seed: uint32(try), Thorough: b.StageRounds >= s.ThoroughRound,
 		Exact: (b.StageRounds+1)%s.RoundsPerExactSearch == 0 && !b.run.Budget.hurried(),
-	}}}
+	}
+	if a.FromBase {
+		startFromBase(b, a, task)
+	}
+	return &pb.Task{Kind: &pb.Task_Confirm{Confirm: task}}
 }
 
 // offer returns the multipliers and the premiums under which the area is to confirm.
@@ -102,7 +107,7 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	least := math.Pow(r.Settings.SlowAreas.Premium, float64(c.PinnedCalls[a.Index]))
 	least = max(least, s.NegligibleShare*r.Budget.haste()*r.Equilibrium.ValueTraded/(b.Market.TypicalPrice*max(c.MismatchMW, toleratedMW)))
 	beyond := func(i, t int) float64 {
-		premium := max(math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t])), least)
+		premium := max(cmp.Or(b.Attempt.FirstPremium, 1)*math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t])), least)
 		if i >= a.Ties { // A market flow need only be near its target.
 			premium = r.Settings.Kirchhoff.PremiumShare * math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t]))
 		} else if other, _ := b.Market.neighbour(a, i); other.Pinned && !a.Pinned {

@@ -1,22 +1,72 @@
 package method
 
 import (
+	"math"
+	"slices"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
 )
 
 // keeping is there because flows must not swing without cause. The areas check their plans of the base
-// version against today's data. Those whose plans have fallen then hold the flows: they confirm new plans
-// for the same ones. That is the run's first agreement, and its gap is proven on today's data: first at
-// the inherited prices, and if that leaves it wide, again once the prices have converged.
+// version against today's data, and prove bounds. If that shows a narrow gap, the run ends. If it shows that
+// new plans at the same flows may have one, the areas hold the flows: they confirm such plans. Only otherwise
+// does the run look for new flows. It comes here first with the inherited prices, and again once the prices
+// have converged, since those may be all that has changed.
 type keeping struct {
 	// Plans are copies of the areas, whose latest answers are their plans of the base version.
 	Plans []*area
 	Asked []bool
 }
 
+// allowedGap is the one rule for keeping the base version's flows: their gap may exceed the one that the
+// last search reached by a saving that is not worth a move. That search covered more periods, so only about
+// the remaining ones' share of its gap counts. Otherwise it would hide any saving late in the day.
+func (r *Run) allowedGap() float64 {
+	share := r.Settings.Warm.UnevenGap * float64(r.Coupling.Periods) / float64(max(r.Base.AttainedPeriods, 1))
+	return min(share, roundingFactor)*r.Base.AttainedGap + r.worthwhileSaving()
+}
+
+func (r *Run) worthwhileSaving() float64 {
+	return r.Settings.Warm.WorthwhileSaving * r.Equilibrium.ValueTraded
+}
+
+// keptCheaply reports whether the run may end on the base version's flows. If they needed new plans or new
+// prices, the data have changed. A wide gap then calls for a search, as it does in any other run.
+func keptCheaply(b *branch) bool {
+	r, unchanged := b.run, b.Stage.name() == keepStage && !pricesHaveConverged(b)
+	return holding(b) && r.Best != nil && r.Best.GapBound <= r.allowedGap() && (unchanged || goodEnough(b) || r.Budget.dear())
+}
+
+// worthHolding reports whether new plans at the base version's flows may yet end the run, by an estimate of
+// their gap that leaves out what whole unit commitments add. After a large update they cannot, and it would
+// take the areas as long to find that out as to negotiate afresh.
+func worthHolding(b *branch, m *market) bool {
+	r, gap := b.run, 0.0
+	for _, a := range m.Areas {
+		if called(a) && a.Known {
+			gap += a.lossAt(r.Coupling.Exports(a.Index, r.Base.FlowsMW))
+		}
+	}
+	return !r.Base.Held && gap <= r.Settings.Warm.HoldingShare*r.worthwhileSaving()
+}
+
+// lossAt estimates the area's residual at other exports than those of its latest relaxed answer, by its
+// price and its slope there.
+func (a *area) lossAt(exportsMW table.Table) float64 {
+	movedMW := exportsMW.Map(func(i, t int) float64 { return exportsMW[i][t] - a.Latest.ExportsMW[i][t] })
+	loss := a.Residual + a.BoundMultipliers.Dot(movedMW) - a.Latest.Multipliers.Dot(movedMW)
+	for t, weight := range a.Penalty.Net {
+		loss += weight * math.Pow(movedMW[:a.Ties].Net(t), 2) / 2
+	}
+	return loss
+}
+
+// baseMayStand reports whether the base version is worth a round. Once one of its plans has fallen, it is
+// only if the new prices speak for its flows, and calls are cheap.
 func baseMayStand(b *branch) bool {
-	return b.run.Base.FlowsMW != nil && !b.run.Base.Fell && !awaitsPrices(b)
+	r := b.run
+	return r.Base.FlowsMW != nil && !awaitsPrices(b) && (!r.Base.Fell || !r.Budget.dear() && worthHolding(b, b.Market))
 }
 
 func startKeeping(b *branch) stage {
@@ -39,30 +89,34 @@ func (*keeping) name() stageName { return keepStage }
 
 func (k *keeping) step(b *branch) event {
 	r, plans := b.run, b.Market.with(k.Plans)
-	standing := plans.every(confirmed)
-	switch everyoneAsked := plans.every(func(a *area) bool { return k.Asked[a.Index] }); {
+	// Once the prices have converged, a new schedule is about to be compared with the old plans.
+	wanted := plans.every(confirmed) && (pricesHaveConverged(b) || plans.optimalityResidual() <= r.allowedGap())
+	switch {
 	case b.StageRounds == 0:
-		k.ask(b, func(a *area) bool { return b.Attempt.Repairing || !r.Budget.wasSlow(a.Index) })
-	case b.Attempt.Repairing:
-		return planFell
-	case standing && everyoneAsked:
-		if r.consider(b, plans) {
-			return finished
-		} else if len(b.Calls) == 0 { // The networks have changed, so the same dispatch causes other flows.
-			return planFell
-		}
-	case standing && (pricesHaveConverged(b) || plans.optimalityResidual() <= r.goodEnoughToKeep()):
-		// A slow area's call is dear, so it is asked only once the others' plans stand, and either the run
-		// may end on them or a new schedule is about to be compared with them.
+		k.ask(b, func(a *area) bool { return !r.Budget.wasSlow(a.Index) })
+	case wanted && slices.Contains(k.Asked, false): // A slow area's call is dear, so it is asked last.
 		k.ask(b, func(a *area) bool { return !k.Asked[a.Index] })
-	case standing:
-		return undecided
-	case !standing && everyoneAsked && !r.Budget.anySlow() && r.Settings.Warm.HoldingRounds > 0:
-		return planFell
-	default:
-		return stuck
+	case wanted && r.consider(b, plans):
+		return finished
+	case len(b.Calls) == 0: // Otherwise the areas are checking their lines.
+		return k.giveUpPlans(b)
 	}
 	return pending
+}
+
+// giveUpPlans decides between new plans and new flows. Either starts from what the areas have just answered.
+func (k *keeping) giveUpPlans(b *branch) event {
+	r, m := b.run, b.Market
+	r.Base.Fell = r.Base.Fell || !m.with(k.Plans).every(confirmed)
+	if !pricesHaveConverged(b) {
+		r.Equilibrium.Market = m.copy()
+	}
+	// If a slow area's call has already been spent, another would make the run later than a negotiation would.
+	slowAreaWasAsked := r.Budget.anySlow() && !slices.Contains(k.Asked, false)
+	if !slowAreaWasAsked && !(pricesHaveConverged(b) && r.Budget.dear()) && worthHolding(b, m) {
+		return needsPlans
+	}
+	return stuck
 }
 
 func (k *keeping) ask(b *branch, chosen func(*area) bool) {
@@ -71,63 +125,94 @@ func (k *keeping) ask(b *branch, chosen func(*area) bool) {
 			return nil
 		}
 		k.Asked[a.Index] = true
-		return &pb.Task{Kind: &pb.Task_Keep{Keep: &pb.KeepTask{
-			TargetsMw: b.run.Coupling.Exports(a.Index, b.run.Base.FlowsMW).Flatten(), Multipliers: a.BoundMultipliers.Flatten(),
-		}}}
+		task := &pb.KeepTask{TargetsMw: b.run.Coupling.Exports(a.Index, b.run.Base.FlowsMW).Flatten(), Multipliers: a.BoundMultipliers.Flatten()}
+		if !pricesHaveConverged(b) && b.StageRounds == 0 { // So this is also the first round of pricing.
+			task.Terms = a.terms()
+		}
+		return &pb.Task{Kind: &pb.Task_Keep{Keep: task}}
 	})
 }
 
-func (k *keeping) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
-	plan := k.Plans[a.Index]
-	b.Market.record(plan, answer)
+func (k *keeping) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
+	m, plan := b.Market, k.Plans[a.Index]
+	plan.Latest.ExportsMW = m.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers()).ExportsMW
 	plan.State, plan.Residual, plan.Confirmed = a.State, a.Residual, answer.GetStatus() == pb.Answer_STATUS_SOLVED
+	terms := task.GetKeep().GetTerms()
+	if plan.Confirmed || terms == nil {
+		a.Residual = 0 // It was not that of a relaxed answer.
+	}
+	if terms != nil {
+		m.record(a, &pb.Answer{ExportsMw: answer.GetRelaxedExportsMw(), Multipliers: answer.GetMultipliers()})
+		a.Curve = m.asked(a, terms).toward(a.Latest, m.settings.Price.Step)
+	}
 }
 
-// startHolding has the areas whose plans have fallen confirm new ones at the base version's flows,
-// starting from its unit commitments. After a small update that is enough.
+// startHolding has the areas confirm new plans at the base version's flows, starting from its unit
+// commitments. Plans that still stand are left alone, unless they are themselves too dear.
 func startHolding(b *branch) stage {
-	before := b.Market.Areas
-	b.Market = b.Market.with(b.Stage.(*keeping).Plans)
-	for i, a := range b.Market.Areas {
-		a.StandIn, a.Pinned = before[i].StandIn, before[i].StandIn // A slow area confirms last.
-		a.Latest.Multipliers = a.Curve.Multipliers
+	r, k := b.run, b.Stage.(*keeping)
+	r.Base.Held = true
+	standing, fallen := 0.0, 0
+	for _, plan := range k.Plans {
+		if plan.Confirmed {
+			standing += plan.Residual
+		} else {
+			fallen++
+		}
 	}
+	// The fewer areas have to change, the more each can pay for its last MW so that no flow moves.
+	b.Attempt.FirstPremium = r.Settings.Warm.HoldingPremium * float64(len(k.Plans)) / float64(max(fallen, 1))
+	for i, a := range b.Market.Areas {
+		plan := k.Plans[i]
+		a.StandIn, a.FromBase = !k.Asked[i], true
+		if k.Asked[i] && plan.Confirmed && standing <= r.allowedGap() {
+			a.Latest.ExportsMW, a.Residual, a.Confirmed = plan.Latest.ExportsMW, plan.Residual, true
+		}
+	}
+	return confirmBaseFlows(b)
+}
+
+func confirmBaseFlows(b *branch) stage {
 	b.Market.setFlows(b.run.Base.FlowsMW)
 	return startConfirming(b)
 }
 
+// startFromBase completes an area's first task at the base version's flows.
+func startFromBase(b *branch, a *area, task *pb.ConfirmTask) {
+	task.FromBase, task.BoundMultipliers, a.FromBase = true, a.BoundMultipliers.Flatten(), false
+	if holding(b) {
+		for _, multiplier := range task.GetMultipliers() {
+			task.TrialPremiums = append(task.TrialPremiums, b.run.Settings.Warm.TrialPremium*(b.Market.TypicalPrice+math.Abs(multiplier))/2)
+		}
+	}
+}
+
 func holding(b *branch) bool { return b.Attempt.Holding }
 
-// goodEnoughToKeep is the gap within which the base version's flows stay. One that is no wider than the
-// base's own will do. But that was for more periods, and the remaining ones are not allowed much over
-// their share of it, or late in the day it would hide any saving.
-func (r *Run) goodEnoughToKeep() float64 {
-	share := 1.5 * float64(r.Coupling.Periods) / float64(max(r.Base.AttainedPeriods, 1))
-	return max(r.Settings.Warm.GoodEnoughGap*r.Equilibrium.ValueTraded, min(roundingFactor, share)*r.Base.AttainedGap)
-}
-
-func (r *Run) hopelessToKeep(gap float64) bool { return gap > 3*r.goodEnoughToKeep() }
-
-// keptCheaply reports whether the run may end on the base version's flows. If it needed new plans or new
-// prices for that, the data have changed, and the base's own gap no longer shows that nothing can be gained.
-func keptCheaply(b *branch) bool {
-	r, enough := b.run, b.run.goodEnoughToKeep()
-	if (b.Stage.name() != keepStage || pricesHaveConverged(b)) && !r.Budget.dear() {
-		enough = r.Settings.Warm.GoodEnoughGap * r.Equilibrium.ValueTraded
+// holdingInVain reports whether the plans so far are too dear, or too slow to agree. If calls are cheap, plans
+// that are somewhat too dear to end the run are still finished, because a new schedule may be no better.
+func holdingInVain(b *branch) bool {
+	r, s := b.run, b.run.Settings.Warm
+	if r.Budget.dear() {
+		s.HopelessFactor = 1
 	}
-	return holding(b) && r.Best != nil && r.Best.GapBound <= enough
+	return b.StageRounds >= s.HoldingRounds || b.Market.optimalityResidual() > s.HopelessFactor*r.allowedGap()
 }
 
-// negotiate goes on to look for new flows. If the base's could not be held, or only with new plans that are
-// far too dear, they are not tried again.
+// negotiate goes on to look for new flows. Those that were held remain to be compared with them.
 func negotiate(b *branch) stage {
-	if best := b.run.Best; best == nil || b.Stage.name() == confirmStage && b.run.hopelessToKeep(best.GapBound) {
-		b.run.Base.Fell = true
+	r, held := b.run, b.run.Best
+	if b.Stage.name() != confirmStage {
+		held = nil
+	} else if held != nil && held.GapBound > r.Settings.Warm.HopelessFactor*r.allowedGap() {
+		held, r.Best = nil, nil
 	}
 	if pricesHaveConverged(b) {
 		return startAttempt(b)
 	}
-	return returnToPricing(b)
+	next := returnToPricing(b)
+	r.Best = held
+	return next
 }
 
 // standingFlows returns the base's flows over the open periods, or nil if they break today's limits.

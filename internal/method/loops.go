@@ -1,6 +1,9 @@
 package method
 
 import (
+	"math"
+	"slices"
+
 	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
@@ -75,4 +78,34 @@ func (m *market) removeLoops() {
 		}
 	}
 	m.setFlows(flowsMW)
+}
+
+// forcedMW adds up, for each period, the least flows that the ties' limits and ramps allow.
+func (r *Run) forcedMW() (forcedMW []float64) {
+	leastMW := r.Coupling.Project(table.Zeros(len(r.Coupling.Ties), r.Coupling.Periods))
+	sizesMW := leastMW.Map(func(k, t int) float64 { return math.Abs(leastMW[k][t]) })
+	for t := range r.Coupling.Periods {
+		forcedMW = append(forcedMW, sizesMW.Net(t))
+	}
+	return forcedMW
+}
+
+// loopsWereForced reports whether the base version has a loop in a period in which more flow was forced
+// than is today. Such a loop costs nothing, so its flows would otherwise be kept for ever.
+func (r *Run) loopsWereForced(wasMW []float64) bool {
+	c, baseMW, byArea := r.Coupling, r.Base.FlowsMW, coupling.Junctions{}
+	if baseMW == nil {
+		return false
+	}
+	for _, tie := range c.RealTies() {
+		byArea = append(byArea, [2]int{tie.Sides[0].Area, tie.Sides[1].Area})
+	}
+	withoutMW := c.WithoutLoops(baseMW, slices.Repeat([]coupling.Junctions{byArea}, c.Periods))
+	loopsMW := baseMW.Map(func(k, t int) float64 { return math.Abs(baseMW[k][t] - withoutMW[k][t]) })
+	for t, mw := range r.forcedMW() {
+		if min(wasMW[t]-mw, loopsMW.Net(t)) > toleratedMW {
+			return true
+		}
+	}
+	return false
 }

@@ -54,7 +54,7 @@ func (p *pump) stroke(b *branch) {
 		}
 		return m.shiftToEndMW(k, t, func(*area) bool { return true }) + p.jumpMW(m, k, t, math.Abs(mismatchesMW[k][t]), random)
 	})
-	m.setFlows(m.withoutLoops(func(a *area) bool { return !a.Pinned }))
+	m.setFlows(m.withoutLoops(func(a *area) bool { return !a.Pinned && !holding(b) }))
 }
 
 func (p *pump) countMisses(b *branch, mismatchesMW table.Table) {
@@ -80,7 +80,7 @@ func (p *pump) countMisses(b *branch, mismatchesMW table.Table) {
 func (p *pump) inVain(b *branch) bool {
 	s := b.run.Settings.Confirm
 	if holding(b) {
-		return b.StageRounds >= b.run.Settings.Warm.HoldingRounds || b.run.hopelessToKeep(b.Market.optimalityResidual())
+		return holdingInVain(b)
 	}
 	return b.StageRounds > s.Patience+s.RoundsPerTry*p.NarrowedAt || b.run.Best != nil && b.StageRounds > s.StrictRounds
 }

@@ -16,7 +16,7 @@ func startQuoting(*branch) stage { return &quoting{} }
 
 // startCold forgets the warm start. The base version's plans may still stand.
 func startCold(b *branch) stage {
-	b.run.Base = inheritance{FlowsMW: b.run.Base.FlowsMW, Fell: b.run.Base.Fell}
+	b.run.Base = inheritance{FlowsMW: b.run.Base.FlowsMW, Fell: b.run.Base.Fell, Held: b.run.Base.Held}
 	b.Market = newMarket(b.run.Coupling)
 	b.run.link()
 	return startQuoting(b)

@@ -13,7 +13,9 @@ func mayRepairBase(b *branch) bool {
 func startRepairing(b *branch) stage {
 	b.run.Base.Repaired = true
 	b.returnToEquilibrium()
-	next := startKeeping(b)
-	b.Attempt = attempt{Repairing: true, SettledAgain: true} // Nothing has settled, so there is nothing to go back to.
-	return next
+	b.Attempt = attempt{SettledAgain: true} // Nothing has settled, so there is nothing to go back to.
+	for _, a := range b.Market.Areas {
+		a.FromBase = true
+	}
+	return confirmBaseFlows(b)
 }

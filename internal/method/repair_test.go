@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// With a slow area the flows are not held at first, so only the repair leads back to the base version.
+// The flows are not held at first, so only the repair leads back to the base version.
 func TestARunThatFindsNoAgreementRepairsTheBaseVersion(t *testing.T) {
 	withSlowWest := func() *trial {
 		m := newTrial(t, 1)
@@ -15,6 +15,7 @@ func TestARunThatFindsNoAgreementRepairsTheBaseVersion(t *testing.T) {
 	base := withSlowWest().version()
 	m := withSlowWest().withStandingPlans().follow(base)
 	m.traders["east"].stands, m.traders["east"].needsBase = false, true
+	m.run.Settings.Warm.HoldingShare = -1
 	if again := m.version(); !sameFlows(base, again) || !m.run.Base.Repaired {
 		t.Errorf("flows %v became %v", base.Flows, again.Flows)
 	}

@@ -66,6 +66,9 @@ type seriesName struct{ quantity, area, tie string }
 // series lists everything in a warm start that has one number a period.
 func (w *warmStart) series() map[seriesName]*[]float64 {
 	all := map[seriesName]*[]float64{}
+	if len(w.ForcedMW) > 0 {
+		all[seriesName{"forced flow", "", ""}] = &w.ForcedMW
+	}
 	for k, tie := range w.Prices {
 		all[seriesName{"price", "", tie.Name}] = &w.Prices[k].Multipliers
 	}

@@ -37,10 +37,8 @@ const (
 	pending    event = iota // the stage goes on
 	started                 // the run is new
 	finished                // the stage has done what it is for
-	planFell                // the base version's flows need new plans
-	undecided               // they may stand, but only new prices can show whether they are worth keeping
 	misled                  // the prices of the warm start are no use today
-	needsPlans              // the slow areas must be heard
+	needsPlans              // the slow areas must be heard, or the base version's flows need new plans
 	slowed                  // an area has turned slow
 	stuck                   // these unit commitments cannot be brought to agree
 	infeasible              // it is proven that no agreement exists
@@ -66,8 +64,7 @@ var transitions = []transition{
 
 	{keepStage, finished, keptCheaply, endRun},
 	{keepStage, finished, always, negotiate},
-	{keepStage, planFell, always, startHolding},
-	{keepStage, undecided, always, returnToPricing},
+	{keepStage, needsPlans, always, startHolding},
 	{keepStage, stuck, always, negotiate},
 
 	{priceStage, misled, always, startCold},

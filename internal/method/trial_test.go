@@ -183,11 +183,7 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 		answer.Residual = a.residual()
 		return answer
 	case "keep":
-		a.prices, a.exportsMW = task.GetKeep().GetMultipliers(), task.GetKeep().GetTargetsMw()
-		answer.ExportsMw, answer.Multipliers, answer.Residual = a.exportsMW, a.prices, a.residual()
-		if a.lucky[answer.State] = a.needsBase; !a.stands {
-			answer.Status = pb.Answer_STATUS_NOT_CONFIRMED
-		}
+		a.keep(task.GetKeep(), answer)
 	case "certify":
 		for n, direction := range task.GetCertify().GetDirection() {
 			answer.ExcessMw += min(-direction*trialLimitMW, direction*a.relaxedMW) - direction*task.GetCertify().GetTargetsMw()[n]
@@ -208,6 +204,9 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 		a.trade(task.GetPlan().GetTerms(), a.committedMW, answer)
 		answer.Multipliers, answer.Bounded, answer.Residual = a.prices, !a.provesNoTangent, a.residual()+lumpLoss
 	case "confirm":
+		if confirm := task.GetConfirm(); confirm.GetFromBase() {
+			a.prices, a.lucky[answer.State] = confirm.GetBoundMultipliers(), a.needsBase
+		}
 		a.meet(task.GetConfirm(), answer)
 		answer.Residual = a.residual() + lumpLoss
 		if a.needsBase && !a.lucky[answer.State] {
@@ -220,6 +219,19 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 	return answer
 }
 
+func (a *trader) keep(task *pb.KeepTask, answer *pb.Answer) {
+	a.prices, answer.Multipliers = task.GetMultipliers(), task.GetMultipliers()
+	if task.GetTerms() != nil {
+		a.trade(task.GetTerms(), a.relaxedMW, answer)
+		answer.RelaxedExportsMw, answer.Residual = a.exportsMW, a.residual()
+	}
+	if a.exportsMW, answer.ExportsMw = task.GetTargetsMw(), task.GetTargetsMw(); a.stands {
+		answer.Residual = a.residual()
+	} else {
+		answer.Status = pb.Answer_STATUS_NOT_CONFIRMED
+	}
+}
+
 // A memory is what a real area's state would hold.
 type memory struct{ cost, bound, plan bool }
 
@@ -227,7 +239,7 @@ type memory struct{ cost, bound, plan bool }
 func (a *trader) remember(task *pb.Task, answer *pb.Answer) {
 	now, kind := a.memories[task.FromState], KindOf(task)
 	now.cost = now.cost || !slices.Contains([]string{"bound", "certify", "keep"}, kind)
-	now.bound = now.bound && kind != "plan" || kind == "bound" || kind == "keep" || answer.Bounded
+	now.bound = now.bound && kind != "plan" || kind == "bound" || kind == "keep" || answer.Bounded || task.GetConfirm().GetFromBase()
 	now.plan = slices.Contains([]string{"confirm", "keep", "plan"}, kind) && answer.Status == pb.Answer_STATUS_SOLVED
 	if slices.Contains([]string{"bound", "fix", "confirm"}, kind) && !(now.cost && now.bound) {
 		answer.Residual = math.Inf(1)

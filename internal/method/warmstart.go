@@ -18,6 +18,8 @@ type warmStart struct {
 	AttainedPeriods int
 	Prices          []warmTie
 	Areas           []warmArea
+	// ForcedMW is empty in a version of an earlier release. See loopsWereForced.
+	ForcedMW []float64
 }
 
 type warmTie struct {
@@ -44,16 +46,18 @@ type inheritance struct {
 	// AttainedGap is the base's gap bound over so many periods, or zero if it could not look for a better one.
 	AttainedGap     float64
 	AttainedPeriods int
-	// FlowsMW are the base's flows, or nil if they break today's limits.
+	// FlowsMW are the base's flows, or nil if they break today's limits or have loops that can now go.
 	FlowsMW table.Table
-	// Fell says that those flows could not be kept, and Repaired that the run has since gone back to them.
-	Fell, Repaired bool
+	// Fell says that one of its plans no longer stands. Held says that the areas have since tried new plans
+	// for those flows, and Repaired that they have gone back to them after an attempt.
+	Fell, Held, Repaired bool
 }
 
 func (r *Run) warmStart() []byte {
 	e := r.Equilibrium
 	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Coupling.Periods, TypicalPrice: e.Market.TypicalPrice}
 	warm.AttainedGap, warm.AttainedPeriods = r.attainedGap()
+	warm.ForcedMW = r.forcedMW()
 	for k, tie := range r.Coupling.Ties {
 		warm.Prices = append(warm.Prices, warmTie{tie.Name, e.Prices[k]})
 	}
@@ -70,7 +74,7 @@ func (r *Run) attainedGap() (gap float64, periods int) {
 	case r.Attempts == 0:
 		return r.Base.AttainedGap, r.Base.AttainedPeriods
 	case r.Budget.late() || !r.Equilibrium.Market.every(called):
-		return 0, r.Coupling.Periods
+		return min(r.LeastGap, r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded), r.Coupling.Periods
 	default:
 		return r.LeastGap, r.Coupling.Periods
 	}
@@ -100,6 +104,9 @@ func (r *Run) inherit(problem Problem, m *market) {
 	skipped := r.FromPeriod - warm.FromPeriod
 	if m.every(func(a *area) bool { return a.CapacityMW == 0 }) || skipped < 0 || warm.Periods-skipped != r.Coupling.Periods {
 		return
+	}
+	if len(warm.ForcedMW) > 0 && r.loopsWereForced(warm.ForcedMW[skipped:]) {
+		r.Base.FlowsMW = nil
 	}
 	prices, areas := r.inheritedPrices(warm, skipped), r.inheritedAreas(warm, m, skipped)
 	if prices == nil || areas == nil {

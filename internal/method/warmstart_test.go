@@ -75,6 +75,24 @@ func TestASmallUpdateIsAbsorbedAtTheSameFlows(t *testing.T) {
 	}
 }
 
+func TestNoNewPlansAreTriedAtTheOldFlowsAfterALargeUpdate(t *testing.T) {
+	m := newTrial(t, 1).withStandingPlans().follow(newTrial(t, 1).version())
+	east := m.traders["east"]
+	east.stands, east.price = false, 30
+	m.agree(150, 100, 10)
+	if fromBase := func(task *pb.Task) bool { return task.GetConfirm().GetFromBase() }; east.calls("keep") != 1 || slices.ContainsFunc(east.tasks, fromBase) {
+		t.Errorf("east was asked for %v", east.tasks)
+	}
+}
+
+func TestASlowAreaHoldsTheFlowsInOneCall(t *testing.T) {
+	base := slowTrial(t, "east").version()
+	m := slowTrial(t, "east").follow(base)
+	if again := m.version(); !sameFlows(base, again) || len(m.traders["east"].tasks) != 1 {
+		t.Errorf("flows %v became %v, after %d slow calls", base.Flows, again.Flows, len(m.traders["east"].tasks))
+	}
+}
+
 // The gap is wide whatever the flows, so the run looks for better ones, and finds none worth the move.
 func TestFlowsThatWereHeldMoveOnlyForASavingThatIsWorthIt(t *testing.T) {
 	base := newTrial(t, 1).version()

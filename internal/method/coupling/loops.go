@@ -30,8 +30,8 @@ func (c *Coupling) WithoutLoops(flowsMW table.Table, junctions []Junctions) tabl
 
 // cancelLoop reduces the flows round one loop until one of them can fall no further, if there is a loop.
 func (c *Coupling) cancelLoop(flowsMW table.Table, t int, junctions Junctions) bool {
-	spareMW, exits := make([]float64, len(c.Ties)), make([][]arc, 2*len(c.Ties))
-	for k, tie := range c.Ties {
+	spareMW, exits := make([]float64, len(c.Ties)), make([][]arc, 2*len(c.Ties)+len(c.Ends))
+	for k, tie := range c.RealTies() {
 		from, to := junctions[k][0], junctions[k][1]
 		if flowsMW[k][t] < 0 {
 			from, to = to, from

@@ -60,6 +60,9 @@ func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
 	if task.GetPlan() != nil {
 		result.Answer.RelaxedExportsMw, result.Answer.Bounded = targetsMW, true
 	}
+	if task.GetKeep().GetTerms() != nil {
+		result.Answer.RelaxedExportsMw = task.GetKeep().GetTerms().GetTargetsMw()
+	}
 	data := string(inputs.AreaJson) + string(inputs.PatchJson)
 	switch {
 	case task.GetKeep() != nil && (json.Unmarshal(inputs.BasePlanJson, &base) != nil || base.Data != data):

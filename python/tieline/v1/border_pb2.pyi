@@ -560,6 +560,9 @@ class ConfirmTask(_message.Message):
     SEED_FIELD_NUMBER: _builtins.int
     THOROUGH_FIELD_NUMBER: _builtins.int
     EXACT_FIELD_NUMBER: _builtins.int
+    FROM_BASE_FIELD_NUMBER: _builtins.int
+    BOUND_MULTIPLIERS_FIELD_NUMBER: _builtins.int
+    TRIAL_PREMIUMS_FIELD_NUMBER: _builtins.int
     margin_periods: _builtins.int
     """The area may change its unit commitment within so many periods of a target that it would miss."""
     seed: _builtins.int
@@ -568,6 +571,10 @@ class ConfirmTask(_message.Message):
     """Even a large area is to search by branch and bound, where it would otherwise round only once."""
     exact: _builtins.bool
     """After a thorough search, the area is to try a mixed-integer solver as well."""
+    from_base: _builtins.bool
+    """The area starts from the base version's unit commitment. Unless its state has a bound, it first proves one
+    at these multipliers, as for a BoundTask.
+    """
     @_builtins.property
     def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables. A premium is the price of a MW off target, in either direction."""
@@ -576,6 +583,14 @@ class ConfirmTask(_message.Message):
     def multipliers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
     @_builtins.property
     def premiums(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    @_builtins.property
+    def bound_multipliers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    @_builtins.property
+    def trial_premiums(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """If given, the area first searches under these lower premiums. That finds the periods in which its
+        unit commitment could still meet the targets, but only at a high price.
+        """
+
     def __init__(
         self,
         *,
@@ -586,10 +601,13 @@ class ConfirmTask(_message.Message):
         seed: _builtins.int = ...,
         thorough: _builtins.bool = ...,
         exact: _builtins.bool = ...,
+        from_base: _builtins.bool = ...,
+        bound_multipliers: _abc.Iterable[_builtins.float] | None = ...,
+        trial_premiums: _abc.Iterable[_builtins.float] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["exact", b"exact", "margin_periods", b"margin_periods", "multipliers", b"multipliers", "premiums", b"premiums", "seed", b"seed", "targets_mw", b"targets_mw", "thorough", b"thorough"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound_multipliers", b"bound_multipliers", "exact", b"exact", "from_base", b"from_base", "margin_periods", b"margin_periods", "multipliers", b"multipliers", "premiums", b"premiums", "seed", b"seed", "targets_mw", b"targets_mw", "thorough", b"thorough", "trial_premiums", b"trial_premiums"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -606,21 +624,29 @@ class KeepTask(_message.Message):
 
     TARGETS_MW_FIELD_NUMBER: _builtins.int
     MULTIPLIERS_FIELD_NUMBER: _builtins.int
+    TERMS_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables: the base version's flows, and the multipliers for the bound."""
 
     @_builtins.property
     def multipliers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    @_builtins.property
+    def terms(self) -> Global___Terms:
+        """If given, the area also answers these as it would a PriceTask, in relaxed_exports_mw and multipliers.
+        Where its plan no longer stands, the residual is that answer's.
+        """
+
     def __init__(
         self,
         *,
         targets_mw: _abc.Iterable[_builtins.float] | None = ...,
         multipliers: _abc.Iterable[_builtins.float] | None = ...,
+        terms: Global___Terms | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["multipliers", b"multipliers", "targets_mw", b"targets_mw"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["multipliers", b"multipliers", "targets_mw", b"targets_mw", "terms", b"terms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

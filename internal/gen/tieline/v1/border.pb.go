@@ -1380,7 +1380,14 @@ type ConfirmTask struct {
 	// Even a large area is to search by branch and bound, where it would otherwise round only once.
 	Thorough bool `protobuf:"varint,6,opt,name=thorough,proto3" json:"thorough,omitempty"`
 	// After a thorough search, the area is to try a mixed-integer solver as well.
-	Exact         bool `protobuf:"varint,7,opt,name=exact,proto3" json:"exact,omitempty"`
+	Exact bool `protobuf:"varint,7,opt,name=exact,proto3" json:"exact,omitempty"`
+	// The area starts from the base version's unit commitment. Unless its state has a bound, it first proves one
+	// at these multipliers, as for a BoundTask.
+	FromBase         bool      `protobuf:"varint,40,opt,name=from_base,json=fromBase,proto3" json:"from_base,omitempty"`
+	BoundMultipliers []float64 `protobuf:"fixed64,41,rep,packed,name=bound_multipliers,json=boundMultipliers,proto3" json:"bound_multipliers,omitempty"`
+	// If given, the area first searches under these lower premiums. That finds the periods in which its
+	// unit commitment could still meet the targets, but only at a high price.
+	TrialPremiums []float64 `protobuf:"fixed64,42,rep,packed,name=trial_premiums,json=trialPremiums,proto3" json:"trial_premiums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1464,14 +1471,38 @@ func (x *ConfirmTask) GetExact() bool {
 	return false
 }
 
+func (x *ConfirmTask) GetFromBase() bool {
+	if x != nil {
+		return x.FromBase
+	}
+	return false
+}
+
+func (x *ConfirmTask) GetBoundMultipliers() []float64 {
+	if x != nil {
+		return x.BoundMultipliers
+	}
+	return nil
+}
+
+func (x *ConfirmTask) GetTrialPremiums() []float64 {
+	if x != nil {
+		return x.TrialPremiums
+	}
+	return nil
+}
+
 // KeepTask has the area's validator check its plan of the base version against today's files. The
 // answer has that plan's residual. Unless the state has a bound, the area proves one as for a BoundTask.
 // A ConfirmTask that continues from this answer starts from that plan's unit commitment.
 type KeepTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Tables: the base version's flows, and the multipliers for the bound.
-	TargetsMw     []float64 `protobuf:"fixed64,1,rep,packed,name=targets_mw,json=targetsMw,proto3" json:"targets_mw,omitempty"`
-	Multipliers   []float64 `protobuf:"fixed64,2,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
+	TargetsMw   []float64 `protobuf:"fixed64,1,rep,packed,name=targets_mw,json=targetsMw,proto3" json:"targets_mw,omitempty"`
+	Multipliers []float64 `protobuf:"fixed64,2,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
+	// If given, the area also answers these as it would a PriceTask, in relaxed_exports_mw and multipliers.
+	// Where its plan no longer stands, the residual is that answer's.
+	Terms         *Terms `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1516,6 +1547,13 @@ func (x *KeepTask) GetTargetsMw() []float64 {
 func (x *KeepTask) GetMultipliers() []float64 {
 	if x != nil {
 		return x.Multipliers
+	}
+	return nil
+}
+
+func (x *KeepTask) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
 	}
 	return nil
 }
@@ -3407,7 +3445,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vROUNDING_UP\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"5\n" +
 	"\n" +
 	"SettleTask\x12'\n" +
-	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\xd7\x01\n" +
+	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\xc8\x02\n" +
 	"\vConfirmTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
@@ -3416,11 +3454,15 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x0emargin_periods\x18\x04 \x01(\rR\rmarginPeriods\x12\x12\n" +
 	"\x04seed\x18\x05 \x01(\rR\x04seed\x12\x1a\n" +
 	"\bthorough\x18\x06 \x01(\bR\bthorough\x12\x14\n" +
-	"\x05exact\x18\a \x01(\bR\x05exact\"K\n" +
+	"\x05exact\x18\a \x01(\bR\x05exact\x12\x1b\n" +
+	"\tfrom_base\x18( \x01(\bR\bfromBase\x12+\n" +
+	"\x11bound_multipliers\x18) \x03(\x01R\x10boundMultipliers\x12%\n" +
+	"\x0etrial_premiums\x18* \x03(\x01R\rtrialPremiums\"t\n" +
 	"\bKeepTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
-	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\"O\n" +
+	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\x12'\n" +
+	"\x05terms\x18\x03 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"O\n" +
 	"\bPlanTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x1a\n" +
 	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\"\f\n" +
@@ -3671,48 +3713,49 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	10, // 14: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
 	2,  // 15: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
 	10, // 16: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	10, // 17: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	3,  // 18: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	25, // 19: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	26, // 20: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	35, // 21: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	37, // 22: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	40, // 23: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	8,  // 24: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	9,  // 25: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	28, // 26: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	27, // 27: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	23, // 28: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	7,  // 29: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	31, // 30: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	22, // 31: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 32: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	38, // 33: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	30, // 34: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	4,  // 35: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	5,  // 36: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	36, // 37: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	41, // 38: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	23, // 39: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	7,  // 40: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	39, // 41: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	39, // 42: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	36, // 43: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	6,  // 44: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	23, // 45: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	29, // 46: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	29, // 47: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	32, // 48: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	34, // 49: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	24, // 50: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	24, // 51: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	33, // 52: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	35, // 53: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	50, // [50:54] is the sub-list for method output_type
-	46, // [46:50] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	10, // 17: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	10, // 18: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	3,  // 19: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	25, // 20: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	26, // 21: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	35, // 22: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	37, // 23: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	40, // 24: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	8,  // 25: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	9,  // 26: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	28, // 27: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	27, // 28: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	23, // 29: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	7,  // 30: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	31, // 31: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	22, // 32: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 33: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	38, // 34: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	30, // 35: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	4,  // 36: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	5,  // 37: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	36, // 38: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	41, // 39: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	23, // 40: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	7,  // 41: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	39, // 42: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	39, // 43: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	36, // 44: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	6,  // 45: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	23, // 46: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	29, // 47: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	29, // 48: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	32, // 49: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	34, // 50: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	24, // 51: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	24, // 52: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	33, // 53: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	35, // 54: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	51, // [51:55] is the sub-list for method output_type
+	47, // [47:51] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }

@@ -1,6 +1,7 @@
 """The engine for an area whose file is in the pglib-uc format."""
 
 from copy import copy
+from dataclasses import replace
 from functools import cached_property
 from typing import Self
 
@@ -8,7 +9,7 @@ import numpy as np
 
 from tieline.area.engines.dive import Diver
 from tieline.area.engines.engine import NOISE_MW, Bounds, Optimum
-from tieline.area.engines.recommit import polish, recommit, recommit_exactly, to_release
+from tieline.area.engines.recommit import polish, recommit, recommit_exactly, relieve, to_release
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.engines.solver_choice import choose_solver
 from tieline.area.engines.terms import TermsReader
@@ -89,6 +90,11 @@ class BuiltinEngine:
             node = diver.solve(on.astype(np.int8))
         except ImpossibleFixingsError:
             node = diver.advance(diver.solve(np.full(on.shape, FREE, np.int8)))
+        if task.trial_premiums:
+            lenient = replace(terms, pin_price=self.terms.table(task.trial_premiums))
+            node = relieve(
+                diver, self._diver(lenient, task.seed, search_s), node, task.margin_periods
+            )
         if (missed := diver.misses(node)).any():
             released = to_release(missed, task.margin_periods)
             thorough = task.thorough or not diver.large

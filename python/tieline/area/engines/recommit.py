@@ -80,6 +80,17 @@ def recommit(diver: Diver, best: Node, released: Bools, *, thorough: bool) -> No
     return best
 
 
+def relieve(diver: Diver, lenient: Diver, best: Node, margin_periods: int) -> Node:
+    """Decide afresh where the commitment would miss its targets under lenient terms. It was made
+    for other data, and is replaced only if that saves enough to be worth the change."""
+    strained = lenient.solve(best.fixings)
+    if not (missed := lenient.misses(strained)).any():
+        return best
+    found = recommit(lenient, strained, to_release(missed, margin_periods), thorough=False)
+    other = diver.solve(found.solution.on.round().astype(np.int8))
+    return best if other.is_near(best, diver.settings.worthwhile_change_share) else other
+
+
 def _search_window(diver: Diver, best: Node, window: slice) -> Node:
     if not diver.left_s:
         return best

@@ -35,6 +35,8 @@ class SearchSettings:
     # than the last share, it has nothing to gain.
     polish_solves: tuple[tuple[float, int], ...] = ((0.015, 80), (1.5e-3, 40))
 
+    # The base version's unit commitment gives way only to one that is this much cheaper.
+    worthwhile_change_share: float = 5e-5
     # While confirming, a market flow that is this near to its target is no reason to search.
     market_flow_miss_mw: float = 1
     # While confirming, a dive that ends this near to its relaxation needs no further search.

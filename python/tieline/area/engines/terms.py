@@ -114,12 +114,12 @@ class TermsReader:
 
 
 def _relaxed_multipliers(task: Task) -> Sequence[float]:
-    """The multipliers of a task that starts with nothing fixed. Any other task has none."""
+    """The multipliers at which a task solves with nothing fixed, if it does."""
     kind = task.WhichOneof("kind")
     if kind is None or kind in ("fix", "settle", "confirm"):
-        return ()
+        return task.confirm.bound_multipliers
     body = getattr(task, kind)
-    return getattr(getattr(body, "terms", body), "multipliers", ())
+    return getattr(body.terms if kind in ("price", "plan") else body, "multipliers", ())
 
 
 def least_shortfall_price(

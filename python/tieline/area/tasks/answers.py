@@ -1,6 +1,6 @@
 """The answer to each of the coordinator's tasks, for any engine. border.proto defines the tasks."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from decimal import ROUND_CEILING, Context
 
@@ -87,6 +87,8 @@ class Tasks:
         return solved(_after(state, optimum), _offer(optimum))
 
     def _confirm(self, task: Task, state: State) -> FinishJobRequest:
+        if task.confirm.from_base:
+            state = self._from_base(task, task.confirm.bound_multipliers, state)
         terms, search_s = self._terms.exact(task), task.search_seconds or np.inf
         optimum = self._engine.nearest_plan(terms, state.on, task.confirm, search_s)
         return self._validated(state, optimum)
@@ -124,13 +126,28 @@ class Tasks:
         return reply
 
     def _keep(self, task: Task, state: State) -> FinishJobRequest:
+        relaxed = None
+        if task.keep.HasField("terms"):
+            terms = self._terms.quadratic(task, task.keep.terms)
+            relaxed = self._engine.solve(terms, _nothing_fixed(state))
+            state = _after(state, relaxed)
+        state = self._from_base(task, task.keep.multipliers, state)
+        reply = kept(self._inputs, self._base_plan_json, task.keep, state)
+        if relaxed:
+            reply.answer.relaxed_exports_mw[:] = _flat(relaxed.exports_mw)
+            reply.answer.multipliers[:] = _flat(relaxed.multipliers)
+            if not reply.plan_json:
+                reply.answer.residual = round_up(state.residual())
+        return reply
+
+    def _from_base(self, task: Task, bound_multipliers: Sequence[float], state: State) -> State:
+        """Take up the base version's unit commitment, and prove a bound unless there is one."""
         if state.bound == -np.inf:
-            multipliers = self._terms.table(task.keep.multipliers)
+            multipliers = self._terms.table(bound_multipliers)
             bounds = self._engine.bounds(multipliers, self._terms.shortfall_price(task))
             state = replace(state, bound=bounds.integral, bound_multipliers=multipliers)
-        if (on := self._engine.base_commitment()) is not None:
-            state = replace(state, on=on)
-        return kept(self._inputs, self._base_plan_json, task.keep, state)
+        on = self._engine.base_commitment()
+        return state if on is None else replace(state, on=on)
 
 
 def kept(
