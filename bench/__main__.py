@@ -16,6 +16,7 @@ COMMANDS = {
     "load": ("load.command", "runs beside what-ifs, a flood of calls or open pages"),
     "failover": ("failover", "what the death of a node costs a run"),
     "days": ("days.command", "days of operation by a timetable, with faults"),
+    "split-network": ("split_network", "a PyPSA network as two areas, timed against PyPSA"),
     "own-solver": ("own_solver", "runs with PyPSA areas, against PyPSA's own central solve"),
     "spread": ("spread", "lay a service over separate machines, and start or stop each part"),
     "at-scale": ("at_scale", "a run beside what-ifs and readers, on such a service"),

@@ -142,6 +142,19 @@ class ProvesLittle(Misreporting):
         return replace(solution, gap=1e9)
 
 
+class NeverRelaxes(ProvesLittle):
+    """A wide gap must not excuse this, since prices need not converge with it."""
+
+    def solve(self, request: Request) -> Solution | None:
+        return super().solve(replace(request, whole=True))
+
+
+class HasNoLicence(Valley):
+    @classmethod
+    def warm_up(cls) -> None:
+        raise RuntimeError("no licence")
+
+
 class BreaksItsOwnRules(Valley):
     def solve(self, request: Request) -> Solution | None:
         gas, self.gas = self.gas, self.gas | {"min_mw": 0}

@@ -23,6 +23,8 @@ from tests.cluster.rig import tieline
         ("IgnoresFixings", "decisions", "not what `fixed` says"),
         ("NeverWhole", "decisions", "`whole` asks for 0 or 1"),
         ("HidesAnInteger", "convexity", "Name every integer"),
+        ("NeverRelaxes", "convexity", "can_relax = False"),
+        ("HasNoLicence", "answers", "no licence"),
         ("KeepsOldFixings", "memory", "still in the model"),
         ("FalseGap", "gap", "gap is false"),
         ("BreaksItsOwnRules", "plans", "gas plant is outside its range"),

@@ -6,6 +6,7 @@ from its last basis.
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
+from itertools import chain
 from typing import Self
 
 import highspy
@@ -177,8 +178,8 @@ class _ChargedProgram:
 
     def with_numbers(self, charges: Sequence[Charge]) -> Program:
         program, targets_mw = self._program, [charge.target_mw for charge in charges]
-        blocks = [block for charge in charges for block in charge.blocks]
-        low_mw, high_mw, prices = np.reshape(blocks, (-1, 3)).T
+        numbers = chain.from_iterable(chain.from_iterable(charge.blocks for charge in charges))
+        low_mw, high_mw, prices = np.fromiter(numbers, float).reshape(-1, 3).T
         program.set_row_bounds(self._rows, targets_mw, targets_mw)
         program.set_bounds(self._blocks, low_mw, high_mw)
         program.set_costs(self._blocks, prices)

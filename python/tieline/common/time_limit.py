@@ -1,6 +1,9 @@
 """Interrupting an operator's engine that hangs."""
 
+import math
+import os
 import signal
+import sys
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -10,6 +13,8 @@ from tieline.common.engine_error import EngineError
 # An engine must also start, build its model and write its answer, and may overrun a little.
 _HUNG_IN_TIME_LIMITS = 2
 _TICK_S = 0.1
+# Compiled code does not see an interrupt. After so long more, the process exits with this status.
+_GRACE_S, HUNG_STATUS = 30.0, 124
 
 
 @contextmanager
@@ -25,17 +30,21 @@ def interrupted_if_hung(time_limit_s: float) -> Iterator[None]:
         yield
         return
     done, hung_s = threading.Event(), _HUNG_IN_TIME_LIMITS * time_limit_s
+    fault = f"the engine gave no answer in {hung_s:g} s, which is twice its time_limit_s"
 
     def interrupt(*_: object) -> None:
         if not done.is_set():
-            raise EngineError(
-                f"the engine gave no answer in {hung_s:g} s and was stopped. "
-                f"Its time_limit_s is {time_limit_s:g}"
-            )
+            raise EngineError(f"{fault}, and was stopped")
+
+    def ends_within(seconds: float) -> bool:
+        return any(done.wait(_TICK_S) for _ in range(math.ceil(seconds / _TICK_S)))
 
     def count() -> None:
-        if not any(done.wait(_TICK_S) for _ in range(round(hung_s / _TICK_S))):
+        if not ends_within(hung_s):
             signal.pthread_kill(main_thread, signal.SIGUSR2)
+            if not ends_within(_GRACE_S):
+                print(f"{fault}, and its process had to be ended", file=sys.stderr, flush=True)
+                os._exit(HUNG_STATUS)
 
     main_thread, counter = threading.get_ident(), threading.Thread(target=count, daemon=True)
     earlier = signal.signal(signal.SIGUSR2, interrupt)

@@ -35,7 +35,9 @@ def read_model(name: str, packed: str, period_pattern: str) -> NamedMatrix:
     lp, kinds = model.lp_, model.lp_.integrality_
     if model.hessian_.dim_ or not set(kinds) <= _KNOWN_KINDS:
         raise FieldError(f"{name} has quadratic terms or semi-continuous variables", "model_file")
-    if len(set(lp.col_names_)) < lp.num_col_:
+    # linopy ends each name with a serial number, which would differ from one period to the next.
+    names = [re.sub(r"(?<=\))#\d+$", "", variable) for variable in lp.col_names_]
+    if len(set(names)) < lp.num_col_:
         raise FieldError(f"{name} must give each variable a name of its own", "model_file")
     entries = lp.a_matrix_.value_, lp.a_matrix_.index_, lp.a_matrix_.start_
     matrix = Matrix(
@@ -48,7 +50,7 @@ def read_model(name: str, packed: str, period_pattern: str) -> NamedMatrix:
         integers=np.flatnonzero([kind == highspy.HighsVarType.kInteger for kind in kinds]),
     )
     rows = lp.row_names_ or [str(row) for row in range(lp.num_row_)]
-    return NamedMatrix(matrix, lp.col_names_, rows, _numbered(lp.col_names_, period_pattern))
+    return NamedMatrix(matrix, names, rows, _numbered(names, period_pattern))
 
 
 def _read(name: str, packed: str) -> highspy.HighsModel:

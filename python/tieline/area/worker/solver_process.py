@@ -15,6 +15,7 @@ import psutil
 from tieline.area.worker import child, monitor
 from tieline.area.worker.priority import Priority
 from tieline.area.worker.watchdog import Watchdog, threads_of
+from tieline.common.time_limit import HUNG_STATUS
 from tieline.v1 import worker_pb2 as pb
 
 log = logging.getLogger(__name__)
@@ -141,4 +142,6 @@ class SolverProcess:
         with suppress(subprocess.TimeoutExpired):
             self._process.wait(_EXIT_S)
         self.signal(SIGKILL)
-        return CrashedError(f"the solver process ended with status {self._process.wait()}")
+        status = self._process.wait()
+        why = ": the engine gave no answer in twice its time_limit_s" * (status == HUNG_STATUS)
+        return CrashedError(f"the solver process ended with status {status}{why}")

@@ -1,4 +1,4 @@
-"""The checks of an engine that only takes bids. Its calls are dear, so there are just ten."""
+"""The checks of an engine that only takes bids. Its calls are dear, so there are just a dozen."""
 
 import time
 from collections.abc import Iterator
@@ -10,15 +10,18 @@ from functools import cache
 import numpy as np
 from numpy.typing import ArrayLike
 
+from tieline.area.engines.bidding import Bidding
 from tieline.area.engines.own.examination import BUYING, NEAR_MW, SELLING, Checks, Examination
 from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.engines.own.planner import OwnPlanner
 from tieline.area.engines.planner import Bids, WholePlan
+from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator import Verdict, validate
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
+from tieline.solvers.relaxation import prices_only
 
 _FIRM_IN_TYPICAL_PRICES = 3000  # what a run pays for a target that must be met
 _NARROW_STEP_MW = 1.0
@@ -95,6 +98,10 @@ class BidConformance(Examination):
             self._at(price)
         fixed_mw = self._at(1.0).exports_mw.clip(self._low_mw, self._high_mw)
         self._ask(self._flat(SELLING, fixed_mw - TOLERANCE_MW, fixed_mw + TOLERANCE_MW))
+        weights = np.full(self._shape, self._price) / (self._high_mw - self._low_mw).clip(min=1)
+        terms = prices_only(np.full(self._shape, -self._price), shortfall_price=0)
+        terms = replace(terms, targets_mw=fixed_mw / 2, tie_weights=weights)
+        self._ask(Bidding(self._ties, terms, self._price, DEFAULT_SETTINGS).bids)  # as in a run
         yield from ()
 
     def _steps(self) -> Iterator[str]:

@@ -58,9 +58,9 @@ def _on_sum(
     below_mw = np.diff(np.minimum(breakpoints_mw, target_mw - low_mw), axis=0)
     zero = np.zeros_like(slopes)
     steps = np.hstack([[zero, above_mw, price + slopes], [-below_mw, zero, price - slopes]])
-    for period, rows in enumerate(steps.T.tolist()):
+    for period, columns in enumerate(steps.transpose(2, 0, 1).tolist()):
         exports = [(name, period, 1) for name in names]
-        yield Charge(exports, float(target_mw[period]), list(map(tuple, rows)))
+        yield Charge(exports, float(target_mw[period]), list(zip(*columns, strict=True)))
 
 
 def _ramps(tie: TieEnd) -> Iterator[Charge]:

@@ -23,6 +23,8 @@ _PRICES = (BUYING, 0.3, 1.0, 3.0, SELLING)
 _PIN_IN_TYPICAL_PRICES = 10_000
 _POINTS_ON_A_LINE = 9
 _NOISE_SHARE = 1e-6  # of the money at stake
+_RELAXED_GAP_SHARE = 1e-4
+_STOPPED_SHARE = 0.02  # by which a search that was stopped may overstate its plan's cost
 
 
 def examine(inputs: AreaInputs) -> Examination:
@@ -157,7 +159,8 @@ class Conformance(Examination):
                 fault = missed if off_mw > NEAR_MW else f"is {-bends.min() / 2:,.2f} too dear"
                 yield (
                     f"Asked for a point between two of its own solutions, it {fault}. Name "
-                    "every integer among `decisions`, and relax them unless `whole` is set."
+                    "every integer among `decisions`, and relax them unless `whole` is set. If "
+                    "it cannot, set `can_relax = False`."
                 )
 
     def _memory(self) -> Iterator[str]:
@@ -165,7 +168,7 @@ class Conformance(Examination):
         used = self._solve(self._terms(3.0))
         fresh = OwnModel(self._inputs).solve(self._terms(3.0), self._model.nothing_fixed())
         apart = abs(used.objective - fresh.objective)
-        if apart > used.gap + fresh.gap + self._noise(used):
+        if apart > 2 * used.gap + self._noise(used):
             off_mw, where = self._worst(used.exports_mw - fresh.exports_mw)
             yield (
                 f"Its optimum differs by {apart:,.2f} from a new solver's for the same request, "
@@ -197,7 +200,8 @@ class Conformance(Examination):
     def _cost(self) -> Iterator[str]:
         for answer in self._integral_answers():
             cost = validate(self._inputs, self._model.plan(answer)).cost
-            if cost is not None and abs(cost - answer.cost) > self._noise(answer) + answer.gap:
+            allowed = self._noise(answer) + min(answer.gap, _STOPPED_SHARE * abs(answer.cost))
+            if cost is not None and abs(cost - answer.cost) > allowed:
                 yield (
                     f"`solve` reports {answer.cost:,.2f} for a plan that `cost` puts at "
                     f"{cost:,.2f}. Both must be the area's own cost over the open periods."
@@ -230,6 +234,8 @@ class Conformance(Examination):
         fixings = self._model.nothing_fixed() if fixings is None else fixings.copy()
         started = time.monotonic()
         answer = self._model.solve(terms, fixings, integral=integral)
+        if not integral:  # A run takes a relaxed answer to be optimal, whatever its gap.
+            answer = replace(answer, gap=min(answer.gap, _RELAXED_GAP_SHARE * abs(answer.cost)))
         self._calls.append(_Call(terms, fixings, integral, answer, time.monotonic() - started))
         return answer
 

@@ -53,7 +53,7 @@ class Examination(ABC):
     def findings(self) -> Iterator[Finding]:
         basics, others = self._checks()
         basics = {
-            "answers": ("answers every request, within the limits that it is given", self._answers),
+            "answers": ("answers every request, within the limits that it is given", self._start),
             "prices": ("exports when that pays, and imports when that pays", self._prices),
             **basics,
         }
@@ -93,6 +93,12 @@ class Examination(ABC):
         *row, period = np.unravel_index(np.abs(off_mw).argmax(), off_mw.shape)
         tie = f"on {self._ties[row[0]].name} " if row else ""
         return float(np.abs(off_mw).max()), f"{tie}in period {period}"
+
+    def _start(self) -> Iterator[str]:
+        """A worker warms its engine up before any call."""
+        if self._inputs.own:
+            self._inputs.own_solver().warm_up()
+        yield from self._answers()
 
     def _prices(self) -> Iterator[str]:
         more_mw = self._exports_at(SELLING) - self._exports_at(BUYING)

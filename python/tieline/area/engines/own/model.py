@@ -1,7 +1,8 @@
 """An operator's solver, with arrays in and out and its answers checked for shape."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from functools import cached_property, partial
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -41,8 +42,12 @@ class OwnAnswer:
     on: Floats  # [decision, period]
     plan: dict[str, Floats]
     cost: float
-    objective: float  # with the curves
     gap: float
+    charges: Callable[[], Floats]  # what is due under the request's; most answers never need it
+
+    @cached_property
+    def objective(self) -> float:
+        return self.cost + float(self.charges())
 
 
 class OwnModel:
@@ -96,7 +101,7 @@ class OwnModel:
             on=np.where(fixings != FREE, fixings, on.round() if integral else on),
             plan=plan,
             cost=float(solution.cost),
-            objective=solution.cost + float(amount_due(curves, by_tie)),
+            charges=partial(amount_due, curves, by_tie),
             gap=float(solution.gap),
         )
 
