@@ -17,6 +17,10 @@ type budget struct {
 	Paces      []pace
 	// FirstAgreement is how long it took to reach one, or zero.
 	FirstAgreement time.Duration
+	// ManyTies says that the areas are cut from a real network. A supply curve is a poor stand-in for
+	// such an area, and its first call and its searches take far longer than its other calls. So it is
+	// slow only after two other calls in a row that were long.
+	ManyTies bool
 }
 
 // A pace is what has been observed of one area's calls, in this run or the one before.
@@ -38,14 +42,17 @@ func (b *budget) setClock(left time.Duration) { b.Left, b.Span = left, max(b.Spa
 func (b *budget) record(area int, task *pb.Task, took time.Duration) {
 	p := &b.Paces[area]
 	p.Last = max(took, 1)
-	if searches(task) && task.GetPlan() == nil && took <= b.settings.SlowAreas.BriefCall {
+	isBrief := took <= b.settings.SlowAreas.BriefCall
+	if searches(task) && task.GetPlan() == nil && (isBrief || b.ManyTies) || b.ManyTies && task.GetQuote() != nil {
 		took = min(took, p.usual())
 	}
 	p.Counted = [2]time.Duration{took, p.Counted[0]}
 }
 
 // wasSlow reports whether an area's last call held the others up, and slow whether its last two did.
-func (b *budget) wasSlow(area int) bool { return b.holdsOthersUp(b.Paces[area].Last) }
+func (b *budget) wasSlow(area int) bool {
+	return b.holdsOthersUp(b.Paces[area].Last) && (!b.ManyTies || b.slow(area))
+}
 
 func (b *budget) slow(area int) bool { return b.holdsOthersUp(b.Paces[area].usual()) }
 
@@ -57,7 +64,7 @@ func (b *budget) anySlow() bool {
 
 // overdue reports whether a call has been open for too long to be waited for.
 func (b *budget) overdue(taken time.Duration) bool {
-	return taken >= 2*b.settings.SlowAreas.BriefCall && b.holdsOthersUp(taken)
+	return !b.ManyTies && taken >= 2*b.settings.SlowAreas.BriefCall && b.holdsOthersUp(taken)
 }
 
 // holdsOthersUp reports whether a call that takes so long is far slower than most areas' are. An area
@@ -65,6 +72,9 @@ func (b *budget) overdue(taken time.Duration) bool {
 func (b *budget) holdsOthersUp(taken time.Duration) bool {
 	s := b.settings.SlowAreas
 	if taken <= s.BriefCall && (b.Span == 0 || taken <= b.Span/time.Duration(s.BriefCallsInRun)) {
+		return false
+	}
+	if b.ManyTies && taken <= s.LongCall {
 		return false
 	}
 	last := make([]time.Duration, len(b.Paces))

@@ -85,3 +85,21 @@ func TestSearchesAreCutShortOnlyNearTheDeadline(t *testing.T) {
 	late.searching(trialDeadline / 4)
 	late.agree(200, 100, 10)
 }
+
+func TestWithManyTiesAnAreaIsSlowOnlyAfterTwoLongPricingCalls(t *testing.T) {
+	b := &budget{settings: DefaultSettings(), Paces: []pace{{Last: time.Second}, {Last: time.Second}, {}}, ManyTies: true}
+	quote, price := &pb.Task{Kind: &pb.Task_Quote{Quote: &pb.QuoteTask{}}}, &pb.Task{Kind: &pb.Task_Price{Price: &pb.PriceTask{}}}
+	confirm := &pb.Task{Kind: &pb.Task_Confirm{Confirm: &pb.ConfirmTask{}}}
+	for call, c := range []struct {
+		task    *pb.Task
+		seconds time.Duration
+		slow    bool
+	}{
+		{quote, 40, false}, {price, 40, false}, {price, 10, false}, {price, 10, false},
+		{confirm, 60, false}, {confirm, 60, false}, {price, 40, false}, {price, 40, true},
+	} {
+		if b.record(2, c.task, c.seconds*time.Second); b.wasSlow(2) != c.slow {
+			t.Errorf("after call %d, slow is %t", call, !c.slow)
+		}
+	}
+}

@@ -64,6 +64,7 @@ func New(problem Problem) *Run {
 	}
 	main := &branch{Market: newMarket(r.Coupling)}
 	r.Branches = []*branch{main}
+	r.Budget.ManyTies = !main.Market.every(func(a *area) bool { return a.Ties < settings.SlowAreas.ManyTies })
 	r.link()
 	r.inherit(problem, main.Market)
 	r.HeldAreas = problem.Held

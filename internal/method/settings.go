@@ -194,6 +194,9 @@ type SlowAreaSettings struct {
 	Factor          int
 	BriefCall       time.Duration
 	BriefCallsInRun int
+	// Once any area has ManyTies, no area is slow unless its calls take longer than LongCall.
+	ManyTies int
+	LongCall time.Duration
 	// It is called again once the others' estimated gap is within the first share of the value traded,
 	// or within the second share of its distance from its last answer, or after MostStaleness rounds.
 	RestTolerance, RestShare float64
@@ -274,7 +277,7 @@ func DefaultSettings() *Settings {
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, BriefCallsInRun: 150, RestTolerance: 4e-4, RestShare: 0.1, MostStaleness: 20,
 			MostDistance: 2e-3, MostSetbacks: 4, FirstSoftening: 0.5, SwingGrowth: 1.6, SteepestShare: 0.02, SplitShare: 0.1,
-			Premium: 30, HeldRounds: 8,
+			Premium: 30, HeldRounds: 8, ManyTies: 9, LongCall: 20 * time.Second,
 		},
 		IntegerOnly: IntegerOnlySettings{
 			NetShare: 1, TemperedPrices: 3, Step: 0.75, Growth: 1.1, CongestedSplitShare: 1, Tolerance: 1e-3, SoftPremium: 1, FirmPremium: 3000,

@@ -26,6 +26,9 @@ class _Ranges:
         first, self.count = self.count, self.count + len(self.lower[-1])
         return np.arange(first, self.count).reshape(shape)
 
+    def table(self) -> Floats:
+        return np.array([np.concatenate(self.lower), np.concatenate(self.upper)])
+
 
 class Builder:
     """Hands out arrays of indices for variables and rows. Every argument broadcasts."""
@@ -72,20 +75,27 @@ class Builder:
         """Return the cost of every variable."""
         return np.concatenate(self._costs)
 
+    @property
+    def shape(self) -> tuple[int, int]:
+        """The rows and the variables so far."""
+        return self._rows.count, self._variables.count
+
+    def limits(self) -> tuple[Floats, Floats]:
+        """Return [(lower, upper), row] and [(lower, upper), variable]."""
+        return self._rows.table(), self._variables.table()
+
+    def matrix(self) -> sparse.csc_array:
+        rows, variables, coefficients = map(np.concatenate, zip(*self._entries, strict=True))
+        matrix = sparse.csc_array((coefficients, (rows, variables)), shape=self.shape)
+        matrix.eliminate_zeros()
+        return matrix
+
     def assemble(self, money_unit: float) -> highspy.HighsLp:
         """Return the programme as HiGHS takes it, with costs counted in `money_unit`."""
-        rows, variables, coefficients = map(np.concatenate, zip(*self._entries, strict=True))
-        shape = (self._rows.count, self._variables.count)
-        matrix = sparse.csc_array((coefficients, (rows, variables)), shape=shape)
-        matrix.eliminate_zeros()
-
-        lp = highspy.HighsLp()
-        lp.num_row_, lp.num_col_ = shape
+        lp, matrix = highspy.HighsLp(), self.matrix()
+        lp.num_row_, lp.num_col_ = self.shape
         lp.col_cost_ = self.costs() / money_unit
-        lp.col_lower_ = np.concatenate(self._variables.lower)
-        lp.col_upper_ = np.concatenate(self._variables.upper)
-        lp.row_lower_ = np.concatenate(self._rows.lower)
-        lp.row_upper_ = np.concatenate(self._rows.upper)
+        (lp.row_lower_, lp.row_upper_), (lp.col_lower_, lp.col_upper_) = self.limits()
         lp.a_matrix_.start_ = matrix.indptr
         lp.a_matrix_.index_ = matrix.indices
         lp.a_matrix_.value_ = matrix.data

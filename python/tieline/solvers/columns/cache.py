@@ -34,4 +34,5 @@ def _solve_smallest_area() -> None:
         must_be_off=no,
     )
     area = AreaProblem(1, one, 0 * one, one, lines=(), units=(unit,), renewables=(), ties=())
-    ColumnRelaxation(area).bound(np.zeros((0, 1)), shortfall_price=100)
+    for compact in (False, True):
+        ColumnRelaxation(area, compact=compact).bound(np.zeros((0, 1)), shortfall_price=100)

@@ -49,6 +49,7 @@ class Coupling:
         is_level = np.arange(len(self._sources) + self._first_line) >= len(self._sources)
         duals = np.pad(energy_prices, (0, self._first_line - self._periods))
         self.vertex = Vertex(np.zeros(len(is_level)), is_level, duals)
+        self._overload_price = np.inf
         self._assemble_matrices()
         self.set_terms(terms)
 
@@ -82,6 +83,10 @@ class Coupling:
         np.maximum(reserve, 0, out=reserve)
         self.vertex = replace(vertex, duals=duals)
 
+    def watched_lines(self) -> float:
+        """Count those of an average period."""
+        return len(self._lines) / self.problem.periods
+
     def unit_rows(self) -> Ints:
         """Return the rows that units feed."""
         rows = np.arange(len(self.vertex.duals))
@@ -102,14 +107,15 @@ class Coupling:
         values = self._curves.best_response(prices)
         return self._curves.cost(values) - float((prices * values).sum())
 
-    def watch_overloads(self, supply_mw: Floats) -> bool:
-        """Add rows for the lines that are most overloaded. Return whether there were any."""
+    def watch_overloads(self, supply_mw: Floats, at_once: int) -> bool:
+        """Add rows for the most overloaded lines of each period. Return whether there were any."""
         if len(self._lines.network.limits_mw) == 0:
             return False
         sources, vertex = self._sources, self.vertex
         sources_mw = sources.sign * vertex.values[: len(sources.place)]
         injections_mw = supply_mw + sum_by_index(sources.place, sources_mw, len(supply_mw))
-        lines, flows_mw = self._lines.with_overloads(injections_mw.reshape(-1, self._periods)[:-1])
+        by_site_mw = injections_mw.reshape(-1, self._periods)[:-1]
+        lines, flows_mw = self._lines.with_overloads(by_site_mw, at_once)
         if len(flows_mw) == 0:
             return False
         self.vertex = Vertex(
@@ -118,6 +124,23 @@ class Coupling:
             np.append(vertex.duals, np.zeros(len(flows_mw))),
         )
         self._watch(lines)
+        return True
+
+    def soften_lines(self, least_price: float) -> None:
+        """Let overloads cost little more than the dearest line does now. That bounds the duals."""
+        dearest = np.abs(self.vertex.duals[self._first_line :]).max(initial=0)
+        self._overload_price = max(least_price, dearest)
+        self._assemble_curves()
+
+    def harden_lines(self, factor: float) -> bool:
+        """Make overloads dearer if there are any that are too cheap. Return whether there were."""
+        flows_mw = self.vertex.values[len(self._sources) + self._first_line :]
+        if self._overload_price >= self._shortfall_price or not self._lines.any_overloaded(
+            flows_mw
+        ):
+            return False
+        self._overload_price *= factor
+        self._assemble_curves()
         return True
 
     def forget_slack_lines(self) -> None:
@@ -202,5 +225,5 @@ class Coupling:
             self._metric[self._first_market : self._first_line] = market.mean_square_factors
 
     def _assemble_curves(self) -> None:
-        lines = self._lines.curves(self._shortfall_price, self._ample_mw)
+        lines = self._lines.curves(min(self._shortfall_price, self._overload_price), self._ample_mw)
         self._curves = Curves.stack(self._curves_but_lines, lines)

@@ -11,7 +11,6 @@ from tieline.solvers.columns.network import Network
 from tieline.solvers.columns.sparse import Block
 
 _OVERLOAD_IN_SHORTFALLS = 2  # as if the excess were spilt at one end and missing at the other
-_AT_ONCE = 3  # lines in each period; relieving the worst often relieves the others
 _WORTH_WATCHING = 0.9  # of the limit
 _ROUNDING_FACTOR = 1e-10
 _ROUNDING_MW = 1e-6
@@ -56,13 +55,13 @@ class WatchedLines:
         excess_mw = _OVERLOAD_IN_SHORTFALLS * np.maximum(np.abs(flows_mw) - self.limit_mw, 0)
         return sum_by_index(self.period, excess_mw, self.network.limits_mw.shape[1])
 
-    def with_overloads(self, injections_mw: Floats) -> tuple["WatchedLines", Floats]:
+    def with_overloads(self, injections_mw: Floats, at_once: int) -> tuple["WatchedLines", Floats]:
         """Also watch the worst overloads of injections [site, period]. Return their flows."""
         flows_mw = self.network.flows_mw(injections_mw)
         excess_mw = np.abs(flows_mw) - self.network.limits_mw
         excess_mw[self.line, self.period] = 0
         lines = np.flatnonzero((excess_mw > _ROUNDING_MW).any(axis=1))
-        worst = lines[np.argsort(-excess_mw[lines], axis=0)[:_AT_ONCE]]
+        worst = lines[np.argsort(-excess_mw[lines], axis=0)[:at_once]]
         rank, period = np.nonzero(np.take_along_axis(excess_mw, worst, 0) > _ROUNDING_MW)
         line = worst[rank, period]
         if len(line) == 0:
@@ -74,6 +73,9 @@ class WatchedLines:
             np.vstack([self.factors, self.network.shift_factors(line)]),
         )
         return more, flows_mw[line, period]
+
+    def any_overloaded(self, flows_mw: Floats) -> bool:
+        return bool((np.abs(flows_mw) > self.limit_mw + _ROUNDING_MW).any())
 
     def are_loaded(self, flows_mw: Floats) -> Bools:
         return np.abs(flows_mw) >= _WORTH_WATCHING * self.limit_mw

@@ -38,7 +38,6 @@ class Predictor:
     def step(self, supply_mw: Floats) -> None:
         """Move the duals, given what the units supply at the present ones."""
         coupling, steps = self._coupling, self._steps
-        coupling.watch_overloads(supply_mw)
         rows, start = coupling.unit_rows(), coupling.vertex
         new = (0, len(rows) - len(self._last_move))
         mw_per_price = np.pad(self._mw_per_price, new, constant_values=self._first_mw_per_price)

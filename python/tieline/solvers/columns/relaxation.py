@@ -9,6 +9,7 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from tieline.common.arrays import Bools, Floats
+from tieline.solvers.columns.compact_master import CompactMaster
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 from tieline.solvers.columns.master import Master
@@ -32,7 +33,10 @@ from tieline.solvers.relaxation import (
 
 _MOST_PASSES = 200
 _PREDICTOR_PASSES, _PREDICTOR_PASSES_KEPT = 30, 10
-_MOST_ANSWERS = 64  # a pass; far from the optimum, the rest would only swell the master
+# A network of so many buses gets the compact master if the predictor comes to watch so many lines
+# in a period, or the second number and so many for each unit. See journal/large-networks.md.
+_LARGE_NETWORK_BUSES = 150
+_MANY_LINES, _SOME_LINES, _LINES_A_UNIT = 50, 10, 0.3
 _REMEMBERED_SOLVES = 4
 _LEAST_GAIN_MW = 1e-6  # valued at the typical price: what a new schedule must save
 _ROUNDING_MW = 1e-6
@@ -42,7 +46,7 @@ class _Snapshot(NamedTuple):
     """Where a solve ended."""
 
     fixings: Fixings
-    master: Master
+    master: Master | CompactMaster
     coupling: Coupling
 
     def distance(self, fixings: Fixings) -> int:
@@ -62,9 +66,18 @@ class ColumnRelaxation:
     a line may be overloaded instead, each MW of which counts as two of shortfall.
     """
 
-    def __init__(self, problem: AreaProblem, tolerance: float = 1e-7) -> None:
+    def __init__(
+        self, problem: AreaProblem, tolerance: float = 1e-7, *, compact: bool = False
+    ) -> None:
+        """With `compact` it uses that master, however little the network is congested."""
         self._tolerance = tolerance
         self._network, self._has_lines = Network(problem), bool(problem.lines)
+        self._congested_from = np.inf  # watched lines in a period
+        if compact:
+            self._congested_from = 0
+        elif len(problem.load_share) >= _LARGE_NETWORK_BUSES:
+            by_fleet = _LINES_A_UNIT * len(problem.units)
+            self._congested_from = min(max(by_fleet, _SOME_LINES), _MANY_LINES)
         problem = self._network.on_sites(problem)
         self._units, self._fleet = problem.units, Fleet.of(problem.units, problem.periods)
         self._own_masks = Masks.of(problem.units, problem.periods)
@@ -72,14 +85,14 @@ class ColumnRelaxation:
         self._odd_units = [u for u, unit in enumerate(self._units) if not last_stop_decides(unit)]
         self._problem = problem
         self._coupling: Coupling
-        self._master: Master
-        self._best_duals: Floats  # of the last solve
+        self._master: Master | CompactMaster
+        self._best: Coupling  # as it was when the last solve had its best bound
         self._terms: Terms  # those of the snapshots
         self._snapshots: deque[_Snapshot] = deque(maxlen=_REMEMBERED_SOLVES)
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
         """Minimise cost plus terms."""
-        self._best_duals = self._optimise(terms, fixings)
+        self._best = self._optimise(terms, fixings)
         coupling, mixture = self._coupling, self._master.mixture
         cost = float(mixture.cost.sum()) - self._overcharge(mixture.on)
         relief_mw, prices = coupling.relief_mw(), [each.price for each in self._problem.reliefs]
@@ -99,15 +112,15 @@ class ColumnRelaxation:
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         """Return the Lagrangian bound at the best duals found, which trusts no simplex."""
         nothing_fixed = np.full(self._own_masks.may_be_on.shape, FREE, np.int8)
-        duals = self._optimise(prices_only(multipliers, shortfall_price), nothing_fixed)
-        return self._dual_value(self._coupling, duals)
+        best = self._optimise(prices_only(multipliers, shortfall_price), nothing_fixed)
+        return self._dual_value(best, best.vertex.duals)
 
     def tangent(self) -> Tangent:
         """Return what the duals of the last solve prove, which must have had nothing fixed."""
-        coupling = copy(self._coupling)
-        multipliers = -coupling.marginal_cost(self._best_duals)
+        coupling = copy(self._best)
+        multipliers = -coupling.marginal_cost(coupling.vertex.duals)
         coupling.set_terms(prices_only(multipliers, self._terms.shortfall_price))
-        duals = coupling.without_tie_duals(self._best_duals)
+        duals = coupling.without_tie_duals(coupling.vertex.duals)
         return Tangent(multipliers, self._dual_value(coupling, duals))
 
     def twin(self) -> Self:
@@ -122,8 +135,8 @@ class ColumnRelaxation:
         _, values = cheapest_schedules(self._fleet.optimistic(), prices, self._own_masks, known)
         return coupling.least_value(duals) + float(values.sum())
 
-    def _optimise(self, terms: Terms, fixings: Fixings) -> Floats:
-        """Leave an optimum in the master and the coupling. Return the duals of the best bound."""
+    def _optimise(self, terms: Terms, fixings: Fixings) -> Coupling:
+        """Leave an optimum in the master and the coupling. Return the latter at its best bound."""
         own = self._own_masks
         masks = Masks(own.may_be_on & (fixings != OFF), own.may_be_off & (fixings != ON))
         # An area without costs of its own takes its scale of money from the terms.
@@ -134,12 +147,12 @@ class ColumnRelaxation:
         else:
             is_same = False
             self._start_cold(terms, masks)
-        duals = self._converge(terms, masks)
+        best = self._converge(terms, masks)
         if not is_same:
             self._snapshots.clear()
             self._terms = deepcopy(terms)
         self._snapshots.append(_Snapshot(fixings.copy(), self._master, self._coupling))
-        return duals
+        return best
 
     def _start_cold(self, terms: Terms, masks: Masks) -> None:
         """Feed a new master with the units' answers to predicted prices."""
@@ -151,11 +164,20 @@ class ColumnRelaxation:
         # Units without costs jump from nothing to everything at a price of zero: no curve fits.
         for _ in range(_PREDICTOR_PASSES if self._own_price else 0):
             last = answers[-1]
-            predictor.step(self._supply_mw(last.output_mw, last.reserve_mw))
+            supply_mw = self._supply_mw(last.output_mw, last.reserve_mw)
+            if coupling.watched_lines() < self._congested_from:
+                coupling.watch_overloads(supply_mw, Master.lines_at_once)
+            predictor.step(supply_mw)
             prices = coupling.prices(coupling.vertex.duals)
             known = prices.values(self._fleet.bus, last.cost, last.output_mw, last.reserve_mw)
             better, _ = cheapest_schedules(self._fleet, prices, masks, known)
             answers = [*answers[1 - _PREDICTOR_PASSES_KEPT :], last.updated(better)]
+        # Without costs nothing has been predicted, and a large network is taken to be congested.
+        watched_lines = coupling.watched_lines() if self._own_price else _MANY_LINES
+        if self._units and watched_lines >= self._congested_from:
+            self._master = CompactMaster(self._problem, answers[-1])
+            self._master.begin(coupling, money_unit(self._price))
+            return
         self._master = Master(self._fleet, answers.pop())
         for answer in answers:
             self._master.add(answer)
@@ -172,7 +194,7 @@ class ColumnRelaxation:
         self._master, self._coupling = nearest.master.copy(), copy(nearest.coupling)
         if not is_same:
             self._coupling.set_terms(terms)
-        self._coupling.forget_slack_lines()
+        self._master.begin(self._coupling, money_unit(self._price))
         self._master.add(self._any_schedules(self._master.mixture.breaks(masks), masks))
 
     def _any_schedules(self, wanted: Bools, masks: Masks) -> Schedules:
@@ -185,30 +207,30 @@ class ColumnRelaxation:
             raise ImpossibleFixingsError(f"no schedule of {name} obeys its fixings")
         return found
 
-    def _converge(self, terms: Terms, masks: Masks) -> Floats:
-        """Alternate between master and units. Return the duals of the best bound."""
+    def _converge(self, terms: Terms, masks: Masks) -> Coupling:
+        """Alternate between master and units. Return a copy of the coupling at the best bound."""
         coupling, master = self._coupling, self._master
-        bound, best_duals = -np.inf, coupling.vertex.duals
+        bound, best = -np.inf, coupling
         for passes in count(1):
             master.solve(coupling, masks, money_unit(self._price))
             mixture = master.mixture
             is_valid = not self._has_lines or not coupling.watch_overloads(
-                self._supply_mw(mixture.output_mw, mixture.reserve_mw)
+                self._supply_mw(mixture.output_mw, mixture.reserve_mw), master.lines_at_once
             )
+            is_valid &= master.is_exact
             enough = self._sufficient_bound(terms) if is_valid else np.inf
             if is_valid and (passes > _MOST_PASSES or bound >= enough):
                 break
             if passes > _MOST_PASSES:
                 continue  # only until no line is overloaded unseen
-            duals = coupling.vertex.duals
-            latest, found = self._answer(duals, masks)
+            latest, found = self._answer(coupling.vertex.duals, masks)
             if latest > bound:
-                bound, best_duals = latest, duals
+                bound, best = latest, copy(coupling)
             if bound >= enough:
                 break
             if not master.add(found) and is_valid:
                 break
-        return np.pad(best_duals, (0, len(coupling.vertex.duals) - len(best_duals)))
+        return best
 
     def _answer(self, duals: Floats, masks: Masks) -> tuple[float, Schedules]:
         """Return the bound that the duals give, and the schedules that most beat the mixture."""
@@ -218,7 +240,7 @@ class ColumnRelaxation:
         found, values = cheapest_schedules(self._fleet, prices, masks, cutoffs)
         gains = known[found.unit] - values[found.unit]
         bound = self._coupling.least_value(duals) + float(known.sum() - gains.sum())
-        return bound, found.take(np.sort(np.argsort(-gains)[:_MOST_ANSWERS]))
+        return bound, found.take(np.sort(np.argsort(-gains)[: self._master.most_answers]))
 
     def _sufficient_bound(self, terms: Terms) -> float:
         """Return the lower bound that would prove the master's optimum good enough."""
@@ -248,6 +270,8 @@ class ColumnRelaxation:
 
     def _overcharge(self, on: Floats) -> float:
         """Return what whole schedules were charged too much, by counting only their last stops."""
+        if isinstance(self._master, CompactMaster):
+            return 0
         return sum(
             start_cost(self._units[u], on[u] > 0, stops_counted=1)
             - start_cost(self._units[u], on[u] > 0)

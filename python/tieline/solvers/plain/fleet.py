@@ -19,7 +19,7 @@ class Fleet:
     def __init__(self, builder: Builder, system: System) -> None:
         self._units = units = system.problem.units
         self._shape = shape = (len(units), system.problem.periods)
-        self._variables = [_add_unit(builder, system, unit) for unit in units]
+        self._variables = [_add_to_system(builder, system, unit) for unit in units]
         statuses = [status for status, _ in self._variables]
         self.switching = Switching(
             on=np.array([status.on for status in statuses], np.int64).reshape(shape),
@@ -46,12 +46,17 @@ class Fleet:
         return np.reshape([values[output.reserve] for _, output in self._variables], self._shape)
 
 
-def _add_unit(builder: Builder, system: System, unit: Unit) -> tuple[Status, Output]:
+def add_unit(builder: Builder, unit: Unit) -> tuple[Status, Output]:
+    """Add a unit's own variables and rules."""
     status = add_status(builder, unit, undiscounted_start_costs(unit))
     add_start_discounts(builder, unit, status)
     output = add_output(builder, unit, status)
     add_ramps(builder, unit, status, output)
+    return status, output
 
+
+def _add_to_system(builder: Builder, system: System, unit: Unit) -> tuple[Status, Output]:
+    status, output = add_unit(builder, unit)
     builder.add(system.balances[unit.bus], status.on, unit.minimum_mw)
     builder.add(system.balances[unit.bus], output.segments)
     builder.add(system.reserves, output.reserve)
