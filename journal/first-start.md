@@ -24,3 +24,8 @@ A what-if's solver process is started when its first job comes. If the job was w
 process that was still importing NumPy, which reports that as an `ImportError` with advice on broken installations. The interrupt also
 threw away the loading, which the next job had to repeat. A solver that is loading is now left to finish. After a minute it is
 killed outright, which prints nothing.
+
+## Later: compiling before a new cluster starts
+
+`up` now does compile first when it founds a cluster, which costs 0.9 s if the cache is full. [On two cores](wheel.md) the running nodes starved the
+worker that had the turn. The lock stays, for workers under systemd.

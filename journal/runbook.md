@@ -31,3 +31,17 @@ machines, with these fixes, and nothing tripped.
 
 Two more were seen while preparing the machines: the units hide `/root`, where the first Python on the path lived,
 and numba will not use a cache in a folder that it cannot write, so the worker's unit has one of its own.
+
+## A leader that is cut off, a wrong clock, and restarts
+
+These sections were followed later, once each, on one machine with two small areas and groups of three. Packets were dropped with nftables in a private network
+namespace, and the clock was moved with the daemon of `tests/faults/skewed`.
+
+| Fault | What `tieline status` or `party status` said | The next run |
+|---|---|---|
+| A gateway's leader cut off from the coordinator | `is cut off from the coordinator`; gone 8 s after the repair | Committed in 1.3 s |
+| The coordinator's leader cut off from everything | `unreachable`, `has no replica to spare`; gone 10 s after the repair | Committed |
+| The leader's clock an hour ahead | `no majority of the group confirms this replica's clock`; `ready` 3 s after it was set right | Committed, under another leader |
+| One replica dead, and a second restarted in good order | `has no replica to spare` | Committed in 2.3 s |
+| One dead, and a second killed | `is waiting`, with the dead one's name | Committed once that one was started |
+| All three killed and started | | Committed |
