@@ -66,6 +66,7 @@ class Diver:
             0, self._spread, len(problem.units)
         )
         self.large = len(problem.units) >= settings.large_fleet_units
+        self.large |= len(problem.load_share) >= settings.large_network_buses
         self.solves = 0
         self._until_s = time.monotonic() + search_s
 
@@ -74,9 +75,18 @@ class Diver:
         """Once this is 0 no search begins. A dive goes on, since half of one is worth nothing."""
         return max(self._until_s - time.monotonic(), 0)
 
+    @property
+    def _impatience(self) -> float:
+        """The factor by which a long dive in a large network accepts dearer roundings."""
+        settings, buses = self.settings, len(self.problem.load_share)
+        if buses < settings.large_network_buses:
+            return 1
+        excess = max(self.solves * buses - settings.patient_bus_solves, 0)
+        return float(2 ** min(excess / settings.doubling_bus_solves, 7))
+
     def negligible(self, node: Node) -> float:
         """A change in the objective that is not worth a solve."""
-        return node.share(self.settings.negligible_share)
+        return node.share(self.settings.negligible_share * self._impatience)
 
     def solve(self, fixings: Fixings) -> Node:
         self.solves += 1
@@ -170,13 +180,14 @@ class Diver:
         def fix(states: Bools) -> Node | None:
             return self.fix(np.where(units[:, None], states, node.fixings).astype(np.int8), [])
 
-        if node.is_near(rounded := fix(nearest), self.settings.class_share):
+        share = self.settings.class_share * self._impatience
+        if node.is_near(rounded := fix(nearest), share):
             return rounded
         may_lack = not rounded or rounded.has_shortfall or self.terms.pin_prices.any()
         if (
             may_lack
             and (nearest != upward)[units].any()
-            and node.is_near(rounded := fix(upward), self.settings.class_share)
+            and node.is_near(rounded := fix(upward), share)
         ):
             return rounded
         return None

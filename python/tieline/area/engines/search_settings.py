@@ -28,6 +28,12 @@ class SearchSettings:
     least_rounded_up: float = 0.02
     # In a fleet of so many units, searching gains little and takes long.
     large_fleet_units: int = 200
+    # The same holds in a network of so many buses.
+    large_network_buses: int = 600
+    # A solve takes longer the more buses there are. Once a call's solves times its buses reach the
+    # first number, the two shares above double with every so many more.
+    patient_bus_solves: float = 30_000
+    doubling_bus_solves: float = 15_000
 
     # Branch and bound goes on only while it could gain this much.
     search_gap_share: float = 2e-4
