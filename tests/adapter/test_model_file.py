@@ -1,6 +1,7 @@
 """An area that is an MPS or LP file."""
 
 import json
+import re
 from pathlib import Path
 from typing import Any
 
@@ -32,11 +33,11 @@ def test_an_mps_file_that_maximises_and_counts_from_one_is_the_same_area(tmp_pat
     highs = highspy.Highs()  # type: ignore[no-untyped-call]
     highs.readModel(str(tmp_path / "areas" / "valley.lp"))
     lp = highs.getLp()
-    lp.col_names_ = [f"x[{name[:-2]},{int(name[-1]) + 1}]" for name in lp.col_names_]
+    lp.col_names_ = [f"x[{int(name[-1]) + 1},{name[:-2]}]" for name in lp.col_names_]
     lp.sense_, lp.col_cost_ = highspy.ObjSense.kMaximize, -np.array(lp.col_cost_)
     highs.passModel(lp)
     highs.writeModel(str(tmp_path / "areas" / "valley.mps"))
-    exports = {"pass": "x[pass,{t}]", "ridge": "x[ridge,{t}]"}
+    exports = {"pass": "x[{t},pass]", "ridge": "x[{t},ridge]"}
     study = valley(tmp_path, model_file="valley.mps", exports=exports)
     assert cost_alone(study) == pytest.approx(ALONE_COST)
     assert faults(study, "valley") == {}
@@ -74,9 +75,10 @@ def test_a_scenario_brings_its_own_model(tmp_path: Path) -> None:
         (MODEL, {"exports": {"pass": None}}, "exports.pass: is missing"),
         (MODEL, {"exports": {"pass": "pass"}}, "exports.pass: .* did you mean 'pass_{t}'"),
         (MODEL, {"period_pattern": "("}, "period_pattern: must be a regular expression"),
+        (re.sub(r"(gas|water)_(\d)", r"\1_\2_1", MODEL), {}, "period_pattern: .* of gas_0_1"),
         (MODEL, {"command": ["sh"]}, "command: is an unknown field"),
     ],
-    ids=range(8),
+    ids=range(9),
 )
 def test_a_bad_file_names_its_field(
     tmp_path: Path, model: str, changes: dict[str, Any], message: str

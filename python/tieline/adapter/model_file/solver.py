@@ -30,8 +30,8 @@ class ModelFile(Model):
     packed_model: str
     exports: dict[str, str]  # by tie, the name of its series
     typical_price: Positive
-    # By default the period is the last number in a name, as in x_3, x(a_3), x[a,3] or x_a_3_.
-    period_pattern: str = r"[_(\[,.](\d+)[_)\]]*$"
+    # By default the last number that stands alone in a name, as in x_3, x(a1_3), x[3,a1] or x_a_3_.
+    period_pattern: str = r"^.*[_(\[,.](\d+)(?=[_)\],]|$)"
     # Each search for whole numbers ends at this proven relative gap, or after this time.
     mip_gap: Amount = 1e-4
     time_limit_s: Positive = 10
@@ -53,15 +53,14 @@ class ModelFileSolver(Solver):
         self._exports = {
             tie: self._open.get(file.exports.get(tie, ""), closed) for tie in area.ties
         }
+        self._check_periods()
 
         matrix = self._named.matrix
-        binary = np.zeros(len(matrix.costs) + 1, bool)
-        binary[matrix.integers] = (matrix.lower >= 0)[matrix.integers]
-        binary &= np.append(matrix.upper <= 1, False)
-        kinds = {name: binary[row[row != ABSENT]] for name, row in self._whole.items()}
-        self.decisions = [name for name, kind in kinds.items() if kind.all()]
-        decided = {variable for name in self.decisions for variable in self._whole[name].tolist()}
-        self.can_relax = decided >= {*matrix.integers.tolist()}
+        integers = {*matrix.integers.tolist()}
+        binaries = {v for v in integers if matrix.lower[v] >= 0 and matrix.upper[v] <= 1}
+        variables = {name: {*row.tolist()} - {ABSENT} for name, row in self._whole.items()}
+        self.decisions = [name for name in variables if variables[name] <= binaries]
+        self.can_relax = integers <= set().union(*map(variables.__getitem__, self.decisions))
 
     def solve(self, request: Request) -> Solution | None:
         return self._model.solve(request)
@@ -117,6 +116,32 @@ class ModelFileSolver(Solver):
         if first is None:
             first = min((min(variables) for variables in numbered.values()), default=0)
         return range(first, first + count)
+
+    def _check_periods(self) -> None:
+        """If other numbers were taken for the periods, an intraday run would fix the wrong past.
+
+        That shows in the rows that have the exports of one period, which are that period's balance.
+        """
+        rows, periods = self._named.matrix.rows, self._periods
+        exports = [self._whole[name] for name in self._file.exports.values()]
+        is_export = np.isin(np.arange(len(periods)), exports)
+        others, strays = 0, []
+        for row in np.flatnonzero(abs(rows) @ is_export):
+            variables = rows.indices[rows.indptr[row] : rows.indptr[row + 1]]
+            own, rest = (
+                {*periods[variables[is_export[variables]]]},
+                variables[~is_export[variables]],
+            )
+            if len(own) == 1:
+                others += len(rest)
+                strays += [(row, variable) for variable in rest if periods[variable] not in own]
+        if len(strays) > others / 2:
+            row, variable = strays[0]
+            raise FieldError(
+                f"does not find the period of {self._named.variables[variable]}, which should be "
+                f"that of the exports in row {self._named.rows[row]}",
+                "period_pattern",
+            )
 
     @cached_property
     def _periods(self) -> Ints:
