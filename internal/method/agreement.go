@@ -69,5 +69,6 @@ func (r *Run) publishable() *Agreement {
 		result.Flows = append(result.Flows, &pb.Flow{Tie: tie.Name, Mw: slices.Concat(r.PastMW[k], r.Best.FlowsMW[k])})
 		result.Prices[tie.Name] = TiePrices{Middle: middles[k], Spread: spreads[k]}
 	}
+	result.PhysicalFlows = r.physicalFlows()
 	return result
 }

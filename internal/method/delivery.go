@@ -51,6 +51,20 @@ func (b *branch) deliverable(m *market, scheduleMW table.Table) bool {
 	return !slices.Contains(b.Undeliverable, true)
 }
 
+// physicalFlows returns those of the best agreement, on the ties that have a reactance.
+func (r *Run) physicalFlows() (flows []*pb.Flow) {
+	flowsMW := r.Best.FlowsMW
+	if r.Coupling.Meshed() {
+		flowsMW = r.Coupling.Physical(flowsMW)
+	}
+	for k, tie := range r.Coupling.RealTies() {
+		if tie.Reactance != 0 {
+			flows = append(flows, &pb.Flow{Tie: tie.Name, Mw: flowsMW[k]})
+		}
+	}
+	return flows
+}
+
 // doubtsMW bounds, for each period, the error in any physical flow. Where a plan differs from the schedule,
 // the difference has to come from somewhere: once in the market flows, and once in an area's own check.
 func (m *market) doubtsMW(scheduleMW table.Table) []float64 {

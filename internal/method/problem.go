@@ -48,6 +48,8 @@ type Agreement struct {
 	WarmStart []byte
 	// Prices has each tie's, by name.
 	Prices map[string]TiePrices
+	// PhysicalFlows are those that the plans would cause on the ties with a reactance, from FromPeriod on.
+	PhysicalFlows []*pb.Flow
 }
 
 // TiePrices are what a MW for one period was worth on a tie when pricing ended, from FromPeriod on.

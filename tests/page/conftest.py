@@ -1,11 +1,36 @@
 from collections.abc import Iterator
 
 import pytest
+from playwright.sync_api import Browser, Page, sync_playwright
 
+from tests.page.browser import BROWSER
 from tests.page.room import Room
+from tests.waiting import PATIENCE_S
 
 
 @pytest.fixture(scope="session")
 def room(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Room]:
     with Room(tmp_path_factory.mktemp("page"), seed=1).furnished() as room:
         yield room
+
+
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Browser]:
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=BROWSER)
+
+
+@pytest.fixture
+def page(browser: Browser) -> Iterator[Page]:
+    """A tab whose test fails if a script does, or if anything is fetched from another host."""
+    faults: list[object] = []
+    with browser.new_context(
+        viewport={"width": 1500, "height": 900}, timezone_id="Asia/Kolkata"
+    ) as context:
+        tab = context.new_page()
+        tab.set_default_timeout(1000 * PATIENCE_S)
+        tab.on("pageerror", lambda error: faults.append(error))
+        tab.on("console", lambda said: faults.append(said) if "Policy" in said.text else None)
+        tab.on("request", lambda r: None if r.url.startswith("http://127.") else faults.append(r))
+        yield tab
+    assert faults == []

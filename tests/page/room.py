@@ -17,6 +17,7 @@ from tests.cluster.rig import PERIODS, Rig
 from tests.waiting import PATIENCE_S
 
 SERVICE = "/tieline.v1.ControlRoomService/"
+COORDINATOR = "/tieline.v1.CoordinatorService/"
 
 
 class Room(Rig):
@@ -55,17 +56,26 @@ class Room(Rig):
     def keys(self, area: str | None) -> Access:
         return Access.open(Cluster.open(self.folder).organisation(area))
 
+    def link(self, *options: object) -> str:
+        link: str = self("login", "--json", *options).json()["links"][0]
+        return link
+
     def links(self, area: str | None = None) -> list[str]:
         with ControlRoom(self.keys(area).endpoint()) as control_room:
             return list(control_room.login().links)
 
 
 def ask(
-    link: str, path: str, body: object = None, method: str | None = None, ca: Path | None = None
+    link: str,
+    path: str,
+    body: object = None,
+    method: str | None = None,
+    ca: Path | None = None,
+    **headers: str,
 ) -> tuple[int, Any]:
     """The status and the JSON of a call that carries the link's login, if it has one."""
     origin, _, login = link.partition("/#login=")
-    headers = {"Authorization": f"Bearer {login}"} if login else {}
+    headers |= {"Authorization": f"Bearer {login}"} if login else {}
     data = None if body is None else json.dumps(body).encode()
     opener = build_opener(
         ProxyHandler({}), HTTPSHandler(context=ssl.create_default_context(cafile=ca))

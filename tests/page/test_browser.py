@@ -1,60 +1,18 @@
-"""The page in a real browser, on a real cluster. Set TIELINE_BROWSER if none is on the path."""
+"""The page in a real browser, on a real cluster."""
 
-import os
 import re
-import shutil
-from collections.abc import Iterator
 
 import pytest
-from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
+from playwright.sync_api import Locator, Page, Route, expect
 from tieline.operations.cluster import Cluster
 from tieline.operations.party.party import Party
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS
+from tests.page.browser import IN_BROWSER, cells, number, press, region
 from tests.page.room import Room, ask, read
 from tests.privacy import nodes
-from tests.waiting import PATIENCE_S
 
-NAMES = os.environ.get("TIELINE_BROWSER"), "chromium", "chromium-browser", "google-chrome"
-BROWSER = next(filter(None, (shutil.which(name) for name in NAMES if name)), None)
-
-pytestmark = [
-    pytest.mark.xdist_group("page"),
-    pytest.mark.skipif(not BROWSER, reason="needs Chromium on the path, or in TIELINE_BROWSER"),
-]
-expect.set_options(timeout=1000 * PATIENCE_S)
-
-
-@pytest.fixture(scope="module")
-def browser() -> Iterator[Browser]:
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=BROWSER)
-
-
-@pytest.fixture
-def page(browser: Browser) -> Iterator[Page]:
-    """A tab whose test fails if a script does, or if anything is fetched from another host."""
-    faults: list[object] = []
-    with browser.new_context(viewport={"width": 1500, "height": 900}) as context:
-        tab = context.new_page()
-        tab.set_default_timeout(1000 * PATIENCE_S)
-        tab.on("pageerror", lambda error: faults.append(error))
-        tab.on("console", lambda said: faults.append(said) if "Policy" in said.text else None)
-        tab.on("request", lambda r: None if r.url.startswith("http://127.") else faults.append(r))
-        yield tab
-    assert faults == []
-
-
-def region(page: Page, name: str) -> Locator:
-    return page.get_by_role("region", name=name, exact=True)
-
-
-def cells(page: Page, tie: str) -> Locator:
-    return page.locator(f'tr[data-tie="{tie}"] td')
-
-
-def number(cell: Locator) -> float:
-    return float(re.sub(r"\s", "", cell.inner_text()).replace("\N{MINUS SIGN}", "-"))
+pytestmark = IN_BROWSER
 
 
 def test_the_map_shows_the_flows_of_the_chosen_period(room: Room, page: Page) -> None:
@@ -249,3 +207,39 @@ def test_a_full_store_is_shown(room: Room, page: Page) -> None:
     expect(page.get_by_role("alert").filter(has_text="FULL")).to_contain_text("no run can start")
     restart_with(8192)
     expect(page.get_by_role("alert").filter(has_text="FULL")).to_have_count(0)
+
+
+def test_local_time_stands_beside_utc(room: Room, page: Page) -> None:
+    page.goto(room.links()[0])
+    clocks = re.findall(r"(\d\d):(\d\d)[: ]", page.locator(".top time").inner_text() + " ")
+    utc, local = (60 * int(hours) + int(minutes) for hours, minutes in clocks[:2])
+    assert (local - utc) % (24 * 60) == 330  # The tab is in India.
+
+
+def test_a_trace_has_a_line_for_each_round(room: Room, page: Page) -> None:
+    page.goto(room.links()[0])
+    region(page, "History").get_by_role("button", name="What-if tie-outage").click()
+    expect(region(page, "Runs")).to_contain_text("What-if")
+    press(page, "Trace")
+    rounds = room("trace", room.what_if, "--json").json()["trace"]
+    expect(page.locator("dialog tbody td:first-child")).to_have_text(
+        [str(r["round"]) for r in rounds]
+    )
+
+
+def test_a_wide_gap_and_physical_flows_are_shown(room: Room, page: Page) -> None:
+    tie, other = sorted(room.ties())
+
+    def amend(route: Route) -> None:
+        detail = route.fetch().json()
+        detail["run"]["wideGap"], detail["grid"]["ties"][0]["reactance"] = True, 0.1
+        detail["flows"][0]["mw"][0] = -40
+        route.fulfill(json=detail | {"physicalFlows": [{"tie": tie, "mw": [-43, "NaN"]}]})
+
+    page.route("**/GetDetail", amend)
+    page.goto(room.links()[0])
+    expect(region(page, "Schedule")).to_contain_text("wide gap")
+    page.get_by_label("Period").fill("0")
+    assert [number(cells(page, tie).nth(column)) for column in (1, 2)] == [40, 43]
+    expect(cells(page, other).nth(2)).to_have_text("\N{EN DASH}")
+    page.unroute_all(behavior="ignoreErrors")

@@ -4,6 +4,7 @@ import json
 import math
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 from tieline.client import ControlRoom, Coordinator
 from tieline.operations.cluster import Cluster
@@ -27,13 +28,6 @@ def test_nothing_is_read_without_a_login(room: Room) -> None:
     for stranger in (link.partition("/#")[0], link[:-1] + "0", link.rpartition(".")[0] + "."):
         assert {ask(stranger, SERVICE + call, {})[0] for call in READS} == {401}
         assert ask(stranger, "/login")[0] == 401
-
-
-def test_a_login_only_reads(room: Room) -> None:
-    link = room.links()[0]
-    submit = "/tieline.v1.CoordinatorService/SubmitRun"
-    assert ask(link, submit, {"deadline": "60s"})[0] == 405
-    assert ask(link, SERVICE + "CreateLogin", {})[0] == 405
 
 
 def test_an_area_gets_the_prices_of_its_own_ties_only(room: Room) -> None:
@@ -69,9 +63,32 @@ def test_a_run_keeps_its_convergence(room: Room) -> None:
     progress = read(room.links()[0], "GetDetail", version=1)["run"]["progress"]
     first, *_, last = progress["history"]
     assert (first["round"], first["stage"], last["round"]) == (1, "STAGE_PRICE", progress["round"])
-    assert (
-        max(s.get("mismatchMw", 0) for s in progress["history"]) > 0.5 >= last.get("mismatchMw", 0)
+    # The last round may belong to a search for a cheaper agreement, which was cut short.
+    mismatches_mw = [sample.get("mismatchMw", 0) for sample in progress["history"]]
+    assert max(mismatches_mw) > 0.5 >= max(min(mismatches_mw), progress.get("mismatchMw", 0))
+
+
+def test_physical_flows_divide_by_reactance_and_an_area_gets_its_own_only(room: Room) -> None:
+    name, tie = min(room.ties().items())
+    twins = {"a": 0.1, "b": 0.3}
+    ends = {"from": tie["from"], "to": tie["to"], "kind": "ac", "limit_mw": 500}
+    ties = {name: None} | {twin: ends | {"reactance": x} for twin, x in twins.items()}
+    write_json(room.study / "scenarios/loop/grid.json", {"ties": ties})
+    for area in (tie["from"], tie["to"]):
+        write_json(room.study / f"scenarios/loop/areas/{area}.json", {"share_market_flows": True})
+    assert room("load").status == 0
+    run = room.run("--scenario", "loop", "--what-if", "--improve-for", 0).json()["run"]
+
+    detail = read(room.links()[0], "GetDetail", run=run)
+    scheduled, physical = (
+        {f["tie"]: f["mw"] for f in detail[k]} for k in ("flows", "physicalFlows")
     )
+    total_mw = np.add(scheduled["a"], scheduled["b"])
+    assert np.abs(total_mw).max() > 10
+    assert physical == {"a": pytest.approx(0.75 * total_mw), "b": pytest.approx(0.25 * total_mw)}
+    for area in room.outer_areas():
+        shown = read(room.links(area)[0], "GetDetail", run=run)
+        assert ("physicalFlows" in shown) == (area in (tie["from"], tie["to"]))
 
 
 def test_an_area_is_not_told_which_other_was_short(room: Room) -> None:

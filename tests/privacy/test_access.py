@@ -83,6 +83,8 @@ AT_GATEWAY = {
     f"WorkerService/{method}": {"area/north/worker"}
     for method in ("TakeJob", "GetInputs", "KeepJob", "FinishJob", "Probe")
 }
+AT_GATEWAY["ControlRoomService/CreateLogin"] = {"area/north/operator"}
+AT_GATEWAY["ControlRoomService/GetHealth"] = {"area/north/operator", "area/north/gateway"}
 AT_GATEWAY["TrustService/ExchangeTrust"] = {"area/north/operator", "area/north/worker"}
 # What a library might serve unasked, and other spellings of a private call.
 BACK_DOORS = [

@@ -24,7 +24,7 @@ func (n *Node) check() error {
 		required("tls.key", n.TLS.Key),
 		required("tls.trust", n.TLS.Trust),
 		n.Monitor.check(),
-		n.Page.check(n.Area),
+		n.Page.check(),
 		n.Archive.check(),
 		n.Store.check(),
 	)

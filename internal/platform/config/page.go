@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// Page says where a replica of the coordinator serves the control-room page.
+// Page says where a replica serves its page: the control room, or at a gateway the area's own page.
 type Page struct {
 	Listen string `json:"listen"`
 	// URL is where browsers find it.
@@ -32,12 +32,9 @@ func (p *Page) Certificate() (*tls.Certificate, error) {
 	return &certificate, nil
 }
 
-func (p *Page) check(area string) error {
+func (p *Page) check() error {
 	if p == nil {
 		return nil
-	}
-	if area != "" {
-		return errors.New("page: only the coordinator serves it")
 	}
 	if err := address("page.listen", p.Listen); err != nil {
 		return err

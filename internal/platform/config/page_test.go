@@ -15,7 +15,7 @@ func TestALoginNeverTravelsInTheClear(t *testing.T) {
 		{Listen: ":443", URL: "https://co/page"}:              "page.url: must be https://host:port",
 		{Listen: ":443", URL: "https://co", Cert: "page.pem"}: "page.cert and page.key",
 	} {
-		if got := fmt.Sprint(page.check("")); !strings.HasPrefix(got, want) {
+		if got := fmt.Sprint(page.check()); !strings.HasPrefix(got, want) {
 			t.Errorf("%+v: got %s, want %s", page, got, want)
 		}
 	}

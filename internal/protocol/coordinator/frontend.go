@@ -47,7 +47,7 @@ func (d Frontend) LoadGrid(ctx context.Context, grid *pb.Grid) error {
 	if err := checkGrid(grid); err != nil {
 		return machine.InputErrorf("grid.json: %w", err)
 	}
-	return d.reviseGrid(ctx, audit.Files("loaded grid.json"), func(current *pb.Grid) (*pb.Grid, error) {
+	return d.reviseGrid(ctx, audit.Files("loaded grid.json"), nil, func(current *pb.Grid) (*pb.Grid, error) {
 		var shape *pb.Grid
 		if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape)); err != nil {
 			return nil, err
@@ -65,7 +65,8 @@ func (d Frontend) LoadGrid(ctx context.Context, grid *pb.Grid) error {
 }
 
 // reviseGrid replaces the grid in force, which may be nil, by what a function makes of a copy of it.
-func (d Frontend) reviseGrid(ctx context.Context, note audit.Note, revise func(*pb.Grid) (*pb.Grid, error)) error {
+// Unless `expected` is nil, only that revision is replaced.
+func (d Frontend) reviseGrid(ctx context.Context, note audit.Note, expected *uint64, revise func(*pb.Grid) (*pb.Grid, error)) error {
 	for {
 		var current *pb.Grid
 		var revision uint64
@@ -77,6 +78,9 @@ func (d Frontend) reviseGrid(ctx context.Context, note audit.Note, revise func(*
 		next, err := revise(proto.CloneOf(current))
 		if err != nil || proto.Equal(next, current) {
 			return err
+		}
+		if expected != nil && *expected != revision {
+			return machine.InputErrorf("grid_revision: the grid or its outages have changed since you read them")
 		}
 		revised, err := audit.Write(ctx, d.Ledger.Store, store.Change{
 			If:  []store.Condition{store.CounterAt(gridRevisionKey, revision), {Key: shapeKey, Exists: shaped}},

@@ -16,6 +16,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
+	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
 )
 
@@ -37,7 +38,7 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 		return err
 	}
 	start := publish.StartOf(latest.Version.Key)
-	return d.reviseGrid(ctx, outagesNote(request), func(grid *pb.Grid) (*pb.Grid, error) {
+	return d.reviseGrid(ctx, outagesNote(request), request.GridRevision, func(grid *pb.Grid) (*pb.Grid, error) {
 		if grid == nil {
 			return nil, machine.InputErrorf("grid.json: has not been loaded")
 		}
@@ -86,13 +87,15 @@ func describeOutage(o *pb.TieOutage) string {
 
 // TieOutages lists the outages, with what a client needs in order to state another.
 func (d Frontend) TieOutages(ctx context.Context) (*pb.ListTieOutagesResponse, error) {
-	grid, err := d.Grid(ctx)
-	if err != nil {
+	var grid *pb.Grid
+	var revision uint64
+	if err := store.Read(ctx, d.Ledger.Store, store.One(gridKey, &grid), store.Count(gridRevisionKey, &revision)); err != nil {
 		return nil, err
 	}
 	latest, err := d.Ledger.Schedule(ctx, 0)
 	response := &pb.ListTieOutagesResponse{
 		Outages: grid.GetOutages(), Start: cmp.Or(latest.GetStart(), grid.GetStart()), PeriodMinutes: grid.GetPeriodMinutes(),
+		GridRevision: revision,
 	}
 	for _, tie := range grid.GetTies() {
 		response.Ties = append(response.Ties, tie.Name)

@@ -12,8 +12,7 @@ import (
 // them keep the prices that the base version had, like its flows.
 func borderPrices(grid *pb.Grid, agreed map[string]method.TiePrices, base []*pb.Price) (prices []*pb.Price) {
 	join := func(past, perPeriod []float64) []float64 {
-		perMWh := slices.Repeat([]float64{math.NaN()}, int(grid.Periods)-len(perPeriod))
-		copy(perMWh, past)
+		perMWh := keptPast(past, int(grid.Periods)-len(perPeriod))
 		for _, price := range perPeriod {
 			perMWh = append(perMWh, price*60/grid.PeriodMinutes)
 		}
@@ -33,4 +32,23 @@ func borderPrices(grid *pb.Grid, agreed map[string]method.TiePrices, base []*pb.
 		})
 	}
 	return prices
+}
+
+// physicalFlows extends an agreement's physical flows over the whole horizon in the same way.
+func physicalFlows(grid *pb.Grid, agreed, base []*pb.Flow) (flows []*pb.Flow) {
+	for _, flow := range agreed {
+		var pastMW []float64
+		if i := slices.IndexFunc(base, func(was *pb.Flow) bool { return was.Tie == flow.Tie }); i >= 0 {
+			pastMW = base[i].Mw
+		}
+		flows = append(flows, &pb.Flow{Tie: flow.Tie, Mw: append(keptPast(pastMW, int(grid.Periods)-len(flow.Mw)), flow.Mw...)})
+	}
+	return flows
+}
+
+// keptPast returns the first periods of a series, with NaN for any that it lacks.
+func keptPast(series []float64, periods int) []float64 {
+	past := slices.Repeat([]float64{math.NaN()}, periods)
+	copy(past, series)
+	return past
 }

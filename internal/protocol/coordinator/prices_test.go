@@ -19,3 +19,11 @@ func TestPricesAreForAMWhAndKeepTheirPast(t *testing.T) {
 		}
 	}
 }
+
+func TestPhysicalFlowsKeepTheirPast(t *testing.T) {
+	agreed := []*pb.Flow{{Tie: "old", Mw: []float64{5}}, {Tie: "new", Mw: []float64{6}}}
+	flows := physicalFlows(&pb.Grid{Periods: 3}, agreed, []*pb.Flow{{Tie: "old", Mw: []float64{7, 8, 9}}})
+	if got, want := fmt.Sprint(flows[0].Mw, flows[1].Mw), "[7 8 5] [NaN NaN 6]"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}

@@ -26,7 +26,8 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 			Key: key, Flows: agreement.Flows, Progress: proto.CloneOf(r.progress),
 			Basis: &records.Basis{
 				Scenario: r.Request.Scenario, Grid: r.grid, WarmStart: method.Backfill(agreement.WarmStart, l.inherited(r)),
-				Prices: borderPrices(r.grid, agreement.Prices, l.pastOf(r).PricesIn(r.horizon())),
+				Prices:        borderPrices(r.grid, agreement.Prices, l.pastOf(r).PricesIn(r.horizon())),
+				PhysicalFlows: physicalFlows(r.grid, agreement.PhysicalFlows, l.pastOf(r).PhysicalFlowsIn(r.horizon())),
 			},
 		}
 		stateGap(r.proposal, agreement)

@@ -74,9 +74,14 @@ func (b Base) Shift(h Horizon) (shift int, leadsIn bool) {
 }
 
 // FlowsIn returns the version's flows from the start of a horizon, for as far as they reach.
-func (b Base) FlowsIn(h Horizon) (flows []*pb.Flow) {
+func (b Base) FlowsIn(h Horizon) []*pb.Flow { return b.rolled(b.Version.Flows, h) }
+
+// PhysicalFlowsIn is FlowsIn for the version's physical flows.
+func (b Base) PhysicalFlowsIn(h Horizon) []*pb.Flow { return b.rolled(b.Basis.GetPhysicalFlows(), h) }
+
+func (b Base) rolled(whole []*pb.Flow, h Horizon) (flows []*pb.Flow) {
 	if shift, leadsIn := b.Shift(h); leadsIn {
-		for _, flow := range b.Version.Flows {
+		for _, flow := range whole {
 			flows = append(flows, &pb.Flow{Tie: flow.Tie, Mw: flow.Mw[shift:]})
 		}
 	}

@@ -15,16 +15,16 @@ import (
 // peerPatience is how long another replica may take before it counts as unreachable.
 const peerPatience = time.Second
 
-// GetHealth asks every replica for its own view, and takes the areas from the leader's. It reads
+// GetHealth asks every replica for its own view, and takes the areas from the leader'g. It reads
 // nothing from the store, so it still answers when the group has lost its majority.
-func (s *Service) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.GetHealthResponse, error) {
-	own := s.ownView()
-	if identity.FromContext(ctx).Is(identity.Coordinator) {
+func (g *Group) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.GetHealthResponse, error) {
+	own := g.ownView()
+	if identity.FromContext(ctx).IsNode() {
 		return own, nil
 	}
-	health := &pb.GetHealthResponse{Node: s.Node.Name, Areas: own.Areas}
-	members := s.Node.Group()
-	views := s.views(ctx, members, own)
+	health := &pb.GetHealthResponse{Node: g.Node.Name, Areas: own.Areas}
+	members := g.Node.Group()
+	views := g.views(ctx, members, own)
 	for _, view := range views {
 		if view.GetEpoch() > health.Epoch {
 			health.Epoch, health.Areas = view.Epoch, view.Areas
@@ -87,9 +87,9 @@ func gatherWarnings(area *pb.GetHealthResponse_Area, views []*pb.GetHealthRespon
 }
 
 // pages lists where the replicas that answer serve the page, this one first.
-func (s *Service) pages(ctx context.Context) (urls []string) {
-	own := s.ownView()
-	for _, view := range append([]*pb.GetHealthResponse{own}, s.views(ctx, s.Node.Group(), own)...) {
+func (g *Group) pages(ctx context.Context) (urls []string) {
+	own := g.ownView()
+	for _, view := range append([]*pb.GetHealthResponse{own}, g.views(ctx, g.Node.Group(), own)...) {
 		for _, replica := range view.GetReplicas() {
 			if replica.PageUrl != "" && !slices.Contains(urls, replica.PageUrl) {
 				urls = append(urls, replica.PageUrl)
@@ -100,13 +100,13 @@ func (s *Service) pages(ctx context.Context) (urls []string) {
 }
 
 // views has each member's view of itself, or nil if it gives none in time.
-func (s *Service) views(ctx context.Context, members []identity.Member, own *pb.GetHealthResponse) []*pb.GetHealthResponse {
+func (g *Group) views(ctx context.Context, members []identity.Member, own *pb.GetHealthResponse) []*pb.GetHealthResponse {
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)
 	defer cancel()
 	views := make([]*pb.GetHealthResponse, len(members))
 	var asking sync.WaitGroup
 	for i, member := range members {
-		if peer := s.peers[member.Name]; peer != nil {
+		if peer := g.peers[member.Name]; peer != nil {
 			asking.Go(func() { views[i], _ = peer.GetHealth(ctx, &pb.GetHealthRequest{}) })
 		} else {
 			views[i] = own
@@ -116,20 +116,20 @@ func (s *Service) views(ctx context.Context, members []identity.Member, own *pb.
 	return views
 }
 
-func (s *Service) ownView() *pb.GetHealthResponse {
-	epoch, areas := s.Attendance()
-	self := &pb.GetHealthResponse_Replica{Name: s.Node.Name, State: pb.GetHealthResponse_Replica_STATE_FOLLOWING}
-	self.Expiry, self.Store = presence.Expiries(s.Node.Credentials)[0], s.StoreHealth()
-	if s.Node.Page != nil {
-		self.PageUrl = s.Node.Page.URL
+func (g *Group) ownView() *pb.GetHealthResponse {
+	epoch, areas := g.Attendance()
+	self := &pb.GetHealthResponse_Replica{Name: g.Node.Name, State: pb.GetHealthResponse_Replica_STATE_FOLLOWING}
+	self.Expiry, self.Store = presence.Expiries(g.Node.Credentials)[0], g.StoreHealth()
+	if g.Node.Page != nil {
+		self.PageUrl = g.Node.Page.URL
 	}
 	if epoch > 0 {
 		self.State = pb.GetHealthResponse_Replica_STATE_LEADING
-	} else if s.Ready() != nil {
+	} else if g.Ready() != nil {
 		self.State = pb.GetHealthResponse_Replica_STATE_JOINING
 	}
-	if err := s.Clock.Disputed(); err != nil {
+	if err := g.Clock.Disputed(); err != nil {
 		self.State, self.Trouble = pb.GetHealthResponse_Replica_STATE_CLOCK_DISPUTED, err.Error()
 	}
-	return &pb.GetHealthResponse{Node: s.Node.Name, Epoch: epoch, Replicas: []*pb.GetHealthResponse_Replica{self}, Areas: areas}
+	return &pb.GetHealthResponse{Node: g.Node.Name, Epoch: epoch, Replicas: []*pb.GetHealthResponse_Replica{self}, Areas: areas}
 }

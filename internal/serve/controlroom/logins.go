@@ -53,7 +53,7 @@ func newLogins(s store.Store, verify func([]*x509.Certificate) (identity.Identit
 	}
 }
 
-func (s *Service) CreateLogin(ctx context.Context, request *pb.CreateLoginRequest) (*pb.CreateLoginResponse, error) {
+func (g *Group) CreateLogin(ctx context.Context, request *pb.CreateLoginRequest) (*pb.CreateLoginResponse, error) {
 	lifetime := cmp.Or(request.Lifetime.AsDuration(), usualLifetime)
 	if lifetime < 0 || lifetime > longestLifetime {
 		return nil, machine.InputErrorf("lifetime: must be positive and at most %v, not %v", longestLifetime, lifetime)
@@ -61,15 +61,17 @@ func (s *Service) CreateLogin(ctx context.Context, request *pb.CreateLoginReques
 	if err := rpc.Charge(ctx, loginWork); err != nil {
 		return nil, err
 	}
-	pages := s.pages(ctx)
+	pages := g.pages(ctx)
 	if len(pages) == 0 {
-		return nil, machine.InputErrorf("no replica of the coordinator that answers serves the page: see `page` in its node.json")
+		return nil, machine.InputErrorf("no replica that answers serves the page: see `page` in its node.json")
 	}
-	login, expires, err := s.logins.create(ctx, identity.FromContext(ctx), identity.ChainFromContext(ctx), lifetime)
+	holder := identity.FromContext(ctx)
+	record := &records.Login{MayAct: holder.Is(identity.Dispatcher) && !request.ReadOnly, Pages: pages}
+	login, err := g.logins.create(ctx, record, holder, identity.ChainFromContext(ctx), lifetime)
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.CreateLoginResponse{Expires: timestamppb.New(expires)}
+	response := &pb.CreateLoginResponse{Expires: record.Expires, MayAct: record.MayAct}
 	for _, page := range pages {
 		// A browser sends a fragment to no server, so it reaches no log.
 		response.Links = append(response.Links, page+"/#login="+login)
@@ -77,11 +79,12 @@ func (s *Service) CreateLogin(ctx context.Context, request *pb.CreateLoginReques
 	return response, nil
 }
 
+// create completes a record with its certificates and its end, and stores it.
 func (l *logins) create(
-	ctx context.Context, holder identity.Identity, chain []*x509.Certificate, lifetime time.Duration,
-) (login string, expires time.Time, err error) {
-	expires = slices.MinFunc([]time.Time{l.freshNow(ctx).Add(lifetime), chain[0].NotAfter}, time.Time.Compare)
-	record := &records.Login{Expires: timestamppb.New(expires)}
+	ctx context.Context, record *records.Login, holder identity.Identity, chain []*x509.Certificate, lifetime time.Duration,
+) (login string, err error) {
+	expires := slices.MinFunc([]time.Time{l.freshNow(ctx).Add(lifetime), chain[0].NotAfter}, time.Time.Compare)
+	record.Expires = timestamppb.New(expires)
 	for _, certificate := range chain {
 		record.CertificatesDer = append(record.CertificatesDer, certificate.Raw)
 	}
@@ -89,12 +92,12 @@ func (l *logins) create(
 	prefix, name := locate(login)
 	var names []string
 	if err := store.Read(ctx, l.store, store.Names(prefix, &names)); err != nil {
-		return "", time.Time{}, err
+		return "", err
 	}
 	var change store.Change
 	change.PutRecent(prefix, names, loginsKept, name, store.Record(name, record).Value)
 	_, err = l.store.Write(ctx, change)
-	return login, expires, err
+	return login, err
 }
 
 // locate gives the two parts of a login's key.

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/platform/identity"
@@ -67,7 +68,7 @@ func (g *group) chain(holder identity.Identity) []*x509.Certificate {
 }
 
 func (g *group) logIn(holder identity.Identity, lifetime time.Duration) string {
-	login, _, err := g.one.create(g.Context(), holder, g.chain(holder), lifetime)
+	login, err := g.one.create(g.Context(), &records.Login{}, holder, g.chain(holder), lifetime)
 	if err != nil {
 		g.Fatal(err)
 	}
@@ -113,8 +114,9 @@ func TestAClockThatHasJustJumpedNeitherEndsNorLengthensALogin(t *testing.T) {
 func TestALoginEndsWithItsCertificate(t *testing.T) {
 	g := newGroup(t)
 	chain := g.chain(north)
-	if _, expires, _ := g.one.create(t.Context(), north, chain, 1<<62); !expires.Equal(chain[0].NotAfter) {
-		t.Errorf("it lasts until %v, and its certificate until %v", expires, chain[0].NotAfter)
+	record := &records.Login{}
+	if _, _ = g.one.create(t.Context(), record, north, chain, 1<<62); !record.Expires.AsTime().Equal(chain[0].NotAfter) {
+		t.Errorf("it lasts until %v, and its certificate until %v", record.Expires.AsTime(), chain[0].NotAfter)
 	}
 	login := g.logIn(north, time.Hour)
 	g.expect(login, 0, nil)

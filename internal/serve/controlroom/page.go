@@ -1,11 +1,11 @@
 package controlroom
 
 import (
-	"bytes"
 	"context"
 	"embed"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
@@ -14,7 +14,6 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
-	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/platform/connlimit"
 	"tieline/internal/platform/identity"
 	"tieline/internal/serve/rpc"
@@ -23,32 +22,44 @@ import (
 //go:embed page
 var assets embed.FS
 
-// pageProcedures leaves out CreateLogin, or a login could renew itself for ever.
-var pageProcedures = []string{
-	api.ControlRoomServiceGetOverviewProcedure,
-	api.ControlRoomServiceListVersionsProcedure,
-	api.ControlRoomServiceGetDetailProcedure,
-	api.ControlRoomServiceGetHealthProcedure,
+// Site is a page and the calls that it makes. None may be CreateLogin, or a login could renew itself for ever.
+type Site struct {
+	// Front names the page's HTML file.
+	Front          string
+	Reads, Actions []string
+	// Policy is that of the replica's API, so a login can do nothing that its certificate cannot.
+	Policy rpc.Policy
+	// Calls serves the reads and the actions, with PageOptions.
+	Calls http.Handler
+}
+
+// PageOptions are those of a service that browsers call.
+func PageOptions() connect.HandlerOption {
+	return connect.WithHandlerOptions(rpc.Options(maxRequestBytes), Redacted(), connect.WithCompressMinBytes(1<<10))
 }
 
 // page serves browsers.
 type page struct {
+	Site
+	url     string
 	logins  *logins
 	batches *batches
-	reads   http.Handler
 }
 
 // Page returns the handler for browsers. Its files hold no data, and all else takes a login.
-func (s *Service) Page() http.Handler {
-	_, reads := api.NewControlRoomServiceHandler(s, rpc.Options(maxRequestBytes), Redacted(), connect.WithCompressMinBytes(1<<10))
-	p := &page{logins: s.logins, batches: newBatches(rate.NewLimiter(readsPerSecond, readBurst)), reads: reads}
+func (g *Group) Page(site Site) http.Handler {
+	p := &page{Site: site, url: g.Node.Page.URL, logins: g.logins, batches: newBatches(rate.NewLimiter(readsPerSecond, readBurst))}
 	files, _ := fs.Sub(assets, "page") // The name is valid.
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, files, site.Front) })
 	mux.Handle("GET /login", p.guarded(describeLogin))
 	mux.Handle("DELETE /login", p.guarded(p.logOut))
-	for _, procedure := range pageProcedures {
+	for _, procedure := range site.Reads {
 		mux.Handle("POST "+procedure, p.guarded(p.read))
+	}
+	for _, procedure := range site.Actions {
+		mux.Handle("POST "+procedure, p.guarded(p.act))
 	}
 	return withHeaders(mux)
 }
@@ -89,6 +100,8 @@ func (p *page) guarded(serve func(http.ResponseWriter, *http.Request, session) e
 		code := connect.CodeUnavailable
 		if errors.Is(err, errNoLogin) {
 			code = connect.CodeUnauthenticated
+		} else if errors.Is(err, errDenied) {
+			code = connect.CodePermissionDenied
 		}
 		_ = connect.NewErrorWriter().Write(w, r, connect.NewError(code, err)) // The browser has gone if this fails.
 	})
@@ -97,7 +110,7 @@ func (p *page) guarded(serve func(http.ResponseWriter, *http.Request, session) e
 func describeLogin(w http.ResponseWriter, _ *http.Request, s session) error {
 	w.Header().Set("Content-Type", "application/json")
 	return json.NewEncoder(w).Encode(map[string]any{
-		"area": s.holder.Area, "role": s.holder.Role, "name": s.holder.Name, "expires": s.Expires.AsTime(),
+		"area": s.holder.Area, "role": s.holder.Role, "name": s.holder.Name, "expires": s.Expires.AsTime(), "mayAct": s.MayAct,
 	})
 }
 
@@ -105,26 +118,37 @@ func (p *page) logOut(_ http.ResponseWriter, r *http.Request, _ session) error {
 	return p.logins.end(r.Context(), loginOf(r))
 }
 
-// read makes a call as the login's holder. The call is built afresh from the question, so nothing
-// else that one caller sends can shape another's answer.
-func (p *page) read(w http.ResponseWriter, r *http.Request, s session) error {
+// questionOf returns what a request asks, if the login's holder may ask it.
+func (p *page) questionOf(w http.ResponseWriter, r *http.Request, s session) (question, error) {
+	if !s.holder.Is(p.Policy[r.URL.Path]...) {
+		return question{}, fmt.Errorf("%w: %s may not make this call", errDenied, s.holder)
+	}
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes))
+	return question{
+		area: s.holder.Area, procedure: r.URL.Path, body: string(body),
+		gzip: strings.Contains(r.Header.Get("Accept-Encoding"), "gzip"),
+	}, err
+}
+
+// call makes a call as the login's holder. The call is built afresh from the question, so nothing
+// else that one caller sends can shape another's answer.
+func (p *page) call(ctx context.Context, w http.ResponseWriter, q question, s session) {
+	ctx = identity.NewContext(ctx, s.holder)
+	call, _ := http.NewRequestWithContext(ctx, http.MethodPost, q.procedure, strings.NewReader(q.body)) // The path is ours.
+	call.Header.Set("Content-Type", "application/json")
+	if q.gzip {
+		call.Header.Set("Accept-Encoding", "gzip")
+	}
+	p.Calls.ServeHTTP(w, call)
+}
+
+// read shares its answer with the organisation's other pages that ask the same.
+func (p *page) read(w http.ResponseWriter, r *http.Request, s session) error {
+	q, err := p.questionOf(w, r, s)
 	if err != nil {
 		return err
 	}
-	q := question{
-		area: s.holder.Area, procedure: r.URL.Path, body: string(body),
-		gzip: strings.Contains(r.Header.Get("Accept-Encoding"), "gzip"),
-	}
-	a, err := p.batches.ask(r.Context(), q, func(w http.ResponseWriter) {
-		ctx := identity.NewContext(context.Background(), s.holder)
-		call, _ := http.NewRequestWithContext(ctx, http.MethodPost, q.procedure, bytes.NewReader(body)) // The path is ours.
-		call.Header.Set("Content-Type", "application/json")
-		if q.gzip {
-			call.Header.Set("Accept-Encoding", "gzip")
-		}
-		p.reads.ServeHTTP(w, call)
-	})
+	a, err := p.batches.ask(r.Context(), q, func(w http.ResponseWriter) { p.call(context.Background(), w, q, s) })
 	if err == nil && s.unsure { // The read may have brought the news.
 		_, err = p.logins.holder(s.Login)
 	}

@@ -60,9 +60,11 @@ func redact(area string, response proto.Message) {
 			}
 		case *pb.GetDetailResponse:
 			own := publish.TiesOf(area, m.Grid)
-			m.Prices = slices.DeleteFunc(m.Prices, func(price *pb.Price) bool {
-				return !slices.ContainsFunc(own, func(tie *pb.Tie) bool { return tie.Name == price.Tie })
-			})
+			isForeign := func(name string) bool {
+				return !slices.ContainsFunc(own, func(tie *pb.Tie) bool { return tie.Name == name })
+			}
+			m.Prices = slices.DeleteFunc(m.Prices, func(price *pb.Price) bool { return isForeign(price.Tie) })
+			m.PhysicalFlows = slices.DeleteFunc(m.PhysicalFlows, func(flow *pb.Flow) bool { return isForeign(flow.Tie) })
 		case *pb.GetHealthResponse_Area:
 			m.CertificateExpiring = m.CertificateExpiring && !isOther(m.Name)
 			m.StoreFilling = m.StoreFilling && !isOther(m.Name)

@@ -102,8 +102,9 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 		},
 	}
 	r.RequireToLead(s.clock.Unconfirmed)
-	s.room = controlroom.NewService(controlroom.Replica{
-		Node: node, Ledger: ledger, Frontend: s.frontend, Ready: r.Ready, Clock: s.clock, Attendance: s.border.attendance,
+	s.room = &controlroom.Service{Ledger: ledger, Frontend: s.frontend}
+	s.room.Group = controlroom.NewGroup(controlroom.Replica{
+		Node: node, Store: ledger.Store, Ready: r.Ready, Clock: s.clock, Attendance: s.border.attendance,
 		StoreHealth: func() *pb.StoreHealth { return presence.StoreHealth(r) },
 	})
 	return s
@@ -123,12 +124,9 @@ func (s *Service) Handler() http.Handler {
 	_, inquiries := api.NewBorderServiceHandler(s.border, rpc.Options(maxInquiryBytes))
 	mux.Handle(api.BorderServiceInquireProcedure, inquiries)
 	mux.Handle(api.BorderServiceLocateProcedure, inquiries)
-	mux.Handle(s.room.API())
+	mux.Handle(controlroom.API(s.room))
 	return policy.Guard("", &s.border.mismatches, mux)
 }
-
-// Page serves browsers.
-func (s *Service) Page() http.Handler { return s.room.Page() }
 
 // Run leads whenever this replica is elected, until the context ends.
 func (s *Service) Run(ctx context.Context) {

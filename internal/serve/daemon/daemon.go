@@ -21,6 +21,7 @@ import (
 
 type service interface {
 	Handler() http.Handler
+	Page() http.Handler
 	Run(context.Context)
 	monitor.Subject
 }
@@ -40,16 +41,16 @@ func Serve(ctx context.Context, node *config.Node, method coordinator.Method, lo
 
 	var s service
 	if node.Role == identity.Coordinator {
-		coordination := coordinatorserver.NewService(node, r, method, log)
-		if s = coordination; node.Page != nil {
-			page, err := servePage(node, coordination.Page(), log)
-			if err != nil {
-				return err
-			}
-			defer page.Close()
-		}
+		s = coordinatorserver.NewService(node, r, method, log)
 	} else {
 		s = gatewayserver.NewService(node, r, log)
+	}
+	if node.Page != nil {
+		page, err := servePage(node, s.Page(), log)
+		if err != nil {
+			return err
+		}
+		defer page.Close()
 	}
 	if node.Monitor != nil {
 		probes, err := serveMonitor(node, r, s)

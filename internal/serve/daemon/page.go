@@ -14,7 +14,7 @@ import (
 // pageRequestsPerSecond is room for 2,000 open pages, which ask twice a second.
 const pageRequestsPerSecond = 4000
 
-// servePage serves the control room until it is closed.
+// servePage serves a replica's page until it is closed.
 func servePage(node *config.Node, page http.Handler, log *slog.Logger) (io.Closer, error) {
 	secure, err := pageTLS(node)
 	if err != nil {

@@ -45,6 +45,7 @@ type session struct {
 	loop   *machine.Loop
 	leader *gateway.Leader
 	uplink *uplink
+	epoch  uint64
 }
 
 // lead serves one term.
@@ -57,7 +58,7 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	if err != nil {
 		return err
 	}
-	ls.current.Store(&session{loop, leader, uplink})
+	ls.current.Store(&session{loop, leader, uplink, term.Epoch})
 	defer ls.current.Store(nil)
 	go archive.Keep(ctx, term, ls.node, ls.log)
 	wait := uplink.attend(ctx, func(instruction *pb.Instruction) { loop.Do(func() { leader.Receive(instruction) }) })

@@ -21,6 +21,7 @@ import (
 	"tieline/internal/protocol/gateway"
 	"tieline/internal/protocol/placement"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/serve/controlroom"
 	"tieline/internal/serve/presence"
 	"tieline/internal/serve/rpc"
 )
@@ -32,25 +33,27 @@ var (
 	workers   = []identity.Role{identity.Worker}
 
 	policy = rpc.Policy{
-		api.GatewayServiceLoadAreaProcedure:      operators,
-		api.GatewayServiceGetAreaProcedure:       operators,
-		api.GatewayServiceConfirmFilesProcedure:  operators,
-		api.GatewayServiceListScenariosProcedure: operators,
-		api.GatewayServiceGetScheduleProcedure:   operators,
-		api.GatewayServiceGetPlanProcedure:       operators,
-		api.GatewayServiceGetFailureProcedure:    operators,
-		api.GatewayServiceAcceptTiesProcedure:    operators,
-		api.GatewayServiceCapWhatIfsProcedure:    operators,
-		api.GatewayServiceGetAcceptanceProcedure: operators,
-		api.GatewayServiceListAnsweredProcedure:  operators,
-		api.GatewayServiceLeaveProcedure:         operators,
-		api.GatewayServiceListAuditProcedure:     operators,
-		api.GatewayServiceGetStatusProcedure:     operators,
-		api.WorkerServiceTakeJobProcedure:        workers,
-		api.WorkerServiceGetInputsProcedure:      workers,
-		api.WorkerServiceKeepJobProcedure:        workers,
-		api.WorkerServiceProbeProcedure:          workers,
-		api.WorkerServiceFinishJobProcedure:      workers,
+		api.GatewayServiceLoadAreaProcedure:        operators,
+		api.GatewayServiceGetAreaProcedure:         operators,
+		api.GatewayServiceConfirmFilesProcedure:    operators,
+		api.GatewayServiceListScenariosProcedure:   operators,
+		api.GatewayServiceGetScheduleProcedure:     operators,
+		api.GatewayServiceGetPlanProcedure:         operators,
+		api.GatewayServiceGetFailureProcedure:      operators,
+		api.GatewayServiceAcceptTiesProcedure:      operators,
+		api.GatewayServiceCapWhatIfsProcedure:      operators,
+		api.GatewayServiceGetAcceptanceProcedure:   operators,
+		api.GatewayServiceListAnsweredProcedure:    operators,
+		api.GatewayServiceLeaveProcedure:           operators,
+		api.GatewayServiceListAuditProcedure:       operators,
+		api.GatewayServiceGetStatusProcedure:       operators,
+		api.ControlRoomServiceCreateLoginProcedure: operators,
+		api.ControlRoomServiceGetHealthProcedure:   {identity.Operator, identity.Gateway},
+		api.WorkerServiceTakeJobProcedure:          workers,
+		api.WorkerServiceGetInputsProcedure:        workers,
+		api.WorkerServiceKeepJobProcedure:          workers,
+		api.WorkerServiceProbeProcedure:            workers,
+		api.WorkerServiceFinishJobProcedure:        workers,
 	}
 )
 
@@ -61,6 +64,7 @@ type Service struct {
 	replica    *replica.Replica
 	area       publish.Area
 	leadership *leadership
+	room       *controlroom.Group
 	// inForce spares the store a read of the plan whenever metrics are collected.
 	inForce atomic.Pointer[versionShortages]
 }
@@ -74,6 +78,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 		area:       publish.Area{Store: archive.Behind(store.Reconciled(r), node), Inquire: coordinator.inquire},
 		leadership: &leadership{node: node, coordinator: coordinator, workerLinks: workerLinks, log: log},
 	}
+	s.room = s.newRoom(log)
 	r.LocateBy(func(own *placement.Position) {
 		own.Coordinator = placement.ToCoordinator(coordinator.routes())
 		own.Workers = placement.ToWorkers(workerLinks.Distances())
@@ -86,6 +91,7 @@ func (s *Service) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(api.NewGatewayServiceHandler(s, rpc.Options(maxRequestBytes)))
 	mux.Handle(api.NewWorkerServiceHandler(s.leadership, rpc.Options(maxRequestBytes)))
+	mux.Handle(controlroom.API(s.room))
 	return policy.Guard(s.node.Area, &s.leadership.mismatches, mux)
 }
 

@@ -21,19 +21,31 @@ def login(
     lifetime: Annotated[
         str, Option("--for", metavar="TIME", help="How long it lasts, at most 168h.")
     ] = "12h",
+    read_only: Annotated[
+        bool, Option("--read-only", help="The link can watch, but not act, as for a wall screen.")
+    ] = False,
+    gateway: Annotated[
+        bool, Option("--gateway", help="Open the area's own page, with its plan, at its gateway.")
+    ] = False,
     as_json: options.Json = False,
 ) -> None:
     """Print a link that opens the control-room page, with the rights of your certificate."""
     access = Access.open(folder)
-    endpoint = access.endpoint()
+    endpoint = access.endpoint(access.own_area(area) if gateway else None)
     if area is not None:
         endpoint = endpoint.called_with(access.endpoint(access.own_area(area)).credentials)
     with ControlRoom(endpoint) as room:
-        granted = room.login(timedelta(seconds=options.seconds("--for", lifetime)))
+        lasting = timedelta(seconds=options.seconds("--for", lifetime))
+        granted = room.login(lasting, read_only=read_only)
+    can = "start and cancel runs and change outages in your name" if granted.may_act else "watch"
     until = f"{granted.expires.ToDatetime():%Y-%m-%d %H:%M} UTC"
     tell(
-        "\n".join([*granted.links, f"Whoever has one of these links can watch until {until}."]),
-        {"links": list(granted.links), "expires": granted.expires.ToJsonString()},
+        "\n".join([*granted.links, f"Whoever has one of these links can {can} until {until}."]),
+        {
+            "links": list(granted.links),
+            "expires": granted.expires.ToJsonString(),
+            "may_act": granted.may_act,
+        },
         as_json=as_json,
     )
 

@@ -13,6 +13,7 @@ from tieline.v1.coordinator_pb2 import Run
 class ControlRoom(Replicas[ControlRoomServiceStub]):
     """Reads runs, versions, prices and health at the coordinator, and gets logins for the page.
 
+    A gateway's endpoint answers `health` and `login`, for the area's own page.
     Every method raises BadRequestError or, after `patience_s`, UnavailableError.
     """
 
@@ -38,8 +39,10 @@ class ControlRoom(Replicas[ControlRoomServiceStub]):
         """Every replica group, as the coordinator's own connections see it."""
         return self.call(lambda stub: stub.GetHealth, pb.GetHealthRequest(), self._patience_s)
 
-    def login(self, lifetime: timedelta = timedelta(hours=12)) -> pb.CreateLoginResponse:
-        """Links that open the page with the rights of our certificate."""
-        request = pb.CreateLoginRequest()
+    def login(
+        self, lifetime: timedelta = timedelta(hours=12), *, read_only: bool = False
+    ) -> pb.CreateLoginResponse:
+        """Links that open the page with the rights of our certificate, or only to read."""
+        request = pb.CreateLoginRequest(read_only=read_only)
         request.lifetime.FromTimedelta(lifetime)
         return self.call(lambda stub: stub.CreateLogin, request, self._patience_s)

@@ -217,6 +217,7 @@ class GetDetailResponse(_message.Message):
     GRID_FIELD_NUMBER: _builtins.int
     FLOWS_FIELD_NUMBER: _builtins.int
     PRICES_FIELD_NUMBER: _builtins.int
+    PHYSICAL_FLOWS_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def run(self) -> _coordinator_pb2.Run:
         """With its history, and without its flows."""
@@ -233,6 +234,12 @@ class GetDetailResponse(_message.Message):
     def prices(self) -> _containers.RepeatedCompositeFieldContainer[Global___Price]:
         """An area gets those of its own ties only."""
 
+    @_builtins.property
+    def physical_flows(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Flow]:
+        """What the areas' dispatch would really drive through the ties that have a reactance, or NaN where
+        that is not known. An area gets those of its own ties only.
+        """
+
     def __init__(
         self,
         *,
@@ -240,10 +247,11 @@ class GetDetailResponse(_message.Message):
         grid: _coordinator_pb2.Grid | None = ...,
         flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
         prices: _abc.Iterable[Global___Price] | None = ...,
+        physical_flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "run", b"run"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "grid", b"grid", "prices", b"prices", "run", b"run"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "grid", b"grid", "physical_flows", b"physical_flows", "prices", b"prices", "run", b"run"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -481,6 +489,9 @@ class CreateLoginRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     LIFETIME_FIELD_NUMBER: _builtins.int
+    READ_ONLY_FIELD_NUMBER: _builtins.int
+    read_only: _builtins.bool
+    """The login can only read, even if its certificate is a dispatcher's."""
     @_builtins.property
     def lifetime(self) -> _duration_pb2.Duration:
         """12 hours unless given, and at most 7 days. No login outlasts its certificate."""
@@ -489,10 +500,11 @@ class CreateLoginRequest(_message.Message):
         self,
         *,
         lifetime: _duration_pb2.Duration | None = ...,
+        read_only: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["lifetime", b"lifetime"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["lifetime", b"lifetime"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["lifetime", b"lifetime", "read_only", b"read_only"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -504,6 +516,9 @@ class CreateLoginResponse(_message.Message):
 
     LINKS_FIELD_NUMBER: _builtins.int
     EXPIRES_FIELD_NUMBER: _builtins.int
+    MAY_ACT_FIELD_NUMBER: _builtins.int
+    may_act: _builtins.bool
+    """Whoever has a link can start and cancel runs, and change the ties' outages."""
     @_builtins.property
     def links(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """One for each replica that answers and serves the page, this one first. All hold one secret."""
@@ -515,10 +530,11 @@ class CreateLoginResponse(_message.Message):
         *,
         links: _abc.Iterable[_builtins.str] | None = ...,
         expires: _timestamp_pb2.Timestamp | None = ...,
+        may_act: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["expires", b"expires"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["expires", b"expires", "links", b"links"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["expires", b"expires", "links", b"links", "may_act", b"may_act"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -28,6 +28,7 @@ if _version_not_supported:
 class ControlRoomServiceStub:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown prices beyond its own ties, or who was short when there was no agreement.
+    A gateway serves GetHealth and CreateLogin too, for its area's own page.
     """
 
     def __init__(self, channel):
@@ -66,6 +67,7 @@ class ControlRoomServiceStub:
 class ControlRoomServiceServicer:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown prices beyond its own ties, or who was short when there was no agreement.
+    A gateway serves GetHealth and CreateLogin too, for its area's own page.
     """
 
     def GetOverview(self, request, context):
@@ -97,7 +99,7 @@ class ControlRoomServiceServicer:
         raise NotImplementedError('Method not implemented!')
 
     def CreateLogin(self, request, context):
-        """CreateLogin lets a browser read what the caller's certificate may. It takes a certificate.
+        """CreateLogin lets a browser act with the caller's certificate's rights. It takes a certificate.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -142,6 +144,7 @@ def add_ControlRoomServiceServicer_to_server(servicer, server):
 class ControlRoomService:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown prices beyond its own ties, or who was short when there was no agreement.
+    A gateway serves GetHealth and CreateLogin too, for its area's own page.
     """
 
     @staticmethod

@@ -31,6 +31,7 @@ GRPC_VERSION: str
 class ControlRoomServiceStub:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown prices beyond its own ties, or who was short when there was no agreement.
+    A gateway serves GetHealth and CreateLogin too, for its area's own page.
     """
 
     @_typing.overload
@@ -46,12 +47,13 @@ class ControlRoomServiceStub:
     GetHealth: _grpc.UnaryUnaryMultiCallable[_control_room_pb2.GetHealthRequest, _control_room_pb2.GetHealthResponse]
     """GetHealth reports the coordinator's own connections. It needs no majority."""
     CreateLogin: _grpc.UnaryUnaryMultiCallable[_control_room_pb2.CreateLoginRequest, _control_room_pb2.CreateLoginResponse]
-    """CreateLogin lets a browser read what the caller's certificate may. It takes a certificate."""
+    """CreateLogin lets a browser act with the caller's certificate's rights. It takes a certificate."""
 
 @_typing.type_check_only
 class ControlRoomServiceAsyncStub(ControlRoomServiceStub):
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown prices beyond its own ties, or who was short when there was no agreement.
+    A gateway serves GetHealth and CreateLogin too, for its area's own page.
     """
 
     def __init__(self, channel: _aio.Channel) -> None: ...
@@ -64,11 +66,12 @@ class ControlRoomServiceAsyncStub(ControlRoomServiceStub):
     GetHealth: _aio.UnaryUnaryMultiCallable[_control_room_pb2.GetHealthRequest, _control_room_pb2.GetHealthResponse]  # type: ignore[assignment]
     """GetHealth reports the coordinator's own connections. It needs no majority."""
     CreateLogin: _aio.UnaryUnaryMultiCallable[_control_room_pb2.CreateLoginRequest, _control_room_pb2.CreateLoginResponse]  # type: ignore[assignment]
-    """CreateLogin lets a browser read what the caller's certificate may. It takes a certificate."""
+    """CreateLogin lets a browser act with the caller's certificate's rights. It takes a certificate."""
 
 class ControlRoomServiceServicer(metaclass=_abc_1.ABCMeta):
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown prices beyond its own ties, or who was short when there was no agreement.
+    A gateway serves GetHealth and CreateLogin too, for its area's own page.
     """
 
     @_abc_1.abstractmethod
@@ -109,6 +112,6 @@ class ControlRoomServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _control_room_pb2.CreateLoginRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_control_room_pb2.CreateLoginResponse, _abc.Awaitable[_control_room_pb2.CreateLoginResponse]]:
-        """CreateLogin lets a browser read what the caller's certificate may. It takes a certificate."""
+        """CreateLogin lets a browser act with the caller's certificate's rights. It takes a certificate."""
 
 def add_ControlRoomServiceServicer_to_server(servicer: ControlRoomServiceServicer, server: _typing.Union[_grpc.Server, _aio.Server]) -> None: ...

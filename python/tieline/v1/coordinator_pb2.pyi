@@ -903,6 +903,11 @@ class ChangeTieOutagesRequest(_message.Message):
 
     REMOVE_FIELD_NUMBER: _builtins.int
     ADD_FIELD_NUMBER: _builtins.int
+    GRID_REVISION_FIELD_NUMBER: _builtins.int
+    grid_revision: _builtins.int
+    """If set, a call that would change anything fails unless the grid still has this revision. So a
+    call that is delayed or repeated cannot undo a later one.
+    """
     @_builtins.property
     def remove(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]:
         """Each must be exactly as it is listed. One that is not in force is passed over."""
@@ -914,12 +919,15 @@ class ChangeTieOutagesRequest(_message.Message):
         *,
         remove: _abc.Iterable[Global___TieOutage] | None = ...,
         add: _abc.Iterable[Global___TieOutage] | None = ...,
+        grid_revision: _builtins.int | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_grid_revision", b"_grid_revision", "grid_revision", b"grid_revision"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["add", b"add", "remove", b"remove"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grid_revision", b"_grid_revision", "add", b"add", "grid_revision", b"grid_revision", "remove", b"remove"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__grid_revision: _TypeAlias = _typing.Literal["grid_revision"]  # noqa: Y015
+    _WhichOneofArgType__grid_revision: _TypeAlias = _typing.Literal["_grid_revision", b"_grid_revision"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__grid_revision) -> _WhichOneofReturnType__grid_revision | None: ...
 
 Global___ChangeTieOutagesRequest: _TypeAlias = ChangeTieOutagesRequest  # noqa: Y015
 
@@ -961,7 +969,9 @@ class ListTieOutagesResponse(_message.Message):
     TIES_FIELD_NUMBER: _builtins.int
     START_FIELD_NUMBER: _builtins.int
     PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
+    GRID_REVISION_FIELD_NUMBER: _builtins.int
     period_minutes: _builtins.float
+    grid_revision: _builtins.int
     @_builtins.property
     def outages(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]: ...
     @_builtins.property
@@ -979,10 +989,11 @@ class ListTieOutagesResponse(_message.Message):
         ties: _abc.Iterable[_builtins.str] | None = ...,
         start: _timestamp_pb2.Timestamp | None = ...,
         period_minutes: _builtins.float = ...,
+        grid_revision: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["outages", b"outages", "period_minutes", b"period_minutes", "start", b"start", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid_revision", b"grid_revision", "outages", b"outages", "period_minutes", b"period_minutes", "start", b"start", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

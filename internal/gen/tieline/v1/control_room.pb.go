@@ -553,7 +553,10 @@ type GetDetailResponse struct {
 	Grid  *Grid   `protobuf:"bytes,2,opt,name=grid,proto3" json:"grid,omitempty"`
 	Flows []*Flow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
 	// An area gets those of its own ties only.
-	Prices        []*Price `protobuf:"bytes,4,rep,name=prices,proto3" json:"prices,omitempty"`
+	Prices []*Price `protobuf:"bytes,4,rep,name=prices,proto3" json:"prices,omitempty"`
+	// What the areas' dispatch would really drive through the ties that have a reactance, or NaN where
+	// that is not known. An area gets those of its own ties only.
+	PhysicalFlows []*Flow `protobuf:"bytes,5,rep,name=physical_flows,json=physicalFlows,proto3" json:"physical_flows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,6 +615,13 @@ func (x *GetDetailResponse) GetFlows() []*Flow {
 func (x *GetDetailResponse) GetPrices() []*Price {
 	if x != nil {
 		return x.Prices
+	}
+	return nil
+}
+
+func (x *GetDetailResponse) GetPhysicalFlows() []*Flow {
+	if x != nil {
+		return x.PhysicalFlows
 	}
 	return nil
 }
@@ -725,7 +735,9 @@ func (x *GetHealthResponse) GetAreas() []*GetHealthResponse_Area {
 type CreateLoginRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 12 hours unless given, and at most 7 days. No login outlasts its certificate.
-	Lifetime      *durationpb.Duration `protobuf:"bytes,1,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
+	Lifetime *durationpb.Duration `protobuf:"bytes,1,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
+	// The login can only read, even if its certificate is a dispatcher's.
+	ReadOnly      bool `protobuf:"varint,2,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,11 +779,20 @@ func (x *CreateLoginRequest) GetLifetime() *durationpb.Duration {
 	return nil
 }
 
+func (x *CreateLoginRequest) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
 type CreateLoginResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each replica that answers and serves the page, this one first. All hold one secret.
-	Links         []string               `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
-	Expires       *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expires,proto3" json:"expires,omitempty"`
+	Links   []string               `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	Expires *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expires,proto3" json:"expires,omitempty"`
+	// Whoever has a link can start and cancel runs, and change the ties' outages.
+	MayAct        bool `protobuf:"varint,3,opt,name=may_act,json=mayAct,proto3" json:"may_act,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,6 +839,13 @@ func (x *CreateLoginResponse) GetExpires() *timestamppb.Timestamp {
 		return x.Expires
 	}
 	return nil
+}
+
+func (x *CreateLoginResponse) GetMayAct() bool {
+	if x != nil {
+		return x.MayAct
+	}
+	return false
 }
 
 // Replica is a member of the coordinator's group, as the one that answers finds it.
@@ -1123,12 +1151,13 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x10GetDetailRequest\x12\x1a\n" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x12\x12\n" +
 	"\x03run\x18\x02 \x01(\tH\x00R\x03runB\x04\n" +
-	"\x02of\"\xaf\x01\n" +
+	"\x02of\"\xe8\x01\n" +
 	"\x11GetDetailResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x12$\n" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12)\n" +
-	"\x06prices\x18\x04 \x03(\v2\x11.tieline.v1.PriceR\x06prices\"\x12\n" +
+	"\x06prices\x18\x04 \x03(\v2\x11.tieline.v1.PriceR\x06prices\x127\n" +
+	"\x0ephysical_flows\x18\x05 \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\"\x12\n" +
 	"\x10GetHealthRequest\"\xcc\t\n" +
 	"\x11GetHealthResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
@@ -1175,12 +1204,14 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\fSTATE_ABSENT\x10\x03\x12\x0f\n" +
 	"\vSTATE_AHEAD\x10\x04\x12\x13\n" +
 	"\x0fSTATE_NO_WORKER\x10\x05\x12\x1b\n" +
-	"\x17STATE_FILES_UNCONFIRMED\x10\x06\"K\n" +
+	"\x17STATE_FILES_UNCONFIRMED\x10\x06\"h\n" +
 	"\x12CreateLoginRequest\x125\n" +
-	"\blifetime\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\blifetime\"a\n" +
+	"\blifetime\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x12\x1b\n" +
+	"\tread_only\x18\x02 \x01(\bR\breadOnly\"z\n" +
 	"\x13CreateLoginResponse\x12\x14\n" +
 	"\x05links\x18\x01 \x03(\tR\x05links\x124\n" +
-	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires2\x9b\x03\n" +
+	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x17\n" +
+	"\amay_act\x18\x03 \x01(\bR\x06mayAct2\x9b\x03\n" +
 	"\x12ControlRoomService\x12N\n" +
 	"\vGetOverview\x12\x1e.tieline.v1.GetOverviewRequest\x1a\x1f.tieline.v1.GetOverviewResponse\x12Q\n" +
 	"\fListVersions\x12\x1f.tieline.v1.ListVersionsRequest\x1a .tieline.v1.ListVersionsResponse\x12H\n" +
@@ -1243,31 +1274,32 @@ var file_tieline_v1_control_room_proto_depIdxs = []int32{
 	19, // 8: tieline.v1.GetDetailResponse.grid:type_name -> tieline.v1.Grid
 	20, // 9: tieline.v1.GetDetailResponse.flows:type_name -> tieline.v1.Flow
 	2,  // 10: tieline.v1.GetDetailResponse.prices:type_name -> tieline.v1.Price
-	13, // 11: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
-	14, // 12: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
-	21, // 13: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
-	16, // 14: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
-	0,  // 15: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
-	22, // 16: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
-	23, // 17: tieline.v1.GetHealthResponse.Replica.store:type_name -> tieline.v1.StoreHealth
-	1,  // 18: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
-	16, // 19: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
-	15, // 20: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
-	3,  // 21: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
-	5,  // 22: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
-	7,  // 23: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
-	9,  // 24: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
-	11, // 25: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
-	4,  // 26: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
-	6,  // 27: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
-	8,  // 28: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
-	10, // 29: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
-	12, // 30: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
-	26, // [26:31] is the sub-list for method output_type
-	21, // [21:26] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 11: tieline.v1.GetDetailResponse.physical_flows:type_name -> tieline.v1.Flow
+	13, // 12: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
+	14, // 13: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
+	21, // 14: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
+	16, // 15: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
+	0,  // 16: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
+	22, // 17: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
+	23, // 18: tieline.v1.GetHealthResponse.Replica.store:type_name -> tieline.v1.StoreHealth
+	1,  // 19: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
+	16, // 20: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
+	15, // 21: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
+	3,  // 22: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
+	5,  // 23: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
+	7,  // 24: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
+	9,  // 25: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
+	11, // 26: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
+	4,  // 27: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
+	6,  // 28: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
+	8,  // 29: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
+	10, // 30: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
+	12, // 31: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
+	27, // [27:32] is the sub-list for method output_type
+	22, // [22:27] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_control_room_proto_init() }

@@ -1707,8 +1707,11 @@ func (x *ListScenariosResponse) GetOutdated() []string {
 type ChangeTieOutagesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each must be exactly as it is listed. One that is not in force is passed over.
-	Remove        []*TieOutage `protobuf:"bytes,1,rep,name=remove,proto3" json:"remove,omitempty"`
-	Add           []*TieOutage `protobuf:"bytes,2,rep,name=add,proto3" json:"add,omitempty"`
+	Remove []*TieOutage `protobuf:"bytes,1,rep,name=remove,proto3" json:"remove,omitempty"`
+	Add    []*TieOutage `protobuf:"bytes,2,rep,name=add,proto3" json:"add,omitempty"`
+	// If set, a call that would change anything fails unless the grid still has this revision. So a
+	// call that is delayed or repeated cannot undo a later one.
+	GridRevision  *uint64 `protobuf:"varint,3,opt,name=grid_revision,json=gridRevision,proto3,oneof" json:"grid_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1755,6 +1758,13 @@ func (x *ChangeTieOutagesRequest) GetAdd() []*TieOutage {
 		return x.Add
 	}
 	return nil
+}
+
+func (x *ChangeTieOutagesRequest) GetGridRevision() uint64 {
+	if x != nil && x.GridRevision != nil {
+		return *x.GridRevision
+	}
+	return 0
 }
 
 type ChangeTieOutagesResponse struct {
@@ -1837,6 +1847,7 @@ type ListTieOutagesResponse struct {
 	// When period 0 begins, in the latest version or else in the grid. Unset in a study without times.
 	Start         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	PeriodMinutes float64                `protobuf:"fixed64,4,opt,name=period_minutes,json=periodMinutes,proto3" json:"period_minutes,omitempty"`
+	GridRevision  uint64                 `protobuf:"varint,5,opt,name=grid_revision,json=gridRevision,proto3" json:"grid_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1895,6 +1906,13 @@ func (x *ListTieOutagesResponse) GetStart() *timestamppb.Timestamp {
 func (x *ListTieOutagesResponse) GetPeriodMinutes() float64 {
 	if x != nil {
 		return x.PeriodMinutes
+	}
+	return 0
+}
+
+func (x *ListTieOutagesResponse) GetGridRevision() uint64 {
+	if x != nil {
+		return x.GridRevision
 	}
 	return 0
 }
@@ -3445,17 +3463,20 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x14ListScenariosRequest\"Q\n" +
 	"\x15ListScenariosResponse\x12\x1c\n" +
 	"\tscenarios\x18\x01 \x03(\tR\tscenarios\x12\x1a\n" +
-	"\boutdated\x18\x02 \x03(\tR\boutdated\"q\n" +
+	"\boutdated\x18\x02 \x03(\tR\boutdated\"\xad\x01\n" +
 	"\x17ChangeTieOutagesRequest\x12-\n" +
 	"\x06remove\x18\x01 \x03(\v2\x15.tieline.v1.TieOutageR\x06remove\x12'\n" +
-	"\x03add\x18\x02 \x03(\v2\x15.tieline.v1.TieOutageR\x03add\"\x1a\n" +
+	"\x03add\x18\x02 \x03(\v2\x15.tieline.v1.TieOutageR\x03add\x12(\n" +
+	"\rgrid_revision\x18\x03 \x01(\x04H\x00R\fgridRevision\x88\x01\x01B\x10\n" +
+	"\x0e_grid_revision\"\x1a\n" +
 	"\x18ChangeTieOutagesResponse\"\x17\n" +
-	"\x15ListTieOutagesRequest\"\xb6\x01\n" +
+	"\x15ListTieOutagesRequest\"\xdb\x01\n" +
 	"\x16ListTieOutagesResponse\x12/\n" +
 	"\aoutages\x18\x01 \x03(\v2\x15.tieline.v1.TieOutageR\aoutages\x12\x12\n" +
 	"\x04ties\x18\x02 \x03(\tR\x04ties\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
-	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\"\x15\n" +
+	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\x12#\n" +
+	"\rgrid_revision\x18\x05 \x01(\x04R\fgridRevision\"\x15\n" +
 	"\x13ConfirmFilesRequest\"\x16\n" +
 	"\x14ConfirmFilesResponse\"\x88\x03\n" +
 	"\x10SubmitRunRequest\x12\x10\n" +
@@ -3746,6 +3767,7 @@ func file_tieline_v1_coordinator_proto_init() {
 		(*Improvement_Gap)(nil),
 		(*Improvement_GapShare)(nil),
 	}
+	file_tieline_v1_coordinator_proto_msgTypes[18].OneofWrappers = []any{}
 	file_tieline_v1_coordinator_proto_msgTypes[42].OneofWrappers = []any{}
 	file_tieline_v1_coordinator_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}

@@ -1,14 +1,16 @@
 // What a dispatcher must not miss: stale data, refused runs and missed slots.
 
 import { html, nothing } from "./lib/lit-html/lit-html.js";
+import { staleness } from "./shell.js";
 import { isStale, latestVersion, now, state, update } from "./state.js";
 import { fullStores } from "./stores.js";
-import { clock, duration, few, moment, runKind, sentence, slotKind } from "./words.js";
+import { few, reasonOf, runKind, sentence, slotKind, when } from "./words.js";
 
 /** A setback that a later version has made good is news for one shift. */
 const NEWS_MS = 12 * 3_600_000;
 
-export const alarms = () => html`${staleness()} ${restored()} ${fullStore()} ${setback()}`;
+export const alarms = () =>
+  html`${staleness("the coordinator")} ${restored()} ${fullStore()} ${setback()}`;
 
 /** For the title of a tab that is not in front. */
 export function alarmWord() {
@@ -16,21 +18,6 @@ export function alarmWord() {
   if (state.overview?.filesUnconfirmed) return "RESTORED";
   if (fullStores().length) return "FULL";
   return setbacks().find((each) => !each.acknowledged)?.word;
-}
-
-function staleness() {
-  if (!isStale(state.overviewAt)) return nothing;
-  const ageMs = Date.now() - state.overviewAt;
-  const cause =
-    state.health && !isStale(state.healthAt)
-      ? `${state.health.node} answers, but the coordinator cannot confirm what is current`
-      : "No replica of the coordinator answers";
-  return html`<div class="alarm stale" role="alert">
-    <b class="word">STALE</b>
-    <div><strong>${cause}.</strong>
-      <p>What you see is from ${clock(now() - ageMs)} UTC, and a newer version may exist. Still trying.</p></div>
-    <b class="kept">${duration(ageMs)} old</b>
-  </div>`;
 }
 
 function restored() {
@@ -60,7 +47,7 @@ function setbacks() {
     word: "REFUSED",
     atMs: Date.parse(run.decided),
     what: `The ${runKind(run)} run${run.request.scenario ? ` (${run.request.scenario})` : ""} was refused`,
-    reason: run.reason,
+    reason: reasonOf(run),
     kept: Number(run.latestVersion ?? 0),
     stands: Number(run.latestVersion ?? 0) === latestVersion(),
   });
@@ -95,7 +82,7 @@ function setback() {
   const look = first.acknowledged ? "quiet" : first.stands ? "standing" : "past";
   return html`<div class="alarm ${look}" role="alert">
     <b class="word">${first.word}</b>
-    <div><strong>${first.what} at ${moment(first.atMs, now())} UTC.</strong> ${earlier}
+    <div><strong>${first.what} at ${when(first.atMs, now())}.</strong> ${earlier}
       <p>${sentence(first.reason ?? "")}.</p></div>
     <b class="kept">${consequence(first)}</b>
     ${first.acknowledged ? nothing : html`<button @click=${() => acknowledge(all)}>Acknowledge</button>`}

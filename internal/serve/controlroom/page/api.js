@@ -1,9 +1,13 @@
-// Calls to the coordinator, at whichever of its replicas answers.
+// Calls to the group that served the page, at whichever of its replicas answers.
 
 const PATIENCE_MS = 2500;
+/** A plan has every unit of an area, and may take long to arrive. */
+const PLAN_PATIENCE_MS = 20_000;
 const GREETING_MS = 30_000;
 
 export class LoginEnded extends Error {}
+/** A replica has said why it will not do what was asked. */
+export class Rejected extends Error {}
 
 /** When each replica was last greeted, by its URL. */
 const replicas = new Map([[location.origin, 0]]);
@@ -27,9 +31,22 @@ export function meetReplica(url) {
   }
 }
 
-/** Makes a call of ControlRoomService. Resolves to null if what it asks for is not found. */
-export const call = (method, request = {}) =>
-  ask("POST", `/tieline.v1.ControlRoomService/${method}`, JSON.stringify(request));
+/** Makes a service's calls. One resolves to null if what it asks for is not found. */
+const caller =
+  (service) =>
+  (method, request = {}) =>
+    ask("POST", `/tieline.v1.${service}/${method}`, JSON.stringify(request));
+
+export const call = caller("ControlRoomService");
+export const callCoordinator = caller("CoordinatorService");
+export const callGateway = caller("GatewayService");
+
+/** Makes a call that changes something. */
+export async function act(method, request) {
+  const reply = await callCoordinator(method, request);
+  if (!reply) throw new Rejected("the coordinator no longer knows of this");
+  return reply;
+}
 
 export const describeLogin = () => ask("GET", "/login");
 
@@ -46,12 +63,13 @@ async function ask(method, path, body) {
   for (const replica of new Set([preferred, ...replicas.keys()])) {
     const reply = await attempt(replica + path, method, body).catch(() => null);
     if (reply?.status === 401) throw new LoginEnded();
+    if ([400, 403, 429].includes(reply?.status)) throw new Rejected(JSON.parse(reply.text).message);
     if (reply?.status === 200 || reply?.status === 404) {
       preferred = replica;
       return reply.status === 200 ? JSON.parse(reply.text || "{}") : null;
     }
   }
-  throw new Error("no replica of the coordinator answers");
+  throw new Error("no replica answers");
 }
 
 async function attempt(url, method, body) {
@@ -62,7 +80,7 @@ async function attempt(url, method, body) {
       Authorization: `Bearer ${sessionStorage.getItem("login")}`,
       "Content-Type": "application/json",
     },
-    signal: AbortSignal.timeout(PATIENCE_MS),
+    signal: AbortSignal.timeout(url.endsWith("/GetPlan") ? PLAN_PATIENCE_MS : PATIENCE_MS),
   });
   return { status: response.status, text: await response.text() };
 }

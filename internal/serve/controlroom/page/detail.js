@@ -8,8 +8,9 @@ const PRICE_NOISE = 0.03;
 export const TOLERANCE_MW = 0.5;
 
 /** Reads a GetDetailResponse. Protobuf's JSON leaves out zeros, and writes NaN as a string. */
-export function readDetail({ run, grid, flows = [], prices = [] }) {
+export function readDetail({ run, grid, flows = [], prices = [], physicalFlows = [] }) {
   const flowsByTie = new Map(flows.map((flow) => [flow.tie, flow.mw]));
+  const physicalByTie = new Map(physicalFlows.map((flow) => [flow.tie, flow.mw.map(Number)]));
   const pricesByTie = new Map(prices.map((price) => [price.tie, price]));
   return {
     run,
@@ -21,6 +22,7 @@ export function readDetail({ run, grid, flows = [], prices = [] }) {
     ties: (grid?.ties ?? []).map((tie) => ({
       ...tie,
       flowMw: flowsByTie.get(tie.name) ?? [],
+      physicalMw: physicalByTie.get(tie.name) ?? [],
       price: pricesByTie.get(tie.name)?.perMwh.map(Number) ?? [],
       spread: pricesByTie.get(tie.name)?.spreadPerMwh.map(Number) ?? [],
     })),
@@ -64,7 +66,7 @@ function standing(detail, tie, period) {
   const congested = loading >= CONGESTED_LOADING;
   const out = forwardMw === 0 && reverseMw === 0;
   const prices = out ? [] : endPrices(tie.price[period], tie.spread[period], flowMw);
-  return { flowMw, prices, limitMw, loading, congested, out };
+  return { flowMw, physicalMw: tie.physicalMw[period], prices, limitMw, loading, congested, out };
 }
 
 /** The prices in `fromArea` and in `toArea`, if they may be seen. */

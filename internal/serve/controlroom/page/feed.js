@@ -1,34 +1,22 @@
 // Keeps the state up to date.
 
-import { call, describeLogin, LoginEnded, meetReplica } from "./api.js";
+import { call } from "./api.js";
 import { readDetail } from "./detail.js";
+import { readHealth } from "./health.js";
+import { readOutages } from "./outages.js";
+import { failed, poll } from "./shell.js";
 import { changes, latestVersion, state, update } from "./state.js";
+import { readTrace } from "./trace.js";
 
-const POLL_MS = 1000;
+/** For what changes seldom or is long. All the pages at a replica share its 20 reads a second. */
+const SLOW_POLL_MS = 5000;
 
 export function startFeed() {
   poll(readOverview);
   poll(readHealth);
+  poll(readOutages, SLOW_POLL_MS);
+  poll(readTrace, SLOW_POLL_MS);
   changes.addEventListener("change", readChosen);
-}
-
-async function poll(read) {
-  while (state.holder !== null) {
-    await read().catch(failed);
-    await new Promise((resolve) => setTimeout(resolve, POLL_MS));
-  }
-}
-
-/** Any other failure shows as stale data, and the next poll tries again. */
-function failed(error) {
-  if (error instanceof LoginEnded) update({ holder: null });
-}
-
-async function readHealth() {
-  if (!state.holder) update({ holder: await describeLogin() });
-  const health = await call("GetHealth");
-  for (const replica of health.replicas) meetReplica(replica.pageUrl);
-  update({ health, healthAt: Date.now() });
 }
 
 /** A new version's number is shown together with its flows, never ahead of them. */

@@ -1,11 +1,20 @@
 // Each replica group, as the coordinator's own connections see it.
 
+import { call, meetReplica } from "./api.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
-import { isStale, now, state } from "./state.js";
+import { readHolder } from "./shell.js";
+import { isStale, now, state, update } from "./state.js";
 import { fullStores, storeWarnings } from "./stores.js";
 import { count, duration, enumWord, few } from "./words.js";
 
-const isSound = ({ state }) => /^STATE_(LEADING|FOLLOWING|ATTENDING)$/.test(state);
+export async function readHealth() {
+  await readHolder();
+  const health = await call("GetHealth");
+  for (const replica of health.replicas) meetReplica(replica.pageUrl);
+  update({ health, healthAt: Date.now() });
+}
+
+export const isSound = ({ state }) => /^STATE_(LEADING|FOLLOWING|ATTENDING)$/.test(state);
 const isDisputed = ({ state }) => state === "STATE_CLOCK_DISPUTED";
 /** With more areas than this, those that are well are only dots. */
 const MOST_NAMED = 15;
@@ -81,9 +90,10 @@ export function health() {
   return html`<section class="card health" aria-label="Health">
     <header><h3>Health</h3><span class="muted">${known ? `as ${node} sees it` : "unknown"}</span></header>
     <div class="scroll">
-      <ul class="replicas">${replicas.map((replica) => replicaView(replica, known))}</ul>
+      ${replicaList(replicas, known)}
       ${replicas.filter((replica) => known && replica.trouble).map(replicaTroubleView)}
       ${areas.filter((area) => area.gateways).map((area) => gatewaysView(area, known))}
+      ${state.holder?.area ? html`<p class="muted">Your plan is on your gateway’s own page: <code>tieline login --gateway</code></p>` : nothing}
       ${areas.filter((area) => away.includes(area.name)).map(troubleView)}
       ${knownAreas()
         .filter((area) => area.relayedBy)
@@ -98,6 +108,9 @@ const doing = (replica) =>
   isSound(replica) && !state.health.epoch
     ? "without a leader"
     : enumWord(replica.state).replace("_", " ");
+
+export const replicaList = (replicas, known) =>
+  html`<ul class="replicas">${replicas.map((replica) => replicaView(replica, known))}</ul>`;
 
 const replicaView = (replica, known) =>
   html`<li class="light ${known ? (isSound(replica) ? "good" : "weak") : "unknown"}"

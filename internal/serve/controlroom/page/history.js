@@ -3,7 +3,16 @@
 import { readOlderVersions } from "./feed.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { latestVersion, now, state, update } from "./state.js";
-import { few, moment, nameOf, runKind, slotKind, withScenario } from "./words.js";
+import {
+  beside,
+  few,
+  localClock,
+  moment,
+  nameOf,
+  runKind,
+  slotKind,
+  withScenario,
+} from "./words.js";
 
 export function history() {
   const { refusals = [], whatIfs = [], missedSlots = [] } = state.overview ?? {};
@@ -14,17 +23,17 @@ export function history() {
   ].sort((a, b) => Date.parse(b.at ?? 0) - Date.parse(a.at ?? 0));
   const older = html`<li><button class="link" @click=${readOlderVersions}>Older versions</button></li>`;
   return html`<section class="card history" aria-label="History">
-    <header><h3>History</h3>${entries.length ? nothing : html`<span class="muted">nothing yet</span>`}</header>
+    <header><h3>History</h3><span class="muted">${entries.length ? `UTC${localClock(now()) && " · local time"}` : "nothing yet"}</span></header>
     <ul class="rows scroll">${entries.map(row)} ${state.versions.at(-1)?.version > 1 ? older : nothing}</ul>
   </section>`;
 }
 
 function row({ name, title, look, text, hint, at, choice }) {
   const chosen = name === (state.inspected ?? `version/${latestVersion()}`);
-  return html`<li><button class=${chosen ? "chosen" : ""} title=${hint ?? nothing}
+  return html`<li><button class=${chosen ? "chosen" : ""} title=${hint ?? text ?? nothing}
       ?disabled=${!choice} @click=${() => update(choice)}>
     <b class=${look ?? ""}>${title}</b><span class="muted">${text}</span>
-    <time>${at ? moment(at, now()) : ""}</time>
+    <time>${at ? moment(at, now()) + beside(" · ", localClock(at)) : ""}</time>
   </button></li>`;
 }
 

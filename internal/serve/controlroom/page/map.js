@@ -30,6 +30,7 @@ const drawingFor = remembering((latest, shown, other, area, width, height) => {
 });
 
 export function map({ shown, other, ties: all, widestMw }) {
+  const held = shown.run?.held ?? [];
   const view = (width, height) => {
     const drawing = drawingFor(state.latest, shown, other, state.area, width, height);
     const { dense, closeUp, boxes, borders, lines } = drawing;
@@ -45,7 +46,7 @@ export function map({ shown, other, ties: all, widestMw }) {
     return html`<svg class=${dense ? "dense" : ""} width=${width} height=${height}
         aria-label="Map" @click=${() => update({ area: null, tie: null })}>
       ${ties.map((each) => tieLine(each, drawing, widestMw))}
-      ${[...boxes].map(([area, box]) => areaBox(area, box, all, dense))}
+      ${[...boxes].map(([area, box]) => areaBox(area, box, all, dense, held.includes(area)))}
       ${borders.map(label)}
       <text class="hint" x=${width - 12} y=${height - 3}>${dense || closeUp ? hint : nothing}</text>
     </svg>`;
@@ -99,21 +100,23 @@ function borderLabel(each, { x, y }) {
   </g>`;
 }
 
-function areaBox(area, { x, y, width, height }, ties, dense) {
+function areaBox(area, { x, y, width, height }, ties, dense, held) {
   const position = ties[0]?.was
     ? changeOfPosition(area, ties)
     : netPosition(netExportMw(area, ties));
   const classes = [
     area === state.area && "chosen",
     area === state.holder?.area && "own",
+    held && "held",
     awayAreas().includes(area) && "away",
   ];
   return svg`<g class="area ${classes.filter(Boolean).join(" ")}" transform="translate(${x} ${y})"
       data-area=${area} @click=${choose({ area: area === state.area ? null : area, tie: null })}>
-    <title>${area} ${position}</title>
+    <title>${area} ${position}${held ? ", and is held at its earlier plan" : ""}</title>
     <rect x=${-width / 2} y=${-height / 2} width=${width} height=${height} rx=${dense ? 4 : 8} />
     <text class="name" y=${dense || !position ? 3.5 : -3}>${area}</text>
     ${dense ? nothing : svg`<text class="position" y="12">${position}</text>`}
+    ${held ? svg`<text class="flag" y=${-height / 2 - 4}>HELD</text>` : nothing}
   </g>`;
 }
 

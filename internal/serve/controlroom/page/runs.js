@@ -1,15 +1,21 @@
 // The runs that are under way, and the one that the viewer is looking at.
 
+import { cancelRun, startRun } from "./actions.js";
 import { TOLERANCE_MW } from "./detail.js";
+import { mayAct } from "./dialog.js";
 import { axis, line } from "./elements.js";
 import { awayAreas, whyAway } from "./health.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { now, state, update } from "./state.js";
+import { showTrace } from "./trace.js";
 import {
+  beside,
   count,
   duration,
   enumWord,
   few,
+  person,
+  reasonOf,
   rough,
   runKind,
   sentence,
@@ -30,7 +36,7 @@ export function runs() {
   const last = publishing.length ? null : state.latest;
   const inspected = (state.inspected ? state.details.get(state.inspected) : last)?.run;
   return html`<section class="card runs" aria-label="Runs">
-    <header><h3>Runs</h3><span class="muted">${open.length || "none"} under way</span></header>
+    <header><h3>Runs</h3><span class="muted">${open.length ? `${open.length} open` : "none open"}</span>${mayAct() ? startButtons() : nothing}</header>
     <div class="scroll">
       ${publishing.map(runView)}
       ${inspected?.id && !publishing.some((run) => run.id === inspected.id) ? runView(inspected) : nothing}
@@ -38,6 +44,10 @@ export function runs() {
     </div>
   </section>`;
 }
+
+const startButtons = () => html`
+  <button @click=${() => startRun(false)}>Start a run…</button>
+  <button @click=${() => startRun(true)}>What-if…</button>`;
 
 const leftMs = (run) => Date.parse(run.deadline) - now();
 
@@ -49,11 +59,17 @@ function runView(run) {
       Round ${round}${history.length ? ` · mismatch ${rough(mismatchMw < FLOOR_MW ? 0 : mismatchMw)} MW` : ""}
       ${Number.isFinite(run.gapBound) ? gap(run) : nothing}
     </p>
-    ${run.held?.length ? html`<p class="refused">Held at the plan and flows of the version before: ${run.held.join(", ")}.</p>` : nothing}
-    ${run.noGapBound ? html`<p>There is no gap bound, because ${run.noGapBound}.</p>` : nothing}
-    ${run.wideGap ? html`<p>The gap stayed wider than is good enough, so a cheaper schedule may exist.</p>` : nothing}
+    ${run.held?.length ? html`<p class="caution">Held at the plan and flows of the version before: ${run.held.join(", ")}.</p>` : nothing}
+    ${run.noGapBound ? html`<p class="caution">There is no gap bound, because ${run.noGapBound}.</p>` : nothing}
+    ${run.wideGap ? html`<p class="caution">The gap stayed wider than is good enough, so a cheaper schedule may exist.</p>` : nothing}
     ${history.length > 1 ? html`<line-chart .chart=${convergence(history)}></line-chart>` : nothing}
     ${run.outcome ? nothing : waitingFor(run)}
+    ${(run.refusal ? [] : run.warnings)?.map((warning) => html`<p class="caution">${sentence(warning)}.</p>`)}
+    <footer>
+      <span class="muted">${beside("Started by ", person(run.submittedBy))}</span>
+      <button class="link" @click=${() => showTrace(run)}>Trace</button>
+      ${mayAct() && !run.outcome ? html`<button @click=${() => cancelRun(run)}>Cancel…</button>` : nothing}
+    </footer>
   </article>`;
 }
 
@@ -77,7 +93,7 @@ function outcome(run) {
   const took = duration(Date.parse(run.decided) - Date.parse(run.submitted));
   if (run.outcome === "OUTCOME_REFUSED") {
     return html`<h4>${title(run)} <span class="refused">refused after ${took}</span></h4>
-      <p>${sentence(run.reason ?? "")}.</p>`;
+      <p>${sentence(reasonOf(run))}.</p>`;
   }
   return html`<h4>${title(run)}
     <span class="muted">${run.version ? `version ${run.version}` : "evaluated"} in ${took}</span></h4>`;

@@ -7,7 +7,7 @@ import { legend, map } from "./map.js";
 import { periods } from "./periods.js";
 import { latestVersion, now, state, update } from "./state.js";
 import { tieChart, tieTable } from "./ties.js";
-import { count, moment, nameOf, scheduleTitle, whole } from "./words.js";
+import { count, few, moment, nameOf, scheduleTitle, whole } from "./words.js";
 
 export function schedule() {
   const shown = state.shown ? state.details.get(state.shown) : state.latest;
@@ -59,6 +59,9 @@ function heading(scene) {
   return html`
     <h2>${scheduleTitle(run)}</h2>
     <span class="tag ${inForce ? "" : "aside"}">${standing}</span>
+    ${run.held?.length ? html`<span class="tag caution">${few(run.held, 1)} held</span>` : nothing}
+    ${run.wideGap ? html`<span class="tag caution">wide gap</span>` : nothing}
+    ${run.noGapBound ? html`<span class="tag caution">no gap bound</span>` : nothing}
     <span class="muted summary">${summary(scene)}</span>
     ${state.shown || state.compared ? backButton() : nothing}`;
 }

@@ -17,6 +17,13 @@ export const state = {
   latest: null,
   /** Versions and runs in detail, by name: "version/7" or "run/ID". */
   details: new Map(),
+  /** The ties' outages, as ListTieOutages has them. */
+  outages: null,
+
+  // An area's own page has these instead of the overview, the versions and the outages.
+  schedule: null,
+  plan: null,
+  status: null,
 
   // What the viewer has chosen. Null follows the latest version, or the clock.
   shown: null,
@@ -25,6 +32,7 @@ export const state = {
   period: null,
   area: null,
   tie: null,
+  dialog: null,
 };
 
 export const changes = new EventTarget();

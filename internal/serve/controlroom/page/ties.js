@@ -3,7 +3,7 @@
 import { along, routeOf, signOf, touches } from "./detail.js";
 import { axis, colour, line } from "./elements.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
-import { tick, tickEvery } from "./periods.js";
+import { periodAxis, periodMark } from "./periods.js";
 import { state, update } from "./state.js";
 import { nameOf, prices, scheduleTitle, signed, whole } from "./words.js";
 
@@ -21,26 +21,27 @@ function ranked({ ties, other }) {
 const charted = (scene) => scene.ties.find(({ tie }) => tie.name === state.tie) ?? ranked(scene)[0];
 
 export function tieTable(scene) {
+  const physical = scene.shown.ties.some((tie) => tie.reactance);
   const titles = scene.other
     ? ["Was", "Is", "Change", "Price was", "Price is"]
-    : ["MW", "Limit", "Loading", "Price"];
+    : ["MW", ...(physical ? ["Physical"] : []), "Limit", "Loading", "Price"];
   const chosen = charted(scene);
   return html`<section class="card table" aria-label="Ties"><table>
     <thead><tr>
       <th>${state.area ? `Ties of ${state.area}` : "Ties"}</th>
       ${titles.map((title) => html`<th>${title}</th>`)}
     </tr></thead>
-    <tbody>${ranked(scene).map((each) => row(each, each === chosen))}</tbody>
+    <tbody>${ranked(scene).map((each) => row(each, each === chosen, physical))}</tbody>
   </table></section>`;
 }
 
-function row(each, chosen) {
+function row(each, chosen, physical) {
   const { tie, was } = each;
   const choose = () => update({ tie: tie.name });
   return html`<tr class=${chosen ? "chosen" : ""} data-tie=${tie.name} @click=${choose}>
     <td title=${tie.name}><button class="plain">${routeOf(each)}</button>
       <span class="muted">${distinction(tie)}</span></td>
-    ${was ? changeCells(each, signOf(each)) : flowCells(each)}
+    ${was ? changeCells(each, signOf(each)) : flowCells(each, physical)}
   </tr>`;
 }
 
@@ -52,8 +53,13 @@ function distinction({ name, kind, fromArea, toArea }) {
 
 const priceText = (standing, sign) => prices(along(sign, standing.prices), " → ");
 
-const flowCells = (each) => html`
+/** The flow that the areas' dispatch would really cause, along the scheduled one. */
+const physicalCell = (each) =>
+  html`<td class="physical" title=${each.tie.reactance ? nothing : "This tie has no reactance, so it is a scheduled exchange"}>${whole(signOf(each) * each.physicalMw)}</td>`;
+
+const flowCells = (each, physical) => html`
   <td class="flow">${whole(Math.abs(each.flowMw))}</td>
+  ${physical ? physicalCell(each) : nothing}
   <td class="muted">${whole(each.limitMw)}</td>
   <td class=${each.congested ? "congested" : ""}>
     ${each.out ? "out" : `${whole(100 * each.loading)}%`}<progress value=${each.loading || 0}></progress>
@@ -115,15 +121,10 @@ function look(shown, period, priced) {
   const limit = line("muted", { paths, width: 1, dash: [4, 3] });
   const endPrice = line("price", { paths, scale: "price", width: 1 });
   const labels = (format) => (_, values) => values.map(format);
-  const markPeriod = (plot) => {
-    const [from, to] = [period, period + 1].map((t) => plot.valToPos(t, "x", true));
-    plot.ctx.fillStyle = colour("chosen");
-    plot.ctx.fillRect(from, plot.bbox.top, to - from, plot.bbox.height);
-  };
   return {
     padding: [6, priced ? 0 : 32, 0, 0],
     scales: { x: { time: false } },
-    hooks: { drawClear: [markPeriod] },
+    hooks: { drawClear: [periodMark(period)] },
     bands: [
       { series: [3, 4], fill: colour("spread") },
       { series: [4, 3], fill: colour("spread") },
@@ -138,12 +139,7 @@ function look(shown, period, priced) {
       line("flowing", { paths }),
     ],
     axes: [
-      axis({
-        size: 22,
-        space: 1,
-        incrs: [2 * tickEvery(shown.periods)],
-        values: labels((t) => tick(shown, t)),
-      }),
+      periodAxis(shown),
       axis({ size: 48, space: 26, values: labels(whole) }),
       axis({
         show: priced,

@@ -1,4 +1,4 @@
-// Numbers, times and runs in words. All times are UTC.
+// Numbers, times and runs in words. A time is in UTC, with the browser's local time beside it where there is room.
 
 const NONE = "–";
 
@@ -43,6 +43,31 @@ export const day = (time) => days.format(new Date(time));
 export const moment = (time, nowMs) =>
   day(time) === day(nowMs) ? clock(time) : `${day(time)} ${clock(time).slice(0, 5)}`;
 
+const localClocks = new Intl.DateTimeFormat("en-GB", {
+  hour: "2-digit",
+  minute: "2-digit",
+  timeZoneName: "short",
+});
+const localDays = new Intl.DateTimeFormat("en-GB", { weekday: "short" });
+
+/** Such as "15:30 CET", with the weekday if it is not that of UTC. Empty where local time is UTC. */
+export function local(time) {
+  const date = new Date(time);
+  if (!date.getTimezoneOffset()) return "";
+  const weekday = date.getDay() === date.getUTCDay() ? "" : `${localDays.format(date)} `;
+  return weekday + localClocks.format(date);
+}
+
+/** The same without the name of the zone. */
+export const localClock = (time) => local(time).replace(/ \S+$/, "");
+
+/** A text between two others, or nothing at all if it is empty. */
+export const beside = (before, text, after = "") => (text ? before + text + after : "");
+
+/** Such as "14:30 UTC (15:30 CET)". */
+export const when = (time, nowMs) =>
+  `${moment(time, nowMs).replace(/(:\d\d):00$/, "$1")} UTC${beside(" (", local(time), ")")}`;
+
 export function duration(ms) {
   const s = Math.max(0, Math.round(ms / 1000));
   if (ms > 0 && ms < 1000) return "under 1 s";
@@ -68,6 +93,12 @@ export function runKind({ request, slot }) {
 
 export const withScenario = (text, run) =>
   [text, run.request?.scenario].filter(Boolean).join(" · ");
+
+/** A party's own keys have their role for a name, which need not be said twice. */
+export const person = (who = "") => who.replace(/^(\w+) \1$/, "$1");
+
+export const reasonOf = ({ reason = "", cancelledBy }) =>
+  reason + beside(" by ", reason.endsWith("cancelled") && person(cancelledBy));
 
 /** What a run is called once it has a schedule. */
 export const scheduleTitle = (run) =>

@@ -23,6 +23,7 @@ Role = Literal["coordinator", "gateway", "worker"]
 FIRST_PORT = 17400
 FIRST_MONITOR_PORT = 20400
 FIRST_PAGE_PORT = 17380
+FIRST_AREA_PAGE_PORT = 26400
 
 
 @dataclass(frozen=True)
@@ -145,4 +146,9 @@ class Cluster:
     def _node(self, role: Role, area: str | None, index: int, *addresses: str) -> Node:
         name = f"{area}-{role}-{index}" if area else f"{role}-{index}"
         node = Node(name, role, area, self.folder / "nodes" / name, *addresses)
-        return node if area else replace(node, page=f"{self.host}:{FIRST_PAGE_PORT + index}")
+        if role == "worker":
+            return node
+        first = FIRST_PAGE_PORT
+        if area:
+            first = FIRST_AREA_PAGE_PORT + self.areas.index(area) * self.settings.replicas
+        return replace(node, page=f"{self.host}:{first + index}")

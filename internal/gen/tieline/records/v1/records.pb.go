@@ -238,7 +238,8 @@ type Basis struct {
 	WarmStart []byte                 `protobuf:"bytes,2,opt,name=warm_start,json=warmStart,proto3" json:"warm_start,omitempty"`
 	Prices    []*v1.Price            `protobuf:"bytes,3,rep,name=prices,proto3" json:"prices,omitempty"`
 	// The scenario that the version was made under, or empty.
-	Scenario      string `protobuf:"bytes,10,opt,name=scenario,proto3" json:"scenario,omitempty"`
+	Scenario      string     `protobuf:"bytes,10,opt,name=scenario,proto3" json:"scenario,omitempty"`
+	PhysicalFlows []*v1.Flow `protobuf:"bytes,40,rep,name=physical_flows,json=physicalFlows,proto3" json:"physical_flows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +300,13 @@ func (x *Basis) GetScenario() string {
 		return x.Scenario
 	}
 	return ""
+}
+
+func (x *Basis) GetPhysicalFlows() []*v1.Flow {
+	if x != nil {
+		return x.PhysicalFlows
+	}
+	return nil
 }
 
 // Proposal is an agreement that the areas are asked to prepare. It is stored once all have.
@@ -526,8 +534,12 @@ type Login struct {
 	// The chain that asked for it, leaf first, which must go on being valid.
 	CertificatesDer [][]byte               `protobuf:"bytes,1,rep,name=certificates_der,json=certificatesDer,proto3" json:"certificates_der,omitempty"`
 	Expires         *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expires,proto3" json:"expires,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Whether it may do what its certificate may. Otherwise it only reads.
+	MayAct bool `protobuf:"varint,3,opt,name=may_act,json=mayAct,proto3" json:"may_act,omitempty"`
+	// The URLs of the pages for which it was issued.
+	Pages         []string `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Login) Reset() {
@@ -570,6 +582,20 @@ func (x *Login) GetCertificatesDer() [][]byte {
 func (x *Login) GetExpires() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Expires
+	}
+	return nil
+}
+
+func (x *Login) GetMayAct() bool {
+	if x != nil {
+		return x.MayAct
+	}
+	return false
+}
+
+func (x *Login) GetPages() []string {
+	if x != nil {
+		return x.Pages
 	}
 	return nil
 }
@@ -852,14 +878,15 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
-	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\x93\x01\n" +
+	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\xcc\x01\n" +
 	"\x05Basis\x12$\n" +
 	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12\x1d\n" +
 	"\n" +
 	"warm_start\x18\x02 \x01(\fR\twarmStart\x12)\n" +
 	"\x06prices\x18\x03 \x03(\v2\x11.tieline.v1.PriceR\x06prices\x12\x1a\n" +
 	"\bscenario\x18\n" +
-	" \x01(\tR\bscenario\"\x96\x02\n" +
+	" \x01(\tR\bscenario\x127\n" +
+	"\x0ephysical_flows\x18( \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\"\x96\x02\n" +
 	"\bProposal\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x1b\n" +
@@ -880,10 +907,12 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x04held\x18\n" +
 	" \x03(\tR\x04held\"B\n" +
 	"\tTracePage\x125\n" +
-	"\asamples\x18\x01 \x03(\v2\x1b.tieline.v1.Progress.SampleR\asamples\"h\n" +
+	"\asamples\x18\x01 \x03(\v2\x1b.tieline.v1.Progress.SampleR\asamples\"\x97\x01\n" +
 	"\x05Login\x12)\n" +
 	"\x10certificates_der\x18\x01 \x03(\fR\x0fcertificatesDer\x124\n" +
-	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"\x89\x01\n" +
+	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x17\n" +
+	"\amay_act\x18\x03 \x01(\bR\x06mayAct\x12\x14\n" +
+	"\x05pages\x18\x04 \x03(\tR\x05pages\"\x89\x01\n" +
 	"\x06Inputs\x12\x1b\n" +
 	"\tarea_gzip\x18\x01 \x01(\fR\bareaGzip\x12\x1d\n" +
 	"\n" +
@@ -953,21 +982,22 @@ var file_tieline_records_v1_records_proto_depIdxs = []int32{
 	16, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
 	17, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
 	18, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	14, // 6: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	19, // 7: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
-	4,  // 8: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	20, // 9: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	20, // 10: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	21, // 11: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	16, // 12: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	22, // 13: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	23, // 14: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	24, // 15: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	19, // 6: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
+	14, // 7: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	19, // 8: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	4,  // 9: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
+	20, // 10: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	20, // 11: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	21, // 12: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	16, // 13: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	22, // 14: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	23, // 15: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	24, // 16: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }

@@ -63,7 +63,7 @@ type ControlRoomServiceClient interface {
 	GetDetail(context.Context, *v1.GetDetailRequest) (*v1.GetDetailResponse, error)
 	// GetHealth reports the coordinator's own connections. It needs no majority.
 	GetHealth(context.Context, *v1.GetHealthRequest) (*v1.GetHealthResponse, error)
-	// CreateLogin lets a browser read what the caller's certificate may. It takes a certificate.
+	// CreateLogin lets a browser act with the caller's certificate's rights. It takes a certificate.
 	CreateLogin(context.Context, *v1.CreateLoginRequest) (*v1.CreateLoginResponse, error)
 }
 
@@ -175,7 +175,7 @@ type ControlRoomServiceHandler interface {
 	GetDetail(context.Context, *v1.GetDetailRequest) (*v1.GetDetailResponse, error)
 	// GetHealth reports the coordinator's own connections. It needs no majority.
 	GetHealth(context.Context, *v1.GetHealthRequest) (*v1.GetHealthResponse, error)
-	// CreateLogin lets a browser read what the caller's certificate may. It takes a certificate.
+	// CreateLogin lets a browser act with the caller's certificate's rights. It takes a certificate.
 	CreateLogin(context.Context, *v1.CreateLoginRequest) (*v1.CreateLoginResponse, error)
 }
 

@@ -1,0 +1,86 @@
+// The ties that are out of service, and a dispatcher's changes to them.
+
+import { act, callCoordinator } from "./api.js";
+import { periodAt } from "./detail.js";
+import { choice, confirmFirst, mayAct } from "./dialog.js";
+import { html, nothing } from "./lib/lit-html/lit-html.js";
+import { periodChoices, startOf } from "./periods.js";
+import { failed } from "./shell.js";
+import { now, state, update } from "./state.js";
+import { when } from "./words.js";
+
+const NO_RUN_STARTS = "This starts no run. The schedule changes with the next one.";
+
+export async function readOutages() {
+  const listed = await callCoordinator("ListTieOutages");
+  if (revisionOf(listed) >= revisionOf(state.outages)) update({ outages: listed });
+}
+
+const revisionOf = (listed) => Number(listed?.gridRevision ?? 0);
+
+export function outages() {
+  const listed = state.outages?.outages ?? [];
+  const mayAdd = mayAct() && state.outages?.ties && state.latest;
+  if (!listed.length && !mayAdd) return nothing;
+  return html`<section class="card outages" aria-label="Tie outages">
+    <header><h3>Tie outages</h3><span class="muted">${listed.length || "none"}</span>
+      ${mayAdd ? html`<button @click=${takeOut}>Take a tie out…</button>` : nothing}</header>
+    <ul class="scroll">${listed.map(row)}</ul>
+  </section>`;
+}
+
+const row = (outage) => html`<li>
+  <span><b>${outage.tie}</b> <span class="muted">${lasting(outage)}</span></span>
+  ${mayAct() ? html`<button @click=${() => putBack(outage)}>Put back…</button>` : nothing}
+</li>`;
+
+function lasting({ from, until, fromPeriod = 0, untilPeriod }) {
+  const end = until ? when(until, now()) : untilPeriod ? `period ${untilPeriod}` : "further notice";
+  return `from ${from ? when(from, now()) : `period ${fromPeriod}`} until ${end}`;
+}
+
+function takeOut() {
+  const { latest } = state;
+  const periods = periodChoices(latest);
+  const ties = state.outages.ties.map((name) => [name, name]);
+  const [tie, current] = [state.tie, periodAt(latest, now())];
+  const fields = () => [
+    choice("Tie", "tie", ties, tie),
+    choice("Out from", "from", periods, current),
+    choice("Back at", "until", [[0, "further notice"], ...periods.slice(1)]),
+  ];
+  confirmFirst("Take a tie out of service", fields, (values) => {
+    const outage = outageOf(latest, values.tie, Number(values.from), Number(values.until));
+    const text = html`<b>${outage.tie} will be out of service</b> ${lasting(outage)}, in every run that starts from now on.`;
+    return {
+      sentences: [text, NO_RUN_STARTS],
+      verb: "Take it out",
+      send: change({ add: [outage] }),
+    };
+  });
+}
+
+/** Where periods have times, those are stored, since a roll of the horizon renumbers the periods. */
+function outageOf(shown, tie, fromPeriod, untilPeriod) {
+  if (shown.startMs === null) return { tie, fromPeriod, untilPeriod };
+  const time = (period) => new Date(startOf(shown, period)).toISOString();
+  return { tie, from: time(fromPeriod), until: untilPeriod ? time(untilPeriod) : undefined };
+}
+
+function putBack(outage) {
+  const text = html`<b>The outage of ${outage.tie} is removed.</b> It was to last ${lasting(outage)}.`;
+  confirmFirst("Put a tie back in service", null, () => ({
+    sentences: [text, NO_RUN_STARTS],
+    verb: "Put it back",
+    send: change({ remove: [outage] }),
+  }));
+}
+
+/** A change holds only for the revision that was on the screen, so a late copy of it undoes nothing. */
+function change(request) {
+  const gridRevision = revisionOf(state.outages);
+  return () =>
+    act("ChangeTieOutages", { ...request, gridRevision }).finally(() =>
+      readOutages().catch(failed),
+    );
+}

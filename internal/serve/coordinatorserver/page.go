@@ -1,0 +1,32 @@
+package coordinatorserver
+
+import (
+	"net/http"
+
+	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/serve/controlroom"
+)
+
+// Page serves the control room to browsers.
+func (s *Service) Page() http.Handler {
+	calls := http.NewServeMux()
+	calls.Handle(api.NewControlRoomServiceHandler(s.room, controlroom.PageOptions()))
+	calls.Handle(api.NewCoordinatorServiceHandler(s, controlroom.PageOptions()))
+	return s.room.Page(controlroom.Site{
+		Front: "room.html", Policy: policy, Calls: calls,
+		Reads: []string{
+			api.ControlRoomServiceGetOverviewProcedure,
+			api.ControlRoomServiceListVersionsProcedure,
+			api.ControlRoomServiceGetDetailProcedure,
+			api.ControlRoomServiceGetHealthProcedure,
+			api.CoordinatorServiceGetTraceProcedure,
+			api.CoordinatorServiceListScenariosProcedure,
+			api.CoordinatorServiceListTieOutagesProcedure,
+		},
+		Actions: []string{
+			api.CoordinatorServiceSubmitRunProcedure,
+			api.CoordinatorServiceCancelRunProcedure,
+			api.CoordinatorServiceChangeTieOutagesProcedure,
+		},
+	})
+}

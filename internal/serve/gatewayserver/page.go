@@ -1,0 +1,43 @@
+package gatewayserver
+
+import (
+	"log/slog"
+	"net/http"
+
+	pb "tieline/internal/gen/tieline/v1"
+	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/host/clock"
+	"tieline/internal/protocol/gateway"
+	"tieline/internal/serve/controlroom"
+	"tieline/internal/serve/presence"
+)
+
+func (s *Service) newRoom(log *slog.Logger) *controlroom.Group {
+	return controlroom.NewGroup(controlroom.Replica{
+		Node: s.node, Store: s.area.Store, Ready: s.replica.Ready, Clock: clock.NewWatch(s.replica.Clocks(), log),
+		StoreHealth: func() *pb.StoreHealth { return presence.StoreHealth(s.replica) },
+		Attendance: func() (uint64, []*pb.GetHealthResponse_Area) {
+			current := s.leadership.current.Load()
+			if current.do(func(*gateway.Leader) error { return nil }) != nil {
+				return 0, nil
+			}
+			return current.epoch, nil
+		},
+	})
+}
+
+// Page shows the area's operator its own plan and replicas. Nothing on it passes through the coordinator.
+func (s *Service) Page() http.Handler {
+	calls := http.NewServeMux()
+	calls.Handle(api.NewControlRoomServiceHandler(s.room, controlroom.PageOptions()))
+	calls.Handle(api.NewGatewayServiceHandler(s, controlroom.PageOptions()))
+	return s.room.Page(controlroom.Site{
+		Front: "area.html", Policy: policy, Calls: calls,
+		Reads: []string{
+			api.ControlRoomServiceGetHealthProcedure,
+			api.GatewayServiceGetStatusProcedure,
+			api.GatewayServiceGetScheduleProcedure,
+			api.GatewayServiceGetPlanProcedure,
+		},
+	})
+}

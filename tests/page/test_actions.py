@@ -1,0 +1,104 @@
+"""What a dispatcher does from the page, in a real browser."""
+
+from typing import Any
+
+from playwright.sync_api import Page, Route, expect
+
+from tests.cluster.rig import BASIN, NORTH
+from tests.page.browser import IN_BROWSER, press, region
+from tests.page.room import Room
+
+pytestmark = IN_BROWSER
+
+
+def runs(room: Room) -> list[dict[str, Any]]:
+    listed: list[dict[str, Any]] = room("runs", "--json", "--limit", 1000).json()["runs"]
+    return listed
+
+
+def test_a_what_if_starts_once_however_often_it_is_sent_and_is_cancelled(
+    room: Room, page: Page
+) -> None:
+    def lose_the_answer(route: Route) -> None:
+        route.fetch()
+        route.abort()
+
+    before = len(runs(room))
+    page.goto(room.links()[0])
+    press(page, "What-if…")
+    page.get_by_label("Scenario").select_option("cold-snap")
+    page.get_by_role("button", name="Review").dblclick()
+    expect(page.get_by_role("dialog")).to_contain_text("It uses the scenario cold-snap")
+    page.get_by_role("button", name="Start the what-if").dispatch_event("click", {"detail": 2})
+    assert len(runs(room)) == before
+
+    with room.paused(f"{BASIN}-worker-0"):
+        page.route("**/SubmitRun", lose_the_answer)
+        press(page, "Start the what-if")
+        expect(page.get_by_role("dialog")).to_contain_text("may or may not have been done")
+        page.unroute_all()
+        page.get_by_role("button", name="Start the what-if").dblclick()
+        press(page, "Cancel…")
+        press(page, "Cancel the run")
+        expect(region(page, "Runs")).to_contain_text("The run was cancelled by dispatcher.")
+    run, *others = runs(room)
+    assert len(others) == before
+    assert (run["scenario"], run["what_if"]) == ("cold-snap", True)
+    assert run["submitted_by"] == run["cancelled_by"] == "dispatcher dispatcher"
+
+
+def test_a_tie_is_taken_out_for_the_next_run_and_put_back(room: Room, page: Page) -> None:
+    tie, version = max(room.ties()), room.schedule()["version"]
+    page.goto(room.links()[0])
+    press(page, "Take a tie out…")
+    page.get_by_role("dialog").get_by_label("Tie").select_option(tie)
+    page.get_by_label("Out from").select_option("4")
+    page.get_by_label("Back at").select_option("2")
+    press(page, "Review")
+    press(page, "Take it out")
+    expect(page.get_by_role("dialog")).to_contain_text("until: must be after from")
+    press(page, "Back")
+    page.get_by_label("Back at").select_option("6")
+    press(page, "Review")
+    press(page, "Take it out")
+    expect(region(page, "Tie outages")).to_contain_text(f"{tie} from period 4 until period 6")
+
+    press(page, "Start a run…")
+    press(page, "Review")
+    expect(page.get_by_role("dialog")).to_contain_text(f"replaces version {version}")
+    press(page, "Start and publish")
+    expect(region(page, "Schedule")).to_contain_text(f"Version {version + 1} in force")
+    assert room.schedule()["flows"][tie][4:6] == [0, 0]
+
+    press(page, "Put back…")
+    press(page, "Put it back")
+    expect(region(page, "Tie outages")).not_to_contain_text(tie)
+    removed, added = room("audit").stdout.splitlines()[:2]
+    assert all(words in added for words in ("dispatcher dispatcher", f"added the outage of {tie}"))
+    assert f"removed the outage of {tie}" in removed
+
+
+def test_an_area_is_held_from_the_page_and_both_pages_say_so(room: Room, page: Page) -> None:
+    room.run().json()
+    page.goto(room.links()[0])
+    with room.paused(f"{BASIN}-worker-0"):
+        press(page, "Start a run…")
+        page.get_by_label("Go on around an area").check()
+        page.get_by_label("First period to plan").select_option("2")
+        press(page, "Review")
+        press(page, "Start and publish")
+        expect(page.locator(".area.held")).to_have_attribute("data-area", BASIN)
+    expect(region(page, "Schedule")).to_contain_text("no gap bound")
+    expect(region(page, "Runs")).to_contain_text(f"because {BASIN} was held")
+    page.goto(room.link("--gateway", "--area", BASIN))
+    expect(page).to_have_title("HELD · Tieline")
+    expect(region(page, "Units")).to_be_visible()
+
+
+def test_a_login_that_cannot_act_is_offered_no_action(room: Room, page: Page) -> None:
+    for link in (room.link("--read-only"), room.links(NORTH)[0]):
+        page.goto("about:blank")
+        page.goto(link)
+        expect(page.get_by_role("status")).to_contain_text("in touch")
+        expect(page.get_by_role("button", name="Trace")).to_be_visible()
+        expect(page.get_by_role("button", name="…")).to_have_count(0)
