@@ -110,7 +110,7 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 		premium := max(cmp.Or(b.Attempt.FirstPremium, 1)*math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t])), least)
 		if i >= a.Ties { // A market flow need only be near its target.
 			premium = r.Settings.Kirchhoff.PremiumShare * math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t]))
-		} else if other, _ := b.Market.neighbour(a, i); other.Pinned && !a.Pinned {
+		} else if other, _ := b.Market.neighbour(a, i); pinned(other) && !a.Pinned {
 			// To call that area again would be dear. But if the others cannot close a gap, it must take it.
 			if premium *= r.Settings.SlowAreas.Premium; b.StageRounds > c.Pump.HeldUntil {
 				premium = 1
@@ -139,8 +139,10 @@ func (c *confirming) enginePremium(b *branch, a *area) float64 {
 	return s.FirmPremium
 }
 
-func (*confirming) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
+func (c *confirming) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
 	multipliers := a.Latest.Multipliers // A solve under an exact penalty shows no true price.
-	b.Market.record(a, answer)
+	if b.Market.record(a, answer); b.Market.steers(a) {
+		c.Pump.Rerouting.learnCuts(b.Market, a, multipliers, c.Pump.Misses)
+	}
 	a.Latest.Multipliers, a.Confirmed = multipliers, answer.GetStatus() == pb.Answer_STATUS_SOLVED
 }

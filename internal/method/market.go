@@ -37,8 +37,12 @@ type area struct {
 	Penalty penalty
 	// Steering is, for each period, the weight on its market flows over that on its net export.
 	Steering []float64
-	Terms    point // its targets and multipliers from the latest clearing
-	Curve    point // its damped answers. The penalty is the slope of the curve through this point.
+	// Firmness, unless it is nil, multiplies the weight on each row: see marketflows.go.
+	Firmness table.Table
+	// Straining says that a row is still stuck although it has been made much firmer.
+	Straining bool
+	Terms     point // its targets and multipliers from the latest clearing
+	Curve     point // its damped answers. The penalty is the slope of the curve through this point.
 
 	// The rest is from its latest answer.
 	Latest    point

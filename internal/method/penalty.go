@@ -62,6 +62,10 @@ func (m *market) stiffenWhereStuck(a *area, earlier, asked point) {
 		return
 	}
 	movedMW := was.Map(func(i, t int) float64 { return a.Latest.ExportsMW[i][t] - earlier.ExportsMW[i][t] })
+	if m.steers(a) {
+		m.firmWhereStuck(a, was, movedMW)
+		return
+	}
 	factor := func(product func(x, y table.Table) float64) float64 {
 		now, before := product(a.OffMW, a.OffMW), product(was, was)
 		if min(now, before) > a.noiseMW()*a.noiseMW() && product(a.OffMW, was) > s.StuckShare*before && product(movedMW, movedMW) < now/4 {
@@ -69,9 +73,6 @@ func (m *market) stiffenWhereStuck(a *area, earlier, asked point) {
 		}
 		return 1
 	}
-	defer m.steer(a, a.Penalty.Net, func(weight float64, t int) float64 {
-		return weight * factor(func(x, y table.Table) float64 { return a.overMarketFlows(x, y, t) })
-	})
 	m.setPenalty(a, func(t int) (net, split float64) {
 		ofNets := func(x, y table.Table) float64 { return x[:a.Ties].Net(t) * y[:a.Ties].Net(t) }
 		ofSplits := func(x, y table.Table) float64 {
@@ -92,41 +93,49 @@ func (m *market) followSecants(a *area, earlier point, answers uint32) {
 		return
 	}
 	s, noiseMW := m.settings.Penalty, a.noiseMW()
+	if m.steers(a) {
+		noiseMW *= m.settings.Kirchhoff.Noise
+	}
 	moved := func(weight, squaredPrice, squaredMW float64) float64 {
 		ratio := (math.Sqrt(squaredPrice)/weight + noiseMW) / (math.Sqrt(squaredMW) + noiseMW)
 		ratio = table.Clamp(ratio, 1/s.StuckGrowth, s.StuckGrowth)
 		return weight * math.Pow(ratio, s.Trust/(1+float64(answers)/s.FadingAnswers))
 	}
-	if a.meshed() {
-		change := func(from, to table.Table) table.Table {
-			return to.Map(func(i, t int) float64 { return to[i][t] - from[i][t] })
-		}
-		prices, mw := change(earlier.Multipliers, a.Latest.Multipliers), change(earlier.ExportsMW, a.Latest.ExportsMW)
-		defer m.steer(a, a.Penalty.Net, func(weight float64, t int) float64 {
-			return moved(weight, a.overMarketFlows(prices, prices, t), a.overMarketFlows(mw, mw, t))
-		})
-	}
+	steering, netWas := m.settings.Kirchhoff, a.Penalty.Net
+	a.Steering = slices.Clone(a.Steering)
 	m.setPenalty(a, func(t int) (net, split float64) {
-		move := movementBetween(a.onTies(earlier), a.onTies(a.Latest), t)
-		return moved(a.Penalty.Net[t], move.meanPrice, move.netMW), moved(a.Penalty.Split[t], move.splitPrice, move.splitMW)
+		move := a.movementSince(earlier, t)
+		net = moved(netWas[t], move.meanPrice, move.netMW)
+		if m.steers(a) {
+			a.Steering[t] = table.Clamp(moved(a.Steering[t]*netWas[t], move.marketPrice, move.marketMW)/net, steering.LeastSteering, steering.MostSteering)
+		}
+		return net, moved(a.Penalty.Split[t], move.splitPrice, move.splitMW)
 	})
 }
 
 // A movement holds the squared changes between two answers in one period.
 type movement struct {
-	netMW, meanPrice, splitMW, splitPrice float64
+	netMW, meanPrice, splitMW, splitPrice, marketMW, marketPrice float64
 }
 
-func movementBetween(before, after point, t int) movement {
-	ties := float64(len(after.ExportsMW))
-	net := after.ExportsMW.Net(t) - before.ExportsMW.Net(t)
-	meanPrice := (after.Multipliers.Net(t) - before.Multipliers.Net(t)) / ties
+// movementSince counts each row as if it had the area's ordinary weight, whatever its own firmness.
+func (a *area) movementSince(before point, t int) movement {
+	after, net, meanPrice, ties := a.Latest, 0.0, 0.0, 0.0
+	for i := range a.Ties {
+		net += after.ExportsMW[i][t] - before.ExportsMW[i][t]
+		meanPrice += (after.Multipliers[i][t] - before.Multipliers[i][t]) / a.firmness(i, t)
+		ties += 1 / a.firmness(i, t)
+	}
+	meanPrice /= ties
 	m := movement{netMW: net * net, meanPrice: meanPrice * meanPrice}
 	for i := range after.ExportsMW {
-		export := after.ExportsMW[i][t] - before.ExportsMW[i][t] - net/ties
-		price := after.Multipliers[i][t] - before.Multipliers[i][t] - meanPrice
-		m.splitMW += export * export
-		m.splitPrice += price * price
+		export, price := after.ExportsMW[i][t]-before.ExportsMW[i][t], after.Multipliers[i][t]-before.Multipliers[i][t]
+		if firmness := a.firmness(i, t); i < a.Ties {
+			export, price = export-net/(ties*firmness), price-meanPrice
+			m.splitMW, m.splitPrice = m.splitMW+export*export*firmness, m.splitPrice+price*price/firmness
+		} else {
+			m.marketMW, m.marketPrice = m.marketMW+export*export*firmness, m.marketPrice+price*price/firmness
+		}
 	}
 	return m
 }

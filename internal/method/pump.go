@@ -49,7 +49,7 @@ func (p *pump) stroke(b *branch) {
 	random := rand.New(rand.NewPCG(uint64(b.Round), uint64(b.Number)))
 	p.countMisses(b, mismatchesMW)
 	p.moveFlows(b, func(k, t int) float64 {
-		if sides := m.coupling.Ties[k].Sides; b.StageRounds <= p.HeldUntil && (m.Areas[sides[0].Area].Pinned || m.Areas[sides[1].Area].Pinned) {
+		if sides := m.coupling.Ties[k].Sides; b.StageRounds <= p.HeldUntil && (pinned(m.Areas[sides[0].Area]) || pinned(m.Areas[sides[1].Area])) {
 			return m.shiftToEndMW(k, t, pinned)
 		}
 		return m.shiftToEndMW(k, t, func(*area) bool { return true }) + p.jumpMW(m, k, t, math.Abs(mismatchesMW[k][t]), random)

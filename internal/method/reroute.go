@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
@@ -20,6 +22,8 @@ type rerouting struct {
 	// These count, by area and period, the rounds in which it missed its net export, the split of that
 	// between its ties, and its market flows.
 	Net, Split, Market table.Table
+	// Cuts has each period's latest.
+	Cuts [][]coupling.Cut
 }
 
 func startRerouting(m *market) *rerouting {
@@ -27,7 +31,7 @@ func startRerouting(m *market) *rerouting {
 		return nil
 	}
 	zeros := func() table.Table { return table.Zeros(len(m.Areas), m.coupling.Periods) }
-	return &rerouting{slices.Repeat([]float64{m.settings.Kirchhoff.NearMW}, m.coupling.Periods), nil, zeros(), zeros(), zeros()}
+	return &rerouting{slices.Repeat([]float64{m.settings.Kirchhoff.NearMW}, m.coupling.Periods), nil, zeros(), zeros(), zeros(), make([][]coupling.Cut, m.coupling.Periods)}
 }
 
 // noteMisses takes in a round, before the flows move.
@@ -68,13 +72,36 @@ func (r *rerouting) reroute(m *market, wantedMW table.Table) table.Table {
 	for i, a := range m.Areas {
 		curves[i] = r.reluctance(m, a, m.coupling.Exports(i, wantedMW))
 	}
-	lawfulMW := m.coupling.ClearPeriods(curves, wantedMW)
-	return m.coupling.Project(wantedMW.Map(func(k, t int) float64 {
-		if r.Astray[t] {
-			return lawfulMW[k][t]
+	flowsMW := wantedMW.Map(func(k, t int) float64 { return wantedMW[k][t] })
+	for t, astray := range r.Astray {
+		if astray {
+			for k, mw := range m.coupling.ClearWithin(curves, r.Cuts[t], m.settings.Kirchhoff.CutFirmness, wantedMW, t) {
+				flowsMW[k][t] = mw
+			}
 		}
-		return wantedMW[k][t]
-	}))
+	}
+	return m.coupling.Project(flowsMW)
+}
+
+// learnCuts takes in an area's latest answer. Where it missed a target in spite of a high premium, it is at
+// the edge of what it can do, and the rise in its multipliers is that edge's normal, as in Benders' method.
+func (r *rerouting) learnCuts(m *market, a *area, before table.Table, misses []int) {
+	s, offMW := m.settings.Kirchhoff, a.Terms.ExportsMW.Map(a.offTargetMW)
+	for t := range r.Cuts {
+		cut, missed := coupling.Cut{Area: a.Index}, false
+		for i, row := range offMW {
+			cut.Normal = append(cut.Normal, before[i][t]-a.Latest.Multipliers[i][t])
+			missed = missed || math.Abs(row[t]) > exactMW && (i < a.Ties || misses[t] >= s.MissesBeforeCuts)
+		}
+		if size := floats.Norm(cut.Normal, 2); missed && !a.shortIn(t) && size > 0 {
+			for i := range cut.Normal {
+				cut.Normal[i] /= size
+				cut.MostMW += cut.Normal[i] * a.Latest.ExportsMW[i][t]
+			}
+			cut.MostMW -= s.CutMarginMW
+			r.Cuts[t] = append(r.Cuts[t][max(len(r.Cuts[t])-s.MostCuts, 0):], cut)[max(1-s.MostCuts, 0):]
+		}
+	}
 }
 
 // reluctance is a curve without prices, whose slopes say how unwilling the area is to leave some exports.
@@ -82,7 +109,7 @@ func (r *rerouting) reluctance(m *market, a *area, exportsMW table.Table) coupli
 	const free, vertical = 1e-6, 1e6
 	s := m.settings.Kirchhoff
 	firmness := func(misses table.Table, t int) float64 {
-		if a.Pinned {
+		if pinned(a) {
 			return vertical
 		}
 		return min(math.Pow(s.Firming, misses[a.Index][t]), vertical)

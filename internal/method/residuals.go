@@ -26,7 +26,7 @@ func (m *market) valueTraded() float64 {
 		capacityMW += a.CapacityMW
 		for t := range m.coupling.Periods {
 			price := a.Terms.Multipliers.Net(t) / float64(a.Ties)
-			value += m.valuation(price) * math.Abs(a.Terms.ExportsMW.Net(t))
+			value += m.valuation(price) * m.tradedMW(a, t)
 		}
 	}
 	return max(value, 0.05*capacityMW*float64(m.coupling.Periods)*m.TypicalPrice) / 2

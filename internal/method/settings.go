@@ -235,9 +235,21 @@ type IntegerOnlySettings struct {
 
 // KirchhoffSettings are for ties that have a reactance. See journal/loop-law.md.
 type KirchhoffSettings struct {
-	// The weight on an area's market flows opens at this multiple of that on its net export, and then adapts
-	// by the same rules, within the other two multiples.
-	OpeningSteering, LeastSteering, MostSteering float64
+	// The weight on an area's market flows opens at this multiple of that on its net export, and then follows
+	// the secants, within the other two multiples. In such an area a move counts as noise up to Noise times the
+	// usual size, since it is spread over many rows.
+	OpeningSteering, LeastSteering, MostSteering, Noise float64
+	// A row that is stuck more than StuckMW off its target grows StuckGrowth times firmer, up to MostFirmness,
+	// and one that overshoots becomes Easing times softer again.
+	StuckMW, StuckGrowth, MostFirmness, Easing float64
+	// Pricing goes on while a row of over StrainingFirmness is stuck more than StrainingMW off.
+	StrainingFirmness, StrainingMW float64
+	// The prices for a bound come from a clearing with this share of the weights on the split between ties.
+	ProvingSplit float64
+	// Settling goes on for up to SettleRounds until such areas are within SettledMW of all their targets, and
+	// the weights grow by SettleGrowth in each further round.
+	SettleRounds            int
+	SettledMW, SettleGrowth float64
 	// While confirming, the premium on a market flow is this share of that on an export.
 	PremiumShare float64
 	// The pump leaves a period alone whose physical flows are so near to its schedule.
@@ -245,6 +257,13 @@ type KirchhoffSettings struct {
 	// Otherwise a market flow counts this many times as much as a net export in the search for the nearest flows
 	// that obey the law, and each counts Firming times more with every round in which its area missed it.
 	MarketFirmness, Firming float64
+	// That search also keeps CutMarginMW within a period's last MostCuts cuts, each of which counts CutFirmness.
+	// A missed market flow gives a cut only once its period has been open for MissesBeforeCuts rounds.
+	MostCuts, MissesBeforeCuts int
+	CutMarginMW, CutFirmness   float64
+	// A slow area's terms weigh each tie and each market flow at these multiples of its net export. After its
+	// last plan, its stand-in is PlanFirmness times stiffer.
+	PlanSplit, PlanSteering, PlanFirmness float64
 }
 
 // DefaultSettings returns the settings that every figure in the documentation was measured with.
@@ -283,7 +302,10 @@ func DefaultSettings() *Settings {
 			NetShare: 1, TemperedPrices: 3, Step: 0.75, Growth: 1.1, CongestedSplitShare: 1, Tolerance: 1e-3, SoftPremium: 1, FirmPremium: 3000,
 		},
 		Kirchhoff: KirchhoffSettings{
-			OpeningSteering: 1, LeastSteering: 0.03, MostSteering: 1000, PremiumShare: 0.1, NearMW: 4, MarketFirmness: 4, Firming: 4,
+			OpeningSteering: 2, LeastSteering: 0.03, MostSteering: 100, Noise: 5,
+			StuckMW: 1, StuckGrowth: 1.5, MostFirmness: 1e4, Easing: 1.5, StrainingFirmness: 8, StrainingMW: 2, ProvingSplit: 1e-7,
+			SettleRounds: 30, SettledMW: 1, SettleGrowth: 1.05, PremiumShare: 0.1, NearMW: 4, MarketFirmness: 4, Firming: 4,
+			MostCuts: 12, MissesBeforeCuts: 2, CutMarginMW: 0.05, CutFirmness: 1e4, PlanSplit: 5, PlanSteering: 0.5, PlanFirmness: 3,
 		},
 	}
 }

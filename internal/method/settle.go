@@ -44,7 +44,13 @@ func (s *settling) step(b *branch) event {
 	settings, rounds := r.Settings.Settle, b.StageRounds
 	near := m.estimatedGap(called) <= settings.Tolerance*math.Pow(r.Budget.haste(), 2)*r.Equilibrium.ValueTraded
 	stalled := s.Residual > settings.StalledShare*was
-	if rounds > 0 && near || rounds > 1 && stalled || rounds >= settings.MostRounds || !r.Budget.affords(settings.MostRounds) || turnedSlow(b) {
+	done := rounds > 0 && near || rounds > 1 && stalled || rounds >= settings.MostRounds
+	if done && m.stillSteering(rounds) {
+		done = false
+		m.stiffen(r.Settings.Kirchhoff.SettleGrowth)
+		m.clear()
+	}
+	if done || !r.Budget.affords(settings.MostRounds) || turnedSlow(b) {
 		return finished
 	}
 	b.ask(ofCalled(func(a *area) *pb.Task {

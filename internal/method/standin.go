@@ -136,6 +136,9 @@ func (m *market) pinPlans() {
 		if a.StandIn {
 			a.pin()
 			a.Pinned = !a.IntegerOnly || a.Confirmed && !m.bordersOn(a, standIn)
+			if a.meshed() {
+				m.followPlan(a)
+			}
 		}
 	}
 }
@@ -158,7 +161,8 @@ func (m *market) bordersOn(a *area, is func(*area) bool) bool {
 	return false
 }
 
-func pinned(a *area) bool { return a.Pinned }
+// pinned leaves out an area with market flows until it has confirmed, since it has yet to be called anyway.
+func pinned(a *area) bool { return a.Pinned && (a.Confirmed || !a.meshed()) }
 
 // turnedSlow reports whether an area that is called in every round has been slow twice running, and
 // should rather be asked for a plan. That throws an attempt away, and an area on the verge of slow would

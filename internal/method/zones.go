@@ -33,6 +33,9 @@ func (m *market) provingPrices(spread float64, byTangent func(*area) bool) table
 	if slices.ContainsFunc(m.Areas, byTangent) {
 		m.clear()
 	}
+	if m.coupling.Meshed() {
+		return m.lawfulPrices()
+	}
 	prices := m.meanMultipliers()
 	for _, a := range m.Areas {
 		for i, end := range a.Ends {

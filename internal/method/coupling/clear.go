@@ -40,7 +40,7 @@ func (c Curve) MultipliersAt(exportsMW table.Table) table.Table {
 // −λ·(z−x) + ½(z−x)ᵀW(z−x) within the ties' limits and ramps. The search begins at startMW, which
 // must be within the limits.
 func (c *Coupling) Clear(curves []Curve, startMW table.Table) table.Table {
-	flowsMW := c.ClearPeriods(curves, startMW)
+	flowsMW := c.clearPeriods(curves, startMW, func(*periodProblem, int) {})
 	for k, tie := range c.Ties {
 		if tie.breaksRamps(flowsMW[k]) {
 			return c.clearOverRamps(curves, startMW)
@@ -97,9 +97,4 @@ func (c *Coupling) fill(p *periodProblem, curves []Curve, t int) {
 			p.split[end.Tie] += split
 		}
 	}
-}
-
-// ClearPeriods is Clear without the ramps.
-func (c *Coupling) ClearPeriods(curves []Curve, startMW table.Table) table.Table {
-	return c.clearPeriods(curves, startMW, func(*periodProblem, int) {})
 }

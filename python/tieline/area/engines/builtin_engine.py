@@ -7,7 +7,7 @@ from typing import Self
 
 import numpy as np
 
-from tieline.area.engines.dive import Diver
+from tieline.area.engines.dive import Diver, Node
 from tieline.area.engines.engine import NOISE_MW, Bounds, Optimum
 from tieline.area.engines.recommit import polish, recommit, recommit_exactly, relieve, to_release
 from tieline.area.engines.search_settings import SearchSettings
@@ -95,7 +95,7 @@ class BuiltinEngine:
             node = relieve(
                 diver, self._diver(lenient, task.seed, search_s), node, task.margin_periods
             )
-        if (missed := diver.misses(node)).any():
+        if (missed := _worth_a_search(diver, node, task)).any():
             released = to_release(missed, task.margin_periods)
             thorough = task.thorough or not diver.large
             node = recommit(diver, node, released, thorough=thorough)
@@ -132,3 +132,20 @@ class BuiltinEngine:
             shortfall=solution.shortfall_mw > NOISE_MW,
             plan=lambda: assemble_plan(self._inputs, self._problem, solution),
         )
+
+
+def _worth_a_search(diver: Diver, node: Node, task: ConfirmTask) -> Bools:
+    """The periods near which another unit commitment may do better.
+
+    A small miss in a network on loops is mostly a full line's, which the coordinator soon gets
+    round. And mostly the flows can follow a market flow. So those count only in later rounds.
+    """
+    if diver.problem.market_flows is None:
+        return diver.misses(node)
+    off_mw, settings = np.abs(node.solution.exports_mw - diver.terms.targets_mw), diver.settings
+    if task.thorough:
+        return np.asarray(diver.misses(node) | (off_mw > settings.market_flow_miss_mw).any(axis=0))
+    far = off_mw[: len(diver.problem.ties)].sum(axis=0) > settings.network_miss_mw
+    early = task.seed < settings.patient_tries
+    short = node.solution.shortfall_mw > NOISE_MW
+    return np.asarray(diver.misses(node) & (far | short | (not early)))

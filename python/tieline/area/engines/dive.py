@@ -106,10 +106,7 @@ class Diver:
     def misses(self, node: Node) -> Bools:
         """The periods in which the area is short, or off its targets."""
         off_mw, ties = np.abs(node.solution.exports_mw - self.terms.targets_mw), self.problem.ties
-        missed = off_mw[: len(ties)].sum(axis=0) + node.solution.shortfall_mw > NOISE_MW
-        # Mostly the flows can follow a market flow, so it counts only once the first tries failed.
-        astray = (off_mw[len(ties) :] > self.settings.market_flow_miss_mw).any(axis=0)
-        return np.asarray(missed | (astray & bool(self._spread)))
+        return np.asarray(off_mw[: len(ties)].sum(axis=0) + node.solution.shortfall_mw > NOISE_MW)
 
     def advance(self, node: Node, least_mw: float = 0) -> Node:
         """Fix every unit of at least this size. The smaller ones stay free to make up for it."""

@@ -45,6 +45,9 @@ class SearchSettings:
     worthwhile_change_share: float = 5e-5
     # While confirming, a market flow that is this near to its target is no reason to search.
     market_flow_miss_mw: float = 1
+    # In an area that has market flows, nor are exports this near, in so many first tries.
+    network_miss_mw: float = 10
+    patient_tries: int = 2
     # While confirming, a dive that ends this near to its relaxation needs no further search.
     good_dive_share: float = 1e-3
     # Otherwise each window of periods gets so many solves of branch and bound.

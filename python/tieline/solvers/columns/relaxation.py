@@ -112,7 +112,9 @@ class ColumnRelaxation:
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         """Return the Lagrangian bound at the best duals found, which trusts no simplex."""
         nothing_fixed = np.full(self._own_masks.may_be_on.shape, FREE, np.int8)
-        best = self._optimise(prices_only(multipliers, shortfall_price), nothing_fixed)
+        # Without weights, market flows go far from where the next solve will want them.
+        solver = self.twin() if self._problem.market_flows else self
+        best = solver._optimise(prices_only(multipliers, shortfall_price), nothing_fixed)
         return self._dual_value(best, best.vertex.duals)
 
     def tangent(self) -> Tangent:
