@@ -39,7 +39,7 @@ func (p *Pool) Dispatch() {
 		case w.deliver == nil:
 		case owner == nil || !owner.active(now):
 			p.lend(w, cmp.Or(w.nextGuest(anyBranch, live, now), w.relieve(live, now)), now)
-		case owner.job == nil && now.Sub(owner.since) >= shortPause:
+		case owner.pausesLong(now):
 			p.lend(w, w.nextGuest(isWhatIf, live, now), now)
 		}
 		if w.owner != nil && w.solves(w.owner) {

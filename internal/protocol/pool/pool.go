@@ -51,6 +51,8 @@ type Branch struct {
 	// job is the one job that the run wants solved, or nil. Either has been so `since`.
 	job   *pb.Job
 	since time.Time
+	// lastPause is how long it was without a job before its latest one.
+	lastPause time.Duration
 	// warm is the worker that last took its job, unless as a spare, or last finished one.
 	warm *worker
 	// spare is a second worker for this job, and outran the longest call that has beaten a spare.
@@ -133,6 +135,9 @@ func (p *Pool) Offer(r *Branch, job *pb.Job) {
 			w.stopping = w.foreground == r && p.Now().Sub(w.since) >= grace
 			w.interrupt()
 		}
+	}
+	if r.job == nil && job != nil {
+		r.lastPause = p.Now().Sub(r.since)
 	}
 	r.job, r.since, r.spare = job, p.Now(), nil
 }

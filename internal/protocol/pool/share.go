@@ -12,7 +12,7 @@ import (
 const (
 	// shortPause is about what the area that answers last waits for its next job. A worker that was lent
 	// for so short a time would have to be recalled in every round.
-	shortPause = 50 * time.Millisecond
+	shortPause = 30 * time.Millisecond
 	// timeSlice is how long an owner's job may be held back. The other areas then have a pause, and lend
 	// their workers too, so the slices of different areas do not add up.
 	timeSlice = time.Second
@@ -45,6 +45,12 @@ func (p *Pool) countShare(w *worker, live []*worker, now time.Time) {
 	default:
 		s.earned += passed / waitsBehindLater
 	}
+}
+
+// pausesLong reports whether a branch is in a pause that is worth filling. An area that waited for the
+// others in the last round probably will again, so it does not have to wait and see.
+func (r *Branch) pausesLong(now time.Time) bool {
+	return r.job == nil && max(now.Sub(r.since), r.lastPause) >= shortPause
 }
 
 // inSlice reports whether the worker is kept for its what-ifs, also between their rounds.

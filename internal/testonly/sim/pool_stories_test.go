@@ -130,10 +130,10 @@ func (s *story) streamOfRuns(open int, whatIfs []*submission) time.Duration {
 }
 
 func TestWhatIfsUseThePausesOfBackToBackRuns(t *testing.T) {
-	s := newPools(t, 20, 1, 100*ms)
-	s.workers[0].solveTime = 600 * ms // The other areas' only workers are mostly idle.
-	s.hire(s.north, 600*ms)
-	request := s.slowScenario(100*ms, 12*time.Second)
+	s := newPools(t, 40, 1, 100*ms)
+	s.workers[0].solveTime = 160 * ms // The other areas' only workers pause for less than a tick.
+	s.hire(s.north, 160*ms)
+	request := s.slowScenario(30*ms, 12*time.Second)
 	alone := took(s.wantCommitted(s.submit(dayAhead(time.Minute)), 1))
 
 	whatIfs := []*submission{s.submit(request)}
