@@ -59,8 +59,32 @@ One trial each, on a busy machine: three areas of 15 to 25 units, 12 periods, th
 
 Most of the 86 s and 95 s is the single worker serving earlier deadlines first.
 
+## Urgent runs that cannot wait
+
+`make faults-slow` showed that the waiting was not enough. Its hurried dispatcher's runs have deadlines of up to 4 s, and one of them commits about every 17 s.
+An intraday run needed 50 to 100 rounds of 0.4 s, so it seldom fitted between two. At f168e35 one was sent back 43 times and took 520 s, while later runs waited behind it.
+
+| Option | Verdict |
+|---|---|
+| Urgent runs wait to the end of their time | No. A slow run must not make an urgent one miss its deadline. |
+| Go on if the overtaking version has the same past | It would seldom apply. In one record, about two in three of the overtaking runs had changed the flows of the first periods. |
+| Carry the negotiation over to the new past | Not tried. The units that it has fixed may contradict that past. |
+| **The overtaken run inherits the deadline of the run that overtook it** | Chosen. |
+
+The record showed why that could work. The urgent runs solved the same problem in 10 to 20 rounds, since the method spares a slow area's calls when time is short.
+The overtaken run did not, because it had ten minutes. This is priority inheritance, with time as the priority. It applies from the second time that a run is sent back, since a
+hurried schedule may be dearer. We did not measure by how much. If the inherited deadline passes, the run starts again in its own time, so the method's clock never jumps.
+
+| `make faults-slow`, seed 1 | f168e35 | 1211284 |
+|---|---|---|
+| The slowest intraday run | 520 s, sent back 43 times | 67 s, sent back 7 times |
+| The longest wait for a new run to commit | 62 s | 42 s |
+| Versions | 77 | 119 |
+
+The commits between the two also changed how long a run improves its agreement, so not all of the gain need be due to this rule.
+
 ## What is left
 
 - In a study without times, a day-ahead run learns that an *area's* files were revised only when it prepares. It may have negotiated in vain
   since it was overtaken. Telling it sooner would need another message.
-- A run that takes longer than the others can wait, or than a slot of the timetable, can still be sent back until its deadline.
+- A run that takes longer than the others can wait even when it hurries, or than a slot of the timetable, can still be sent back until its deadline.

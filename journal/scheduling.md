@@ -88,7 +88,7 @@ replicas can overshoot by two.
 ## Not built
 
 Reusing a finished what-if's model for the next with the same inputs. Reading and building the model take
-56 ms of an area's two seconds, and the cold solve 210 ms, so even a hit each time would gain about an eighth. Answering
+56 ms of an area's two seconds, and the cold solve 210 ms, so even a hit each time would gain about an eighth. (It [was built later](what-ifs.md), with the first solve.) Answering
 equal scenarios from a cache would flatter the benchmark, whose scenarios repeat, and help no operator.
 
 ## The trials of earlier commits
