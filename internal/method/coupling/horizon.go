@@ -11,7 +11,7 @@ import (
 // size. A clearing is itself one step of an iteration that starts from the last clearing's flows, so an
 // error in proportion to the step slows that a little and does not change where it ends.
 const (
-	rampAccuracy  = 0.002
+	rampAccuracy  = 0.01
 	mostRampSteps = 50
 )
 
