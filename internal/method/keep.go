@@ -48,7 +48,7 @@ func worthHolding(b *branch, m *market) bool {
 			gap += a.lossAt(r.Coupling.Exports(a.Index, r.Base.FlowsMW))
 		}
 	}
-	return !r.Base.Held && gap <= r.Settings.Warm.HoldingShare*r.worthwhileSaving()
+	return !r.Base.Held && gap <= r.Settings.Warm.HoldingShare*r.allowedGap()
 }
 
 // lossAt estimates the area's residual at other exports than those of its latest relaxed answer, by its

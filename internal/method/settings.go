@@ -150,7 +150,7 @@ type WarmSettings struct {
 	// The base version's flows move only for a saving of this share of the value traded: see allowedGap.
 	// The remaining periods may hold the second number times their even share of the base's own gap.
 	WorthwhileSaving, UnevenGap float64
-	// New plans for those flows are tried if their estimated gap is within this share of that saving. They
+	// New plans for those flows are tried if their estimated gap is within this share of the allowed one. They
 	// are given up after so many rounds, or at this many times the allowed gap.
 	HoldingShare   float64
 	HoldingRounds  int
@@ -291,7 +291,7 @@ func DefaultSettings() *Settings {
 			NarrowGap: 3e-3, SettleAgain: true, WideGap: 0.01, MostAttempts: 7, SideAttempts: 2,
 			MostTime: -1, UnnoticedWait: 3 * time.Second, WaitFactor: 1.5, MismatchPrices: 100,
 		},
-		Warm: WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 1, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4, MostRounds: 30, Unevenness: 2.5},
+		Warm: WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4, MostRounds: 30, Unevenness: 2.5},
 		Time: TimeSettings{Reserve: 0.1, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, BriefCallsInRun: 150, RestTolerance: 4e-4, RestShare: 0.1, MostStaleness: 20,
