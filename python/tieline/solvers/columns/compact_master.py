@@ -43,6 +43,7 @@ _MOST_PASSES = 600
 _NEAR_SHARE = 0.1  # of a row's largest level: one that is this near its limit is kept
 _AMPLE_RESERVE = 1.1  # of the requirement
 _ROW_METRIC = 1e-3  # the dual of a unit's row moves the price of that unit alone
+_STATUS_METRIC = 1e-7  # and that of a row of commitments is a sum of money, which moves no price
 _ROUNDING_MW = 1e-6
 _FRACTION_DIGITS = 9
 
@@ -241,7 +242,7 @@ class CompactMaster:
             base.matrix.beside(columns),
             np.append(base.rhs, -(matrix @ rest)),
             np.append(base.slacks, width + len(chosen) + rows),
-            np.append(base.metric, np.full(len(rows), _ROW_METRIC)),
+            np.append(base.metric, np.where(model.is_in_mw[self._rows], _ROW_METRIC, _STATUS_METRIC)),
         )
 
     def _review(self, coupling: Coupling, chosen: Ints, money_unit: float) -> None:

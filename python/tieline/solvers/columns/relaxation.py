@@ -165,10 +165,11 @@ class ColumnRelaxation:
         predictor = Predictor(coupling, self._price)
         # Units without costs jump from nothing to everything at a price of zero: no curve fits.
         for _ in range(_PREDICTOR_PASSES if self._own_price else 0):
+            if coupling.watched_lines() > self._congested_from:
+                break
             last = answers[-1]
             supply_mw = self._supply_mw(last.output_mw, last.reserve_mw)
-            if coupling.watched_lines() < self._congested_from:
-                coupling.watch_overloads(supply_mw, Master.lines_at_once)
+            coupling.watch_overloads(supply_mw, Master.lines_at_once)
             predictor.step(supply_mw)
             prices = coupling.prices(coupling.vertex.duals)
             known = prices.values(self._fleet.bus, last.cost, last.output_mw, last.reserve_mw)

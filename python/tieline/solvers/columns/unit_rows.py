@@ -56,6 +56,7 @@ class UnitRows:
         site[self.reserve] = len(problem.load_share)
         self.place = site * periods + self.period
         self.largest_level = 1 + abs(self.matrix) @ np.abs(self._own_limits).max(axis=0)
+        self.is_in_mw = abs(self.matrix) @ self.is_power > 0  # [row]; the others are of commitments
         self._by_row = _sparse(self.matrix.T)
         self._rows_of_reserve = _sparse(self.matrix[:, self.reserve.ravel()].tocsc())
 
