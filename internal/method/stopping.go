@@ -72,12 +72,12 @@ func (p *pricing) worthTesting(b *branch) bool {
 	return m.estimatedGap(called) <= tolerance
 }
 
-// leniency widens the tolerances when calls are dear, and more when time is short. It also grows in a
+// leniency widens the tolerances when calls are dear, and more when time is short or ties are many. It also grows in a
 // very long run, where the solvers' own accuracy may be all that is left. Beyond its largest value the
 // prices have not converged, and the run goes on. The gap bound holds whatever is accepted here.
 func (p *pricing) leniency(b *branch) float64 {
 	s := b.run.Settings.Price
-	if b.run.Budget.hurried() {
+	if b.run.Budget.hurried() || b.run.Budget.ManyTies {
 		return s.MostLeniency
 	}
 	return min(max(math.Sqrt(b.run.Budget.haste()), float64(p.Rounds)/float64(2*s.PatientRounds)), s.MostLeniency)

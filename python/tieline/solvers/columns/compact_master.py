@@ -242,7 +242,9 @@ class CompactMaster:
             base.matrix.beside(columns),
             np.append(base.rhs, -(matrix @ rest)),
             np.append(base.slacks, width + len(chosen) + rows),
-            np.append(base.metric, np.where(model.is_in_mw[self._rows], _ROW_METRIC, _STATUS_METRIC)),
+            np.append(
+                base.metric, np.where(model.is_in_mw[self._rows], _ROW_METRIC, _STATUS_METRIC)
+            ),
         )
 
     def _review(self, coupling: Coupling, chosen: Ints, money_unit: float) -> None:

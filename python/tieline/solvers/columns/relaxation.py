@@ -36,7 +36,7 @@ _PREDICTOR_PASSES, _PREDICTOR_PASSES_KEPT = 30, 10
 # A network of so many buses gets the compact master if the predictor comes to watch so many lines
 # in a period, or the second number and so many for each unit. See journal/large-networks.md.
 _LARGE_NETWORK_BUSES = 150
-_MANY_LINES, _SOME_LINES, _LINES_A_UNIT = 50, 10, 0.3
+_MANY_LINES, _SOME_LINES, _LINES_A_UNIT = 20, 10, 0.3
 _REMEMBERED_SOLVES = 4
 _LEAST_GAIN_MW = 1e-6  # valued at the typical price: what a new schedule must save
 _ROUNDING_MW = 1e-6
@@ -112,10 +112,12 @@ class ColumnRelaxation:
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         """Return the Lagrangian bound at the best duals found, which trusts no simplex."""
         nothing_fixed = np.full(self._own_masks.may_be_on.shape, FREE, np.int8)
-        # Without weights, market flows go far from where the next solve will want them.
-        solver = self.twin() if self._problem.market_flows else self
+        # Without weights, market flows and the ties of a large network go far from where the next
+        # solve will want them.
+        goes_far = self._problem.market_flows or self._congested_from < np.inf
+        solver = self.twin() if goes_far and self._snapshots else self
         best = solver._optimise(prices_only(multipliers, shortfall_price), nothing_fixed)
-        return self._dual_value(best, best.vertex.duals)
+        return solver._dual_value(best, best.vertex.duals)
 
     def tangent(self) -> Tangent:
         """Return what the duals of the last solve prove, which must have had nothing fixed."""
