@@ -15,7 +15,7 @@ SHELL := bash
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
-.PHONY: install wheel demo test simulate fuzz faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-slow \
+.PHONY: install wheel demo docs test simulate fuzz faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-slow \
 	planted lint format bench bench-failover proto requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
@@ -30,6 +30,10 @@ wheel: go ## Build dist/tieline-*.whl for this platform, with the daemon inside
 
 demo: install ## Start a cluster, commit a schedule for twelve areas, show it and stop
 	tieline demo
+
+docs: .venv/docs ## Build the documentation into build/site, and fail on a broken link
+	NO_MKDOCS_2_WARNING=1 mkdocs build --config-file docs/site/mkdocs.yml
+	@echo 'To read and search it, run: python3 -m http.server --bind 127.0.0.1 --directory build/site'
 
 test: lint .venv/pypsa .venv/egret ## Run every linter, type check and test
 	go test ./...
@@ -115,7 +119,7 @@ proto: go ## Regenerate the Go and Python code from proto/
 requirements: ## Pin the dependencies in pyproject.toml (needs uv)
 	uv pip compile pyproject.toml --extra analysis --extra dev --extra pglib --python-version 3.11 \
 		--no-header --no-annotate --quiet --output-file requirements.txt
-	for extra in pypsa egret; do \
+	for extra in pypsa egret docs; do \
 		uv pip compile pyproject.toml --extra $$extra --constraint requirements.txt --python-version 3.11 \
 			--no-header --no-annotate --quiet | grep -vxFf requirements.txt > requirements-$$extra.txt; \
 	done
@@ -134,7 +138,7 @@ go: .venv/installed
 	pip install --quiet --requirement requirements.txt --editable .
 	touch $@
 
-.venv/pypsa .venv/egret: .venv/%: .venv/installed requirements-%.txt
+.venv/pypsa .venv/egret .venv/docs: .venv/%: .venv/installed requirements-%.txt
 	pip install --quiet --requirement requirements-$*.txt --constraint requirements.txt
 	touch $@
 

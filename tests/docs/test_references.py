@@ -17,9 +17,8 @@ from tests.cluster.rig import write_json
 from tests.docs.markdown import ROOT, blocks
 from tests.privacy.test_access import AT_COORDINATOR, AT_GATEWAY
 
-PAGES = [
-    page for folder in (".", "docs", "journal", "bench") for page in ROOT.glob(f"{folder}/*.md")
-]
+FOLDERS = (".", "docs", "journal", "bench", "tests/faults")
+PAGES = [page for folder in FOLDERS for page in ROOT.glob(f"{folder}/*.md")]
 
 
 def documented_calls() -> dict[str, list[set[str]]]:
