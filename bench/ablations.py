@@ -36,7 +36,7 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "growing-margins": {"Confirm.MarginPeriods": [2]},
     "thorough-search": {"Confirm.ThoroughRound": NEVER},
     "exact-search": {"Confirm.RoundsPerExactSearch": NEVER},
-    "further-attempts": {"Improve.MostAttempts": 0},
+    "further-attempts": {"Improve.MostFailures": 0},
     "keeping": {"Warm.WorthwhileSaving": -1},
     "trial-premium": {"Warm.TrialPremium": NEVER},
     "holding": {"Warm.HoldingShare": -NEVER},

@@ -27,6 +27,7 @@ FIRST_SEEDS = {"tuning": 10_000, "reporting": 20_000}
 SIZES = {"quick": Settings(areas=6, generators=(100, 140), periods=24), "full": Settings()}
 FLEETS = Fleet.FERC, Fleet.SYNTHETIC, Fleet.PGLIB, Fleet.CA
 NETWORKS = Networks.NONE, Networks.SOME, Networks.SOME, Networks.NONE, Networks.ALL
+MIXED_DAYS = Day.ORDINARY, Day.SCARCE, Day.SOLAR
 CACHE = REPOSITORY / "build" / "suite"
 
 T = TypeVar("T")
@@ -38,7 +39,7 @@ Run = dict[str, Any]
 class Kind:
     """A kind of day. The floors are the least time that a solver call takes."""
 
-    day: Day = Day.ORDINARY
+    day: Day | None = Day.ORDINARY  # without one, the seed chooses from MIXED_DAYS
     units: tuple[int, int] | None = None  # for small areas, of which there are then three or four
     updates: int = 0
     floor_s: float = 0
@@ -53,9 +54,12 @@ KINDS = {
     "small-areas": Kind(units=(5, 40)),
     "small-scarce": Kind(Day.SCARCE, units=(5, 40)),
     "small-solar": Kind(Day.SOLAR, units=(5, 40)),
+    "tiny-areas": Kind(None, units=(5, 15)),
+    "medium-areas": Kind(None, units=(40, 99)),
     "catalogue": Kind(units=(20, 90)),  # the seed chooses from tests/catalogue
     "own-solver": Kind(units=(10, 20)),  # one area is a PyPSA network with a battery
     "updates": Kind(updates=3),
+    "two-seconds": Kind(updates=1, floor_s=2),
     "short-deadline": Kind(floor_s=2, deadline_s=45),
     "slow-area": _SLOW,
     "slow-scarce": replace(_SLOW, day=Day.SCARCE),
@@ -96,7 +100,7 @@ class Case:
         settings = replace(
             SIZES[self.size],
             seed=self.seed,
-            day=self.kind.day,
+            day=self.kind.day or MIXED_DAYS[self.seed % len(MIXED_DAYS)],
             updates=self.kind.updates,
             fleet=FLEETS[self.seed % len(FLEETS)],
             networks=NETWORKS[self.seed % len(NETWORKS)],

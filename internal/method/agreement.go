@@ -17,6 +17,8 @@ type agreement struct {
 	Score float64
 	// Held says that these are the base version's flows.
 	Held bool
+	// Areas are as they confirmed it, but with the supply curves that their unit commitments first had.
+	Areas []*area
 }
 
 // consider reads an agreement off the confirmed answers in a market, and makes it the run's best unless
@@ -43,6 +45,13 @@ func (r *Run) consider(b *branch, m *market) bool {
 	}
 	if !holding(b) {
 		r.Budget.noteAgreement()
+	}
+	found.Areas = m.withCurvesOf(r.Equilibrium.Market.Areas).Areas
+	if b.Attempt.Fixed != nil {
+		found.Areas = m.withCurvesOf(b.Attempt.Fixed).Areas
+	}
+	if r.Best == nil || found.Score < (1-r.Settings.Improve.WorthwhileGain)*r.Best.Score {
+		r.LastGainAt = r.Attempts
 	}
 	if r.Best == nil || found.GapBound < r.LeastGap {
 		r.LeastGap = found.GapBound

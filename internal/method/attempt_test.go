@@ -1,9 +1,9 @@
 package method
 
 import (
+	"math"
 	"slices"
 	"testing"
-	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -14,7 +14,6 @@ func wasteful(t *testing.T, luckySeed uint32) *trial {
 	for _, area := range m.traders {
 		area.takes = each(0)
 	}
-	m.run.Settings.Improve.UnnoticedWait = time.Minute
 	m.traders["east"].lumpLoss, m.traders["east"].luckySeed = 1e4, &luckySeed
 	return m
 }
@@ -31,7 +30,7 @@ func TestFurtherAttemptsRunSideBySideAndTheBestIsPublished(t *testing.T) {
 
 // With one worker an area, a side branch's calls may never be answered.
 func TestARunEndsWithItsMainBranch(t *testing.T) {
-	m := wasteful(t, 99)
+	m := wasteful(t, math.MaxUint32)
 	m.answers = func(call Call) bool { return call.Branch == 0 }
 	if m.agree(200, 100, 5); len(m.run.Calls()) > 0 || m.run.Attempts < 2 {
 		t.Errorf("after %d attempts these calls are open: %v", m.run.Attempts, m.run.Calls())
@@ -39,7 +38,7 @@ func TestARunEndsWithItsMainBranch(t *testing.T) {
 }
 
 func TestNoNameOfACallHasTwoTasks(t *testing.T) {
-	m, tasks := wasteful(t, 99), map[CallName]*pb.Task{}
+	m, tasks := wasteful(t, math.MaxUint32), map[CallName]*pb.Task{}
 	m.traders["west"].forgetsAt = 60
 	m.watch = func() {
 		for _, call := range m.run.Calls() {

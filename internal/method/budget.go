@@ -145,21 +145,22 @@ func (b *budget) searchSeconds(area int) float64 {
 
 func (b *budget) noteAgreement() { b.FirstAgreement = cmp.Or(b.FirstAgreement, b.elapsed()) }
 
-// mayImprove reports whether a run that has an agreement may start to look for a better one.
-func (b *budget) mayImprove() bool {
+// improvingEnds is how long a run that has an agreement may take in all.
+func (b *budget) improvingEnds() time.Duration {
 	s := b.settings.Improve
-	most := s.MostTime
-	if most < 0 {
-		most = min(max(s.UnnoticedWait, time.Duration(s.WaitFactor*float64(b.FirstAgreement))), b.Span/4)
+	if s.MostTime >= 0 {
+		return s.MostTime
 	}
-	return b.elapsed() < most && b.affords(b.settings.Time.LaterRounds)
+	usual := max(min(s.UsualTime, b.Span/4), cmp.Or(b.FirstAgreement, b.elapsed())+time.Duration(s.UsualRounds)*b.roundTime())
+	return min(usual, time.Duration(s.MostShare*float64(b.Span)))
 }
 
-// improvedLongEnough reports whether the time that the user allows for that has run out.
-func (b *budget) improvedLongEnough() bool {
-	most := b.settings.Improve.MostTime
-	return most >= 0 && b.elapsed() >= most
+// mayImprove reports whether it may start to look for a better one.
+func (b *budget) mayImprove() bool {
+	return !b.improvedLongEnough() && b.affords(b.settings.Time.LaterRounds)
 }
+
+func (b *budget) improvedLongEnough() bool { return b.elapsed() >= b.improvingEnds() }
 
 // mustPublish reports whether it must stop looking.
 func (b *budget) mustPublish() bool { return b.spare() < b.reserve() }

@@ -27,7 +27,7 @@ func (m *trial) searching(wanted time.Duration) {
 func TestWhenEverySearchIsSlowFewAreAskedFor(t *testing.T) {
 	m := newTrial(t, 1)
 	m.searching(slowCall)
-	m.run.Settings.Improve.MostAttempts = 1
+	m.run.Settings.Improve.MostFailures = 0
 	m.traders["east"].lumpLoss = 1e4
 	m.agree(200, 100, 5)
 	if calls := m.traders["east"].calls("fix"); calls > 3 {

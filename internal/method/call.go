@@ -95,6 +95,10 @@ func (r *Run) find(name CallName) (*branch, *area) {
 // retry asks for the same task again, in a round of its own.
 func (b *branch) retry(a *area, failed *call) {
 	if name := b.run.Names[a.Index]; failed.Failures+1 >= mostFailures {
+		if b.run.Best != nil && pricesHaveConverged(b) { // The area's gateway has the plan that it confirmed.
+			endRun(b)
+			return
+		}
 		b.run.Failure = &Failure{pb.Run_REFUSAL_AREA_FAILED, "the solver of " + name + " keeps failing", []string{name}}
 		return
 	}

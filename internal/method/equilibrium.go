@@ -23,9 +23,7 @@ func newEquilibrium(m *market, prices table.Table) *equilibrium {
 	if !m.every(called) {
 		agreed := m.copy()
 		for _, a := range agreed.Areas {
-			if a.IntegerOnly { // Its residual is at the same prices as its neighbours', so a mismatch is no part of it.
-				a.Latest.ExportsMW = a.Terms.ExportsMW
-			}
+			a.Latest.ExportsMW = a.Terms.ExportsMW // What the mismatch is worth would swamp it, either way.
 		}
 		e.SlowGap = agreed.gap()
 	}

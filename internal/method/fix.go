@@ -19,15 +19,7 @@ type fixing struct {
 	// Below has the areas as they were before the latest rung, at RungBelow.
 	Below     []*area
 	RungBelow int
-	// Turn is zero, unless the latest rung clashed and is being taken again by one area after another.
-	// It then counts the areas that have had their turn, in which they all round the same way.
-	Turn     int
-	Rounding pb.FixTask_Rounding
-	// Clashed has the areas as that clash left them, and ClashUnrest its estimated gap.
-	Clashed     []*area
-	ClashUnrest float64
-	// TurnsFailed says that taking turns once did no better. The attempt then does without them.
-	TurnsFailed bool
+	Turns     turns
 }
 
 func startFixing(*branch) stage { return &fixing{Stride: 1} }
@@ -41,23 +33,22 @@ func (f *fixing) step(b *branch) event {
 	r, s := b.run, b.run.Settings.Fix
 	b.Market.clear()
 	before, unrest := f.stiffness(s), b.Market.estimatedGap(called)/r.Equilibrium.ValueTraded
-	tolerance := s.CalmTolerance * r.Budget.haste()
-	if b.Attempt.Number > 0 { // Haste may be why the first attempt was not good enough.
-		tolerance = s.CalmTolerance / r.Settings.Price.MostLeniency
-	}
-	calm := unrest <= tolerance && !b.Market.anywhere((*area).shortIn)
-	switch unitsAreFree := f.Rung <= len(s.RungsMW); {
-	case f.Rung > 0 && unitsAreFree && !calm && f.Repriced < s.MostRepricing && r.Budget.affords(20*(f.Repriced+1)):
+	unitsAreFree, again := f.Rung <= len(s.RungsMW), f.worthRepricing(b, unrest)
+	switch {
+	case b.StageRounds == 0 && b.Attempt.Move != nil: // The first round only makes that move.
+	case b.StageRounds == 0:
+		f.climb(b)
+	case (!again || f.Repriced > 1 && !b.Market.anywhere((*area).shortIn)) && outdone(b):
+		return stuck
+	case again:
 		f.Repriced++
-	case f.Turn > 0 && f.Turn < len(r.Names):
-		f.Turn, f.Repriced = f.Turn+1, 0
-	case f.Turn > 0 && unrest > f.ClashUnrest:
-		b.Market, f.TurnsFailed = b.Market.with(f.Clashed), true
-		f.Turn, f.Repriced = 0, s.MostRepricing
+	case f.Turns.Taken > 0 && f.Turns.Taken < len(r.Names):
+		f.Turns.Taken, f.Repriced = f.Turns.Taken+1, 0
+	case f.Turns.Taken > 0 && unrest > f.Turns.ClashUnrest:
+		f.returnToClash(b)
 		return f.step(b)
-	case f.Turn == 0 && !f.TurnsFailed && f.Repriced == s.MostRepricing && unrest > s.ClashTolerance && r.Budget.affords(20*len(r.Names)):
-		f.Clashed, f.ClashUnrest = b.Market.copy().Areas, unrest
-		f.takeAgainInTurn(b)
+	case f.clashed(b, unrest):
+		f.takeAgainInTurn(b, unrest)
 	case unitsAreFree:
 		f.climb(b)
 	case f.worthPolishing(b):
@@ -71,34 +62,38 @@ func (f *fixing) step(b *branch) event {
 	return pending
 }
 
+// worthRepricing reports whether the market has yet to make up for the latest decisions, and still can.
+func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
+	r, s := b.run, b.run.Settings.Fix
+	tolerance, most := s.CalmTolerance*r.Budget.haste(), s.MostRepricing
+	if b.Attempt.Number > 0 { // Haste may be why the first attempt was not good enough.
+		tolerance = s.CalmTolerance / r.Settings.Price.MostLeniency
+	}
+	if b.Attempt.Move != nil {
+		most = r.Settings.Improve.MostRepricing
+	}
+	calm := unrest <= tolerance && !b.Market.anywhere((*area).shortIn)
+	return f.Rung <= len(s.RungsMW) && !calm && f.Repriced < most && r.Budget.affords(s.RoundsPerRepricing*(f.Repriced+1))
+}
+
 // climb goes on to a further rung. When time is short it goes as far as the remaining rounds demand.
 func (f *fixing) climb(b *branch) {
-	if f.Stride++; f.Repriced > 0 || f.Turn > 0 || b.Attempt.Number > 0 {
+	if f.Stride++; f.Repriced > 0 || f.Turns.Taken > 0 || b.Attempt.Number > 0 && !(b.run.Settings.Improve.Strides && b.Attempt.Move != nil) {
 		f.Stride = 1
 	}
 	remaining := len(b.run.Settings.Fix.RungsMW) + 1 - f.Rung
 	stride := max(f.Stride, remaining/max(b.run.Budget.rounds()/4, 1))
 	f.Below, f.RungBelow = b.Market.copy().Areas, f.Rung
-	f.Rung, f.Repriced, f.Turn = f.Rung+min(stride, remaining), 0, 0
+	f.Rung, f.Repriced, f.Turns.Taken = f.Rung+min(stride, remaining), 0, 0
 }
 
-// takeAgainInTurn goes back to before a rung that no prices could make up for. Areas that round at the
-// same moment can all count on the same spare capacity. So they now decide one after another, and round
-// away from the side on which they erred.
-func (f *fixing) takeAgainInTurn(b *branch) {
-	f.Turn, f.Repriced, f.Rounding = 1, 0, pb.FixTask_ROUNDING_UP
-	risen := b.Market.sumOverEnds(func(a *area, i, t int) float64 {
-		return a.Terms.Multipliers[i][t] - f.Below[a.Index].Terms.Multipliers[i][t]
-	})
-	if risen > 0 { // The prices have fallen, so there is a surplus.
-		f.Rounding = pb.FixTask_ROUNDING_DOWN
-	}
-	b.Market = b.Market.with(f.Below)
-}
-
+// worthPolishing is false for an attempt that makes a move, since more moves gain more in the same time.
 func (f *fixing) worthPolishing(b *branch) bool {
 	r, s := b.run, b.run.Settings.Fix
-	return f.Polished < s.PolishRounds && !r.Budget.late() && r.Budget.affords(3*s.PolishRounds) &&
+	if b.Attempt.Move != nil {
+		return b.Attempt.Move.ExactEnd && f.Polished < 4
+	}
+	return b.Attempt.Move == nil && f.Polished < s.PolishRounds && !r.Budget.late() && r.Budget.affords(3*s.PolishRounds) &&
 		!r.within(b.Market.optimalityResidual(), r.Settings.Improve.NarrowGap)
 }
 
@@ -109,20 +104,29 @@ func (f *fixing) stiffness(s FixSettings) float64 {
 }
 
 func (f *fixing) task(b *branch, a *area) *pb.Task {
-	s, deciding := b.run.Settings.Fix, f.Repriced == 0 && f.Polished == 0
-	task := &pb.FixTask{Terms: a.terms(), Release: deciding && f.RungBelow == 0 && f.Turn <= 1, Seed: uint32(b.Attempt.Number)}
+	s, deciding, move := b.run.Settings.Fix, f.Repriced == 0 && f.Polished == 0, b.Attempt.Move
+	task := &pb.FixTask{Terms: a.terms(), Seed: uint32(b.Attempt.Number)}
+	task.Release = deciding && move == nil && f.RungBelow == 0 && f.Turns.Taken <= 1
 	switch {
+	case deciding && f.Rung == 0:
+		task.Release, task.KeptPeriods, task.Reverse = true, move.KeptPeriods, move.Reverser == a.Index
+		if task.Reverse && move.ExactStart {
+			task.Reverse, task.Share, task.Exact = false, 1, true
+		}
 	case f.Rung > len(s.RungsMW):
 		task.Share = 1
-	case deciding && (f.Turn == 0 || f.Turn == a.Index+1):
+	case deciding && (f.Turns.Taken == 0 || f.Turns.Taken == a.Index+1):
 		task.LeastUnitMw = s.RungsMW[f.Rung-1] * b.Market.unitScale()
 		task.Share = float64(f.Rung-f.RungBelow) / float64(len(s.RungsMW)+1-f.RungBelow)
-		if f.Turn > 0 {
-			task.Rounding = f.Rounding
+		if f.Turns.Taken > 0 {
+			task.Rounding = f.Turns.Rounding
 		}
 	}
 	// The areas take turns, or they would all answer the same price with the same correction.
 	task.Polish = f.Polished > 0 && (f.Polished+a.Index)%2 == 1
+	if move != nil && f.Polished > 0 {
+		task.Polish, task.KeptPeriods, task.Exact = false, move.KeptPeriods, (f.Polished+a.Index+b.Attempt.Number)%4 == 0
+	}
 	return &pb.Task{Kind: &pb.Task_Fix{Fix: task}}
 }
 

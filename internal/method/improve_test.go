@@ -1,6 +1,7 @@
 package method
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -15,7 +16,7 @@ func TestAUsersSettingsEndTheSearchForACheaperAgreement(t *testing.T) {
 		"time":                      {time.Minute, 0, true, true},
 		"time, but any gap will do": {time.Minute, 1e9, false, false},
 	} {
-		m := wasteful(t, 99)
+		m := wasteful(t, math.MaxUint32)
 		m.run.Settings.Improve.MostTime, m.run.Settings.Improve.GoodEnoughMoney = c.mostTime, c.money
 		if wide := m.version().WideGap; wide != c.isWide || (m.run.Attempts > 1) != c.goesOn {
 			t.Errorf("%s: after %d attempts, wide is %v", name, m.run.Attempts, wide)

@@ -31,7 +31,12 @@ func (p *pricing) step(b *branch) event {
 	p.Test, p.Certificate = nil, nil
 	switch {
 	case test != nil && p.converged(b):
-		b.run.Equilibrium = test.equilibrium(m)
+		e := test.equilibrium(m)
+		if calls := &b.run.SlowCalls; slices.ContainsFunc(m.Areas, hasTangent) && e.SlowGap > m.settings.SlowAreas.CallAgainGap*e.ValueTraded && (calls.LastGap == 0 || e.SlowGap < 0.8*calls.LastGap) && b.run.Budget.elapsed() < b.run.Budget.Span/4 {
+			calls.LastGap = e.SlowGap
+			return needsPlans
+		}
+		b.run.Equilibrium = e
 		return finished
 	case test != nil && test.Earlier == nil && slices.ContainsFunc(m.Areas, hasTangent):
 		p.Test = askForBounds(b, p.FailedTests, test)

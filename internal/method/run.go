@@ -35,9 +35,10 @@ type shared struct {
 	Equilibrium *equilibrium
 	SlowCalls   slowCalls
 	// Attempts counts the times that the fix stage has been entered.
-	Attempts           int
-	FeasibilityChecked bool
-	Surveyed           bool
+	// LastGainAt is that count when an agreement was last clearly the best so far.
+	Attempts, LastGainAt int
+	FeasibilityChecked   bool
+	Surveyed             bool
 
 	// Branches are those that are under way, the main one first. The run is over when there are none.
 	Branches []*branch
@@ -129,8 +130,8 @@ func (r *Run) StatesInUse(name string) (states []uint64) {
 		states = append(states, r.Equilibrium.Market.Areas[i].Plan.State, r.Equilibrium.Market.Areas[i].Plan.BoundState)
 	}
 	for _, b := range r.Branches {
-		if f, ok := b.Stage.(*fixing); ok && f.Turn > 0 {
-			states = append(states, f.Clashed[i].State)
+		if f, ok := b.Stage.(*fixing); ok {
+			states = append(states, f.statesInUse(i)...)
 		}
 	}
 	return states

@@ -75,6 +75,8 @@ type FixSettings struct {
 	// first share of the value traded. If it is still over the second, their roundings clash.
 	MostRepricing                 int
 	CalmTolerance, ClashTolerance float64
+	// Each of those rounds needs time for so many more.
+	RoundsPerRepricing int
 	// Then, unless their residuals are small, the areas take turns to reconsider their decisions.
 	PolishRounds int
 	// Successive attempts start from these multiples of pricing's penalties, so that they end in
@@ -129,18 +131,30 @@ type ImproveSettings struct {
 	// A gap this narrow needs no polishing and no second settling.
 	NarrowGap   float64
 	SettleAgain bool
-	// A gap this wide earns up to MostAttempts, some of them side by side on spare workers.
-	WideGap                    float64
-	MostAttempts, SideAttempts int
-	// A gap within this amount of money is good enough too.
-	GoodEnoughMoney float64
-	// A run that has an agreement publishes it once it has taken so long. If this is negative, the two
-	// settings below decide.
-	MostTime time.Duration
-	// An attempt starts while nobody would notice the wait, or while the run has taken less than this
-	// many times as long as its first agreement did.
-	UnnoticedWait time.Duration
-	WaitFactor    float64
+	// A gap within this share, or within this amount of money, is good enough.
+	WideGap, GoodEnoughMoney float64
+	// Otherwise attempts go on, with so many side by side on spare workers, until Patience attempts for each
+	// multiple of that gap, or MostFailures, have not narrowed the best by WorthwhileGain of itself.
+	SideAttempts, MostFailures int
+	Patience, WorthwhileGain   float64
+	// A run that has an agreement publishes it once it has taken so long. If this is negative, it may take
+	// the UsualTime, or a quarter of its own if that is less. Where rounds are slow it gets UsualRounds
+	// after its first agreement, within MostShare of its time.
+	MostTime, UsualTime time.Duration
+	UsualRounds         int
+	MostShare           float64
+	// WholeShare of the moves decide all periods afresh. The others have a window of between these shares of
+	// them, about a period that is drawn in proportion to this power of its departure from the relaxation.
+	WholeShare, ShortestWindow, LongestWindow, Focus float64
+	// In this share of the moves an area reverses a decision.
+	ReverseShare float64
+	// Outside the window the penalties are this many times stiffer, since no unit can respond there.
+	KeptStiffness float64
+	// A move may price again so often after each rung, and is given up at this multiple of the best gap.
+	MostRepricing                  int
+	Cutoff                         float64
+	ExactStart, ExactEnd, Tempered float64
+	Strides                        bool
 	// Between agreements, a MW of mismatch counts as this many typical prices.
 	MismatchPrices float64
 }
@@ -204,7 +218,8 @@ type SlowAreaSettings struct {
 	// It is not called again while that distance is within this share of the value traded.
 	MostDistance float64
 	// After so many calls that brought it no nearer, the run waits for it in every round.
-	MostSetbacks int
+	MostSetbacks, ByRoundsAfter int
+	CallAgainGap                float64
 	// Its first terms are this much softer than the others' curve, since it may have far to go. After
 	// that they grow by SwingGrowth where its answers swing, and shrink by it where they creep.
 	FirstSoftening, SwingGrowth float64
@@ -279,7 +294,7 @@ func DefaultSettings() *Settings {
 		},
 		Fix: FixSettings{
 			RungsMW: []float64{1000, 600, 400, 250, 150, 100, 50, 25}, MostRepricing: 6, CalmTolerance: 1e-4, ClashTolerance: 0.01,
-			PolishRounds: 8, Stiffness: []float64{0.6, 4, 1, 0.2}, RungStiffening: 3, TemperedPrices: 4,
+			RoundsPerRepricing: 20, PolishRounds: 8, Stiffness: []float64{0.6, 4, 1, 0.2}, RungStiffening: 3, TemperedPrices: 4,
 		},
 		Settle: SettleSettings{Tolerance: 1e-5, StalledShare: 0.8, MostRounds: 10},
 		Confirm: ConfirmSettings{
@@ -288,14 +303,16 @@ func DefaultSettings() *Settings {
 			ThoroughRound: 12, RoundsPerExactSearch: 12, ExactRounds: 5, StrictRounds: 12, Patience: 24,
 		},
 		Improve: ImproveSettings{
-			NarrowGap: 3e-3, SettleAgain: true, WideGap: 0.01, MostAttempts: 7, SideAttempts: 2,
-			MostTime: -1, UnnoticedWait: 3 * time.Second, WaitFactor: 1.5, MismatchPrices: 100,
+			NarrowGap: 3e-3, SettleAgain: true, WideGap: 5e-3, SideAttempts: 5, MostFailures: 150, Patience: 12, WorthwhileGain: 0.01,
+			MostTime: -1, UsualTime: 2 * time.Minute, UsualRounds: 85, MostShare: 0.57,
+			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, KeptStiffness: 0,
+			MostRepricing: 10, Cutoff: 1.05, MismatchPrices: 100,
 		},
 		Warm: WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4, MostRounds: 30, Unevenness: 2.5},
 		Time: TimeSettings{Reserve: 0.1, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, BriefCallsInRun: 150, RestTolerance: 4e-4, RestShare: 0.1, MostStaleness: 20,
-			MostDistance: 2e-3, MostSetbacks: 4, FirstSoftening: 0.5, SwingGrowth: 1.6, SteepestShare: 0.02, SplitShare: 0.1,
+			MostDistance: 2e-3, MostSetbacks: 4, ByRoundsAfter: 1, CallAgainGap: 0.008, FirstSoftening: 0.5, SwingGrowth: 1.6, SteepestShare: 0.02, SplitShare: 0.1,
 			Premium: 30, HeldRounds: 8, ManyTies: 9, LongCall: 20 * time.Second,
 		},
 		IntegerOnly: IntegerOnlySettings{

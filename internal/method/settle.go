@@ -29,10 +29,17 @@ func worthSettlingAgain(b *branch) bool {
 // startSettlingAgain keeps the unit commitments with which the areas have just confirmed.
 func startSettlingAgain(b *branch) stage {
 	b.Attempt.SettledAgain = true
-	for i, a := range b.Market.Areas {
-		a.Curve, a.Penalty, a.OffMW = b.Attempt.Fixed[i].Curve, b.Attempt.Fixed[i].Penalty, nil
-	}
+	b.Market = b.Market.withCurvesOf(b.Attempt.Fixed)
 	return &settling{}
+}
+
+// withCurvesOf returns a copy of the market that has the supply curves of an earlier one.
+func (m *market) withCurvesOf(earlier []*area) *market {
+	other := m.copy()
+	for i, a := range other.Areas {
+		a.Curve, a.Penalty, a.OffMW = earlier[i].Curve, earlier[i].Penalty, nil
+	}
+	return other
 }
 
 func (*settling) name() stageName { return settleStage }

@@ -76,6 +76,8 @@ var transitions = []transition{
 
 	{fixStage, slowed, (*branch).isMain, interruptAttempt},
 	{fixStage, slowed, always, endBranch},
+	{fixStage, stuck, worthAnotherAttempt, startMoreAttempts},
+	{fixStage, stuck, always, endBranch},
 	{fixStage, finished, always, startSettling},
 
 	{settleStage, finished, always, startConfirming},

@@ -485,6 +485,9 @@ class FixTask(_message.Message):
 
     TERMS_FIELD_NUMBER: _builtins.int
     RELEASE_FIELD_NUMBER: _builtins.int
+    KEPT_PERIODS_FIELD_NUMBER: _builtins.int
+    REVERSE_FIELD_NUMBER: _builtins.int
+    EXACT_FIELD_NUMBER: _builtins.int
     SHARE_FIELD_NUMBER: _builtins.int
     LEAST_UNIT_MW_FIELD_NUMBER: _builtins.int
     ROUNDING_FIELD_NUMBER: _builtins.int
@@ -492,6 +495,9 @@ class FixTask(_message.Message):
     POLISH_FIELD_NUMBER: _builtins.int
     release: _builtins.bool
     """Release every earlier fixing first."""
+    reverse: _builtins.bool
+    """Then reverse one decision of that plan, which the seed chooses from those that the prices regret."""
+    exact: _builtins.bool
     share: _builtins.float
     """With a share of 0 nothing more is fixed, and with 1 everything is. Otherwise the area fixes every
     unit of at least `least_unit_mw`, or if it does not know its units' sizes, that share of them.
@@ -504,11 +510,18 @@ class FixTask(_message.Message):
     """Spend a round of local search on reconsidering the fixings."""
     @_builtins.property
     def terms(self) -> Global___Terms: ...
+    @_builtins.property
+    def kept_periods(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """Except in these periods, where the area fixes the unit commitment of its latest plan instead."""
+
     def __init__(
         self,
         *,
         terms: Global___Terms | None = ...,
         release: _builtins.bool = ...,
+        kept_periods: _abc.Iterable[_builtins.int] | None = ...,
+        reverse: _builtins.bool = ...,
+        exact: _builtins.bool = ...,
         share: _builtins.float = ...,
         least_unit_mw: _builtins.float = ...,
         rounding: Global___FixTask.Rounding.ValueType = ...,
@@ -517,7 +530,7 @@ class FixTask(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["least_unit_mw", b"least_unit_mw", "polish", b"polish", "release", b"release", "rounding", b"rounding", "seed", b"seed", "share", b"share", "terms", b"terms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["exact", b"exact", "kept_periods", b"kept_periods", "least_unit_mw", b"least_unit_mw", "polish", b"polish", "release", b"release", "reverse", b"reverse", "rounding", b"rounding", "seed", b"seed", "share", b"share", "terms", b"terms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -9,7 +9,14 @@ import numpy as np
 
 from tieline.area.engines.dive import Diver, Node
 from tieline.area.engines.engine import NOISE_MW, Bounds, Optimum
-from tieline.area.engines.recommit import polish, recommit, recommit_exactly, relieve, to_release
+from tieline.area.engines.recommit import (
+    polish,
+    recommit,
+    recommit_exactly,
+    relieve,
+    reverse_one,
+    to_release,
+)
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.engines.solver_choice import choose_solver
 from tieline.area.engines.terms import TermsReader
@@ -80,9 +87,20 @@ class BuiltinEngine:
             node = diver.lean(node, task.least_unit_mw, state)
         if task.share:
             node = diver.advance(node, task.least_unit_mw)
+        if task.exact and not diver.large:
+            released = np.ones(self._problem.periods, bool)
+            released[list(task.kept_periods)] = False
+            diver = self._diver(terms, task.seed, min(search_s, 1))
+            exact = diver.solve(
+                recommit_exactly(diver, node.solution, released, task.seed).astype(np.int8)
+            )
+            node = min(node, exact)
         if task.polish and not diver.large:
             node = polish(diver, node)
         return node.fixings, self._optimum(terms, node.solution)
+
+    def reverse(self, terms: Terms, fixings: Fixings, on: Bools, seed: int) -> Fixings:
+        return reverse_one(self._diver(terms, seed, np.inf), fixings, on, seed)
 
     def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:
         diver = self._diver(terms, task.seed, search_s)

@@ -73,6 +73,10 @@ class Engine(Protocol):
         """Add to the fixings, and solve under them. Then take these turns of polishing."""
         ...
 
+    def reverse(self, terms: Terms, fixings: Fixings, on: Bools, seed: int) -> Fixings:
+        """Add a fixing that goes against the unit commitment `on`, if any is worth trying."""
+        ...
+
     def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:
         """Keep the unit commitment `on`, unless it is impossible on today's data, or another comes
         nearer to the targets for less."""

@@ -7,7 +7,7 @@ import numpy as np
 
 from tieline.area.engines.dive import Diver, Node
 from tieline.area.model.stretch import NOISE, Stretch, stretches, windows
-from tieline.common.arrays import Bools
+from tieline.common.arrays import Bools, Floats
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import AreaProblem, Renewable
 from tieline.solvers.relaxation import FREE, OFF, ON, Fixings, Solution
@@ -17,15 +17,30 @@ def polish(diver: Diver, best: Node) -> Node:
     """Reverse the decisions that the prices now regret, and decide afresh around each."""
     started = diver.solves
     free = diver.solve(np.full_like(best.fixings, FREE))
-    for regret in _regrets(diver, best, free):
+    change = np.where(best.fixings == FREE, 0, free.solution.on - best.solution.on)
+    for regret in _regrets(diver, change):
         if diver.solves - started >= _worthwhile_solves(diver, best, free) or not diver.left_s:
             break
-        wanted = ON if regret.fraction > 0 else OFF
+        wanted = _wanted(regret)
         if (best.solution.on[regret.unit, regret.periods].round() == wanted).all():
             continue  # an earlier reversal has seen to it
         if root := diver.fix(_released_around(regret, best, free), [(regret, wanted)]):
             best = diver.search(root, best.objective - diver.negligible(best), solves=0) or best
     return best
+
+
+def reverse_one(diver: Diver, fixings: Fixings, on: Bools, seed: int) -> Fixings:
+    """Fix one stretch the other way than `on` has it. The larger regrets are the likelier choice.
+
+    A dive judges a large unit while the small ones are still fractional, and so makes the same
+    mistake every time. This forces the other branch, and leaves the judgement to the whole run.
+    """
+    regrets = _regrets(diver, diver.solve(fixings).solution.on - on)
+    noise = np.random.default_rng(seed).lognormal(0, diver.settings.reversal_spread, len(regrets))
+    for index in np.argsort(-noise * [_size(diver, regret) for regret in regrets]):
+        if node := diver.fix(fixings, [(regrets[index], _wanted(regrets[index]))]):
+            return node.fixings
+    return fixings
 
 
 def _released_around(regret: Stretch, best: Node, free: Node) -> Fixings:
@@ -37,14 +52,18 @@ def _released_around(regret: Stretch, best: Node, free: Node) -> Fixings:
     return fixings
 
 
-def _regrets(diver: Diver, best: Node, free: Node) -> list[Stretch]:
-    """The fixings that the relaxation would change, and by what fraction, largest first."""
-    change = free.solution.on - best.solution.on
-    regretted = (np.abs(change) > NOISE) & (best.fixings != FREE)
-    return sorted(
-        stretches(change, regretted),
-        key=lambda s: -diver.sizes_mw[s.unit] * abs(s.fraction) * (s.stop - s.start) ** 0.5,
-    )
+def _regrets(diver: Diver, change: Floats) -> list[Stretch]:
+    """The stretches that the relaxation would change, and by what fraction, largest first."""
+    return sorted(stretches(change, np.abs(change) > NOISE), key=lambda s: -_size(diver, s))
+
+
+def _size(diver: Diver, regret: Stretch) -> float:
+    periods = regret.stop - regret.start
+    return float(diver.sizes_mw[regret.unit] * abs(regret.fraction) * periods**0.5)
+
+
+def _wanted(regret: Stretch) -> int:
+    return ON if regret.fraction > 0 else OFF
 
 
 def _worthwhile_solves(diver: Diver, best: Node, free: Node) -> int:

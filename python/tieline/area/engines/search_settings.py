@@ -40,6 +40,8 @@ class SearchSettings:
     # An area polishes for as many solves as its distance from its own relaxation is worth. Nearer
     # than the last share, it has nothing to gain.
     polish_solves: tuple[tuple[float, int], ...] = ((0.015, 80), (1.5e-3, 40))
+    # The logarithm of a regret's size is blurred by this much when one is chosen to be reversed.
+    reversal_spread: float = 1
 
     # The base version's unit commitment gives way only to one that is this much cheaper.
     worthwhile_change_share: float = 5e-5
@@ -48,6 +50,7 @@ class SearchSettings:
     # In an area that has market flows, nor are exports this near, in so many first tries.
     network_miss_mw: float = 10
     patient_tries: int = 2
+
     # While confirming, a dive that ends this near to its relaxation needs no further search.
     good_dive_share: float = 1e-3
     # Otherwise each window of periods gets so many solves of branch and bound.

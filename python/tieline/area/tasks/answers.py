@@ -70,12 +70,11 @@ class Tasks:
         return solved(state, Answer(excess_mw=least - float(np.vdot(direction, targets_mw))))
 
     def _fix(self, task: Task, state: State) -> FinishJobRequest:
-        fixings, optimum = self._engine.fix(
-            self._terms.quadratic(task, task.fix.terms),
-            _nothing_fixed(state) if task.fix.release else state.fixings,
-            task.fix,
-            task.search_seconds or np.inf,
-        )
+        terms = self._terms.quadratic(task, task.fix.terms)
+        fixings = _released(state, task.fix) if task.fix.release else state.fixings
+        if task.fix.reverse:
+            fixings = self._engine.reverse(terms, fixings, state.on, task.fix.seed)
+        fixings, optimum = self._engine.fix(terms, fixings, task.fix, task.search_seconds or np.inf)
         state = _after(replace(state, fixings=fixings), optimum)
         answer = _offer(optimum)
         answer.residual = round_up(state.residual())
@@ -174,6 +173,13 @@ def round_up(residual: float) -> float:
 
 def _nothing_fixed(state: State) -> Fixings:
     return np.full_like(state.fixings, FREE)
+
+
+def _released(state: State, task: FixTask) -> Fixings:
+    fixings, kept = _nothing_fixed(state), list(task.kept_periods)
+    if state.on.any():  # An operator's solver may not know the commitment of a plan that it kept.
+        fixings[:, kept] = state.on[:, kept]
+    return fixings
 
 
 def _after(state: State, optimum: Optimum) -> State:

@@ -71,6 +71,10 @@ class OwnEngine:
             fixings, answer = self._dive(terms, fixings.copy(), task.share)
         return fixings, self._optimum(terms, answer)
 
+    def reverse(self, terms: Terms, fixings: Fixings, on: Bools, seed: int) -> Fixings:
+        """Nothing tells which of an operator's decisions are large, so none is singled out."""
+        return fixings
+
     def nearest_plan(
         self,
         terms: Terms,

@@ -1,0 +1,45 @@
+package method
+
+// A run whose gap is wide keeps its best agreement and goes on making attempts. This file says for how long.
+// journal/improving.md has the measurements.
+
+// goodEnoughGap is the gap at which the run has no reason to go on, in money.
+func (r *Run) goodEnoughGap() float64 {
+	s := r.Settings.Improve
+	return max(s.GoodEnoughMoney, s.WideGap*r.Equilibrium.ValueTraded)
+}
+
+func (r *Run) gapIsWide() bool { return r.Best.GapBound > r.goodEnoughGap() }
+
+// goodEnough reports whether the run's best agreement leaves little for an attempt to gain.
+func goodEnough(b *branch) bool {
+	r := b.run
+	return r.Best != nil && (!r.gapIsWide() || r.Best.GapBound-r.Equilibrium.SlowGap <= r.goodEnoughGap()/2)
+}
+
+// worthAnotherAttempt is true until many attempts in a row have gained nothing. Much of a wide gap may be
+// the relaxation's own, so only that, or the time, can say when to stop. Without an agreement the run never
+// gives up, and a side branch goes on for as long as the main one does.
+func worthAnotherAttempt(b *branch) bool {
+	r, s := b.run, b.run.Settings.Improve
+	if r.Best == nil || !b.isMain() {
+		return true
+	}
+	if r.Best.Held && r.Attempts == 1 && !r.Budget.dear() && !r.Budget.late() {
+		return true // One unlucky attempt is too little evidence that flows with a wide gap should stay.
+	}
+	patience := min(s.Patience*r.Best.GapBound/r.goodEnoughGap(), float64(s.MostFailures))
+	return float64(r.Attempts-r.LastGainAt) < patience && r.Budget.mayImprove()
+}
+
+// startMoreAttempts has the main branch's next attempt made beside some others, on the areas' spare workers.
+func startMoreAttempts(b *branch) stage {
+	next := startAttempt(b)
+	if b.isMain() && len(b.run.Branches) == 1 {
+		for range b.run.Settings.Improve.SideAttempts {
+			side := b.fork()
+			side.Stage = startAttempt(side)
+		}
+	}
+	return next
+}

@@ -1,0 +1,111 @@
+package method
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"tieline/internal/method/table"
+)
+
+// A move is how an attempt departs from the run's best agreement, in a large neighbourhood search (Shaw
+// 1998). The areas decide a window of periods afresh, and keep that agreement's unit commitments in all the
+// others. Gains in different windows thus add up, where a fresh attempt must be lucky in all of them at once.
+type move struct {
+	KeptPeriods []uint32
+	// Reverser is an area that first reverses one of its larger decisions, or -1. This is a branch of
+	// branch and bound, and it is how large units in different areas come to change places.
+	Reverser             int
+	ExactStart, ExactEnd bool
+}
+
+// canMove reports whether there is an agreement to depart from, in which the same areas were slow as are now.
+func (r *Run) canMove() bool {
+	return r.Best != nil && slices.EqualFunc(r.Best.Areas, r.Equilibrium.Market.Areas, func(then, now *area) bool {
+		return then.StandIn == now.StandIn
+	})
+}
+
+// startMove draws a move, and gives the branch a market that is the equilibrium's inside the window and the
+// best agreement's outside.
+func startMove(b *branch) {
+	r, s := b.run, b.run.Settings.Improve
+	random := rand.New(rand.NewPCG(uint64(b.Attempt.Number), 0))
+	from, until := r.drawWindow(random)
+	inside := func(t int) bool { return from <= t && t < until }
+	b.Attempt.Move = &move{Reverser: -1}
+	if random.Float64() < s.ReverseShare {
+		b.Attempt.Move.Reverser = random.IntN(len(r.Names))
+	}
+	b.Attempt.Move.ExactStart, b.Attempt.Move.ExactEnd = random.Float64() < s.ExactStart, random.Float64() < s.ExactEnd
+	for t := range r.Coupling.Periods {
+		if !inside(t) {
+			b.Attempt.Move.KeptPeriods = append(b.Attempt.Move.KeptPeriods, uint32(t))
+		}
+	}
+
+	b.Market = b.Market.with(r.Best.Areas)
+	for i, a := range b.Market.Areas {
+		relaxed := r.Equilibrium.Market.Areas[i]
+		a.Curve = point{
+			splice(inside, relaxed.Curve.ExportsMW, a.Latest.ExportsMW),
+			splice(inside, relaxed.Curve.Multipliers, a.Curve.Multipliers),
+		}
+		if s.KeptStiffness == 0 {
+			weights := splice(inside, table.Table{relaxed.Penalty.Net, relaxed.Penalty.Split}, table.Table{a.Penalty.Net, a.Penalty.Split})
+			a.Penalty = penalty{weights[0], weights[1]}
+			continue
+		}
+		a.Penalty = relaxed.Penalty
+		b.Market.rescale(a, func(t int) float64 {
+			if inside(t) {
+				return 1
+			}
+			return s.KeptStiffness
+		})
+	}
+}
+
+// drawWindow more often covers a period in which the best agreement is far from the relaxation.
+func (r *Run) drawWindow(random *rand.Rand) (from, until int) {
+	s, periods := r.Settings.Improve, r.Coupling.Periods
+	if random.Float64() < s.WholeShare {
+		return 0, periods
+	}
+	// The least of exponential times that are divided by weights is drawn in proportion to its weight.
+	middle, least := random.IntN(periods), math.Inf(1)
+	for t := range periods {
+		if time := random.ExpFloat64() / math.Pow(r.departure(t), s.Focus); time < least {
+			middle, least = t, time
+		}
+	}
+	length := min(1+int(float64(periods)*(s.ShortestWindow+random.Float64()*(s.LongestWindow-s.ShortestWindow))), periods)
+	from = min(max(middle-length/2, 0), periods-length)
+	return from, from + length
+}
+
+// departure values the difference between the net exports of the best agreement and of the relaxation.
+func (r *Run) departure(t int) (value float64) {
+	m := r.Equilibrium.Market
+	for i, a := range m.Areas {
+		price := m.valuation(a.Terms.Multipliers.Net(t) / float64(max(len(a.Ends), 1)))
+		value += price * math.Abs(r.Best.Areas[i].Latest.ExportsMW.Net(t)-a.Terms.ExportsMW.Net(t))
+	}
+	return value
+}
+
+// splice takes the periods inside a window from one table, and the rest from another.
+func splice(inside func(t int) bool, within, without table.Table) table.Table {
+	return without.Map(func(i, t int) float64 {
+		if inside(t) {
+			return within[i][t]
+		}
+		return without[i][t]
+	})
+}
+
+// outdone reports whether a move's gap is already wider than the best agreement's. To fix more units and
+// to close the mismatch will hardly make it narrower.
+func outdone(b *branch) bool {
+	return b.Attempt.Move != nil && b.Market.gap() > b.run.Settings.Improve.Cutoff*b.run.Best.Score
+}
