@@ -17,7 +17,7 @@ type agreement struct {
 	Score float64
 	// Held says that these are the base version's flows.
 	Held bool
-	// Areas are as they confirmed it, but with the supply curves that their unit commitments first had.
+	// Areas are as they confirmed it, but with the supply curves that they had when settling began.
 	Areas []*area
 }
 

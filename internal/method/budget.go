@@ -160,6 +160,9 @@ func (b *budget) mayImprove() bool {
 	return !b.improvedLongEnough() && b.affords(b.settings.Time.LaterRounds)
 }
 
+// mayPlanAgain reports whether it may spend a slow call on a narrower gap before it has any agreement.
+func (b *budget) mayPlanAgain() bool { return b.elapsed() < b.Span/4 && !b.improvedLongEnough() }
+
 func (b *budget) improvedLongEnough() bool { return b.elapsed() >= b.improvingEnds() }
 
 // mustPublish reports whether it must stop looking.

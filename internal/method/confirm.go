@@ -103,7 +103,7 @@ func (c *confirming) task(b *branch, a *area) *pb.Task {
 // the period's premium beyond both.
 func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Table) {
 	r, s := b.run, b.run.Settings.Confirm
-	converged, latest := r.Equilibrium.Market.Areas[a.Index].Curve.Multipliers, r.Equilibrium.tempered(a)
+	converged, latest := r.Equilibrium.Market.Areas[a.Index].Curve.Multipliers, b.tempered(a)
 	least := math.Pow(r.Settings.SlowAreas.Premium, float64(c.PinnedCalls[a.Index]))
 	least = max(least, s.NegligibleShare*r.Budget.haste()*r.Equilibrium.ValueTraded/(b.Market.TypicalPrice*max(c.MismatchMW, toleratedMW)))
 	beyond := func(i, t int) float64 {

@@ -35,9 +35,13 @@ func pricesHaveConverged(b *branch) bool {
 }
 
 // tempered returns an area's latest multipliers, kept within a few times their usual size.
-func (e *equilibrium) tempered(a *area) table.Table {
+func (b *branch) tempered(a *area) table.Table {
+	e, most := b.run.Equilibrium, b.run.Settings.Fix.TemperedPrices
+	if b.Attempt.Move != nil {
+		most = b.run.Settings.Improve.TemperedPrices
+	}
 	return a.Latest.Multipliers.Map(func(i, t int) float64 {
-		limit := e.Market.settings.Fix.TemperedPrices * (e.Market.TypicalPrice + math.Abs(e.Prices[a.Ends[i].Tie][t]))
+		limit := most * (e.Market.TypicalPrice + math.Abs(e.Prices[a.Ends[i].Tie][t]))
 		return table.Clamp(a.Latest.Multipliers[i][t], -limit, limit)
 	})
 }

@@ -78,7 +78,7 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 
 // climb goes on to a further rung. When time is short it goes as far as the remaining rounds demand.
 func (f *fixing) climb(b *branch) {
-	if f.Stride++; f.Repriced > 0 || f.Turns.Taken > 0 || b.Attempt.Number > 0 && !(b.run.Settings.Improve.Strides && b.Attempt.Move != nil) {
+	if f.Stride++; f.Repriced > 0 || f.Turns.Taken > 0 || b.Attempt.Number > 0 && b.Attempt.Move == nil {
 		f.Stride = 1
 	}
 	remaining := len(b.run.Settings.Fix.RungsMW) + 1 - f.Rung
@@ -90,9 +90,6 @@ func (f *fixing) climb(b *branch) {
 // worthPolishing is false for an attempt that makes a move, since more moves gain more in the same time.
 func (f *fixing) worthPolishing(b *branch) bool {
 	r, s := b.run, b.run.Settings.Fix
-	if b.Attempt.Move != nil {
-		return b.Attempt.Move.ExactEnd && f.Polished < 4
-	}
 	return b.Attempt.Move == nil && f.Polished < s.PolishRounds && !r.Budget.late() && r.Budget.affords(3*s.PolishRounds) &&
 		!r.within(b.Market.optimalityResidual(), r.Settings.Improve.NarrowGap)
 }
@@ -110,9 +107,6 @@ func (f *fixing) task(b *branch, a *area) *pb.Task {
 	switch {
 	case deciding && f.Rung == 0:
 		task.Release, task.KeptPeriods, task.Reverse = true, move.KeptPeriods, move.Reverser == a.Index
-		if task.Reverse && move.ExactStart {
-			task.Reverse, task.Share, task.Exact = false, 1, true
-		}
 	case f.Rung > len(s.RungsMW):
 		task.Share = 1
 	case deciding && (f.Turns.Taken == 0 || f.Turns.Taken == a.Index+1):
@@ -124,9 +118,6 @@ func (f *fixing) task(b *branch, a *area) *pb.Task {
 	}
 	// The areas take turns, or they would all answer the same price with the same correction.
 	task.Polish = f.Polished > 0 && (f.Polished+a.Index)%2 == 1
-	if move != nil && f.Polished > 0 {
-		task.Polish, task.KeptPeriods, task.Exact = false, move.KeptPeriods, (f.Polished+a.Index+b.Attempt.Number)%4 == 0
-	}
 	return &pb.Task{Kind: &pb.Task_Fix{Fix: task}}
 }
 
@@ -144,7 +135,7 @@ func (f *fixing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	m := b.Market
 	earlier, asked := a.Latest, m.asked(a, task.GetFix().GetTerms())
 	m.record(a, answer)
-	a.Latest.Multipliers = b.run.Equilibrium.tempered(a)
+	a.Latest.Multipliers = b.tempered(a)
 	a.Curve = asked.toward(a.Latest, admmStep)
 	if f.Repriced == 0 { // A rounding is no sign that the price is stuck.
 		a.OffMW = nil

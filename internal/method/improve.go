@@ -1,5 +1,7 @@
 package method
 
+import "slices"
+
 // A run whose gap is wide keeps its best agreement and goes on making attempts. This file says for how long.
 // journal/improving.md has the measurements.
 
@@ -14,7 +16,7 @@ func (r *Run) gapIsWide() bool { return r.Best.GapBound > r.goodEnoughGap() }
 // goodEnough reports whether the run's best agreement leaves little for an attempt to gain.
 func goodEnough(b *branch) bool {
 	r := b.run
-	return r.Best != nil && (!r.gapIsWide() || r.Best.GapBound-r.Equilibrium.SlowGap <= r.goodEnoughGap()/2)
+	return r.Best != nil && (!r.gapIsWide() || r.Best.GapBound-r.Equilibrium.SlowGap <= r.Settings.Improve.OwnShare*r.goodEnoughGap())
 }
 
 // worthAnotherAttempt is true until many attempts in a row have gained nothing. Much of a wide gap may be
@@ -30,6 +32,15 @@ func worthAnotherAttempt(b *branch) bool {
 	}
 	patience := min(s.Patience*r.Best.GapBound/r.goodEnoughGap(), float64(s.MostFailures))
 	return float64(r.Attempts-r.LastGainAt) < patience && r.Budget.mayImprove()
+}
+
+// worthAnotherPlan reports whether the slow areas' plans leave a gap that only they can narrow. It is asked
+// before the first attempt, since new plans bring new bounds, and gaps against two bounds cannot be compared.
+func worthAnotherPlan(b *branch, e *equilibrium) bool {
+	r, s := b.run, b.run.Settings.SlowAreas
+	narrowing := r.SlowCalls.LastGap == 0 || e.SlowGap < s.WorthwhileShare*r.SlowCalls.LastGap
+	return slices.ContainsFunc(e.Market.Areas, hasTangent) && narrowing && r.Budget.mayPlanAgain() &&
+		e.SlowGap > max(r.Settings.Improve.GoodEnoughMoney, max(s.WideGap, r.Settings.Improve.WideGap)*e.ValueTraded)
 }
 
 // startMoreAttempts has the main branch's next attempt made beside some others, on the areas' spare workers.

@@ -15,8 +15,7 @@ type move struct {
 	KeptPeriods []uint32
 	// Reverser is an area that first reverses one of its larger decisions, or -1. This is a branch of
 	// branch and bound, and it is how large units in different areas come to change places.
-	Reverser             int
-	ExactStart, ExactEnd bool
+	Reverser int
 }
 
 // canMove reports whether there is an agreement to depart from, in which the same areas were slow as are now.
@@ -37,7 +36,6 @@ func startMove(b *branch) {
 	if random.Float64() < s.ReverseShare {
 		b.Attempt.Move.Reverser = random.IntN(len(r.Names))
 	}
-	b.Attempt.Move.ExactStart, b.Attempt.Move.ExactEnd = random.Float64() < s.ExactStart, random.Float64() < s.ExactEnd
 	for t := range r.Coupling.Periods {
 		if !inside(t) {
 			b.Attempt.Move.KeptPeriods = append(b.Attempt.Move.KeptPeriods, uint32(t))
@@ -50,11 +48,6 @@ func startMove(b *branch) {
 		a.Curve = point{
 			splice(inside, relaxed.Curve.ExportsMW, a.Latest.ExportsMW),
 			splice(inside, relaxed.Curve.Multipliers, a.Curve.Multipliers),
-		}
-		if s.KeptStiffness == 0 {
-			weights := splice(inside, table.Table{relaxed.Penalty.Net, relaxed.Penalty.Split}, table.Table{a.Penalty.Net, a.Penalty.Split})
-			a.Penalty = penalty{weights[0], weights[1]}
-			continue
 		}
 		a.Penalty = relaxed.Penalty
 		b.Market.rescale(a, func(t int) float64 {

@@ -37,8 +37,10 @@ type plan struct {
 type slowCalls struct {
 	Count int
 	// Setbacks counts those since the one that left the areas at their LeastDistance.
-	Setbacks               int
-	LeastDistance, LastGap float64
+	Setbacks      int
+	LeastDistance float64
+	// LastGap is the slow areas' part of the gap for which they were last called again.
+	LastGap float64
 	// InterruptedAt is the pace of the area for which an attempt was last given up.
 	InterruptedAt time.Duration
 }

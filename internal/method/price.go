@@ -32,8 +32,8 @@ func (p *pricing) step(b *branch) event {
 	switch {
 	case test != nil && p.converged(b):
 		e := test.equilibrium(m)
-		if calls := &b.run.SlowCalls; slices.ContainsFunc(m.Areas, hasTangent) && e.SlowGap > m.settings.SlowAreas.CallAgainGap*e.ValueTraded && (calls.LastGap == 0 || e.SlowGap < 0.8*calls.LastGap) && b.run.Budget.elapsed() < b.run.Budget.Span/4 {
-			calls.LastGap = e.SlowGap
+		if worthAnotherPlan(b, e) {
+			b.run.SlowCalls.LastGap = e.SlowGap
 			return needsPlans
 		}
 		b.run.Equilibrium = e

@@ -133,6 +133,8 @@ type ImproveSettings struct {
 	SettleAgain bool
 	// A gap within this share, or within this amount of money, is good enough.
 	WideGap, GoodEnoughMoney float64
+	// So is one that exceeds what the slow areas left by this share of that, since no attempt mends their part.
+	OwnShare float64
 	// Otherwise attempts go on, with so many side by side on spare workers, until Patience attempts for each
 	// multiple of that gap, or MostFailures, have not narrowed the best by WorthwhileGain of itself.
 	SideAttempts, MostFailures int
@@ -151,10 +153,10 @@ type ImproveSettings struct {
 	// Outside the window the penalties are this many times stiffer, since no unit can respond there.
 	KeptStiffness float64
 	// A move may price again so often after each rung, and is given up at this multiple of the best gap.
-	MostRepricing                  int
-	Cutoff                         float64
-	ExactStart, ExactEnd, Tempered float64
-	Strides                        bool
+	MostRepricing int
+	Cutoff        float64
+	// It can afford to fail, so its prices are tempered less than in the fix stage's own setting.
+	TemperedPrices float64
 	// Between agreements, a MW of mismatch counts as this many typical prices.
 	MismatchPrices float64
 }
@@ -217,9 +219,12 @@ type SlowAreaSettings struct {
 	MostStaleness            int
 	// It is not called again while that distance is within this share of the value traded.
 	MostDistance float64
-	// After so many calls that brought it no nearer, the run waits for it in every round.
-	MostSetbacks, ByRoundsAfter int
-	CallAgainGap                float64
+	// After the first number of calls that brought it no nearer, its plans become plain rounds of ADMM, which
+	// are slower but do not swing. After the second, the run waits for it in every round.
+	SetbacksBeforeRounds, MostSetbacks int
+	// Although the prices have converged, it is called again while its part of the gap is over this share of
+	// the value traded, and each call has cut that part to the second share.
+	WideGap, WorthwhileShare float64
 	// Its first terms are this much softer than the others' curve, since it may have far to go. After
 	// that they grow by SwingGrowth where its answers swing, and shrink by it where they creep.
 	FirstSoftening, SwingGrowth float64
@@ -303,16 +308,16 @@ func DefaultSettings() *Settings {
 			ThoroughRound: 12, RoundsPerExactSearch: 12, ExactRounds: 5, StrictRounds: 12, Patience: 24,
 		},
 		Improve: ImproveSettings{
-			NarrowGap: 3e-3, SettleAgain: true, WideGap: 5e-3, SideAttempts: 5, MostFailures: 150, Patience: 12, WorthwhileGain: 0.01,
+			NarrowGap: 3e-3, SettleAgain: true, WideGap: 5e-3, OwnShare: 0.75, SideAttempts: 5, MostFailures: 150, Patience: 12, WorthwhileGain: 0.01,
 			MostTime: -1, UsualTime: 2 * time.Minute, UsualRounds: 85, MostShare: 0.57,
-			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, KeptStiffness: 0,
-			MostRepricing: 10, Cutoff: 1.05, MismatchPrices: 100,
+			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, KeptStiffness: 10,
+			MostRepricing: 10, Cutoff: 1.05, TemperedPrices: 30, MismatchPrices: 100,
 		},
 		Warm: WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4, MostRounds: 30, Unevenness: 2.5},
 		Time: TimeSettings{Reserve: 0.1, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, BriefCallsInRun: 150, RestTolerance: 4e-4, RestShare: 0.1, MostStaleness: 20,
-			MostDistance: 2e-3, MostSetbacks: 4, ByRoundsAfter: 1, CallAgainGap: 0.008, FirstSoftening: 0.5, SwingGrowth: 1.6, SteepestShare: 0.02, SplitShare: 0.1,
+			MostDistance: 2e-3, MostSetbacks: 4, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SwingGrowth: 1.6, SteepestShare: 0.02, SplitShare: 0.1,
 			Premium: 30, HeldRounds: 8, ManyTies: 9, LongCall: 20 * time.Second,
 		},
 		IntegerOnly: IntegerOnlySettings{

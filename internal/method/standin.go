@@ -45,7 +45,8 @@ func chooseStandIns(b *branch) {
 		if !a.Known {
 			m.guessCurve(a, others)
 		}
-		if a.ByRounds = a.IntegerOnly && !alone || a.StandIn && (a.ByRounds || b.run.SlowCalls.Setbacks >= b.run.Settings.SlowAreas.ByRoundsAfter); a.StandIn && !(a.ByRounds && a.Known) {
+		swings := a.ByRounds || b.run.SlowCalls.Setbacks >= m.settings.SlowAreas.SetbacksBeforeRounds
+		if a.ByRounds = a.IntegerOnly && !alone || a.StandIn && swings; a.StandIn && !(a.ByRounds && a.Known) {
 			m.borrowWeights(a, others)
 		}
 	}

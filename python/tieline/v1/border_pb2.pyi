@@ -487,7 +487,6 @@ class FixTask(_message.Message):
     RELEASE_FIELD_NUMBER: _builtins.int
     KEPT_PERIODS_FIELD_NUMBER: _builtins.int
     REVERSE_FIELD_NUMBER: _builtins.int
-    EXACT_FIELD_NUMBER: _builtins.int
     SHARE_FIELD_NUMBER: _builtins.int
     LEAST_UNIT_MW_FIELD_NUMBER: _builtins.int
     ROUNDING_FIELD_NUMBER: _builtins.int
@@ -497,7 +496,6 @@ class FixTask(_message.Message):
     """Release every earlier fixing first."""
     reverse: _builtins.bool
     """Then reverse one decision of that plan, which the seed chooses from those that the prices regret."""
-    exact: _builtins.bool
     share: _builtins.float
     """With a share of 0 nothing more is fixed, and with 1 everything is. Otherwise the area fixes every
     unit of at least `least_unit_mw`, or if it does not know its units' sizes, that share of them.
@@ -521,7 +519,6 @@ class FixTask(_message.Message):
         release: _builtins.bool = ...,
         kept_periods: _abc.Iterable[_builtins.int] | None = ...,
         reverse: _builtins.bool = ...,
-        exact: _builtins.bool = ...,
         share: _builtins.float = ...,
         least_unit_mw: _builtins.float = ...,
         rounding: Global___FixTask.Rounding.ValueType = ...,
@@ -530,7 +527,7 @@ class FixTask(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["exact", b"exact", "kept_periods", b"kept_periods", "least_unit_mw", b"least_unit_mw", "polish", b"polish", "release", b"release", "reverse", b"reverse", "rounding", b"rounding", "seed", b"seed", "share", b"share", "terms", b"terms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["kept_periods", b"kept_periods", "least_unit_mw", b"least_unit_mw", "polish", b"polish", "release", b"release", "reverse", b"reverse", "rounding", b"rounding", "seed", b"seed", "share", b"share", "terms", b"terms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

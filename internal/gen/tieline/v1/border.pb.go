@@ -1232,7 +1232,6 @@ type FixTask struct {
 	KeptPeriods []uint32 `protobuf:"varint,10,rep,packed,name=kept_periods,json=keptPeriods,proto3" json:"kept_periods,omitempty"`
 	// Then reverse one decision of that plan, which the seed chooses from those that the prices regret.
 	Reverse bool `protobuf:"varint,11,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	Exact   bool `protobuf:"varint,12,opt,name=exact,proto3" json:"exact,omitempty"`
 	// With a share of 0 nothing more is fixed, and with 1 everything is. Otherwise the area fixes every
 	// unit of at least `least_unit_mw`, or if it does not know its units' sizes, that share of them.
 	Share       float64          `protobuf:"fixed64,3,opt,name=share,proto3" json:"share,omitempty"`
@@ -1300,13 +1299,6 @@ func (x *FixTask) GetKeptPeriods() []uint32 {
 func (x *FixTask) GetReverse() bool {
 	if x != nil {
 		return x.Reverse
-	}
-	return false
-}
-
-func (x *FixTask) GetExact() bool {
-	if x != nil {
-		return x.Exact
 	}
 	return false
 }
@@ -3456,14 +3448,13 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vCertifyTask\x12\x1c\n" +
 	"\tdirection\x18\x01 \x03(\x01R\tdirection\x12\x1d\n" +
 	"\n" +
-	"targets_mw\x18\x02 \x03(\x01R\ttargetsMw\"\x95\x03\n" +
+	"targets_mw\x18\x02 \x03(\x01R\ttargetsMw\"\xff\x02\n" +
 	"\aFixTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\bR\arelease\x12!\n" +
 	"\fkept_periods\x18\n" +
 	" \x03(\rR\vkeptPeriods\x12\x18\n" +
 	"\areverse\x18\v \x01(\bR\areverse\x12\x14\n" +
-	"\x05exact\x18\f \x01(\bR\x05exact\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\"\n" +
 	"\rleast_unit_mw\x18\b \x01(\x01R\vleastUnitMw\x128\n" +
 	"\brounding\x18\t \x01(\x0e2\x1c.tieline.v1.FixTask.RoundingR\brounding\x12\x12\n" +

@@ -87,14 +87,6 @@ class BuiltinEngine:
             node = diver.lean(node, task.least_unit_mw, state)
         if task.share:
             node = diver.advance(node, task.least_unit_mw)
-        if task.exact and not diver.large:
-            released = np.ones(self._problem.periods, bool)
-            released[list(task.kept_periods)] = False
-            diver = self._diver(terms, task.seed, min(search_s, 1))
-            exact = diver.solve(
-                recommit_exactly(diver, node.solution, released, task.seed).astype(np.int8)
-            )
-            node = min(node, exact)
         if task.polish and not diver.large:
             node = polish(diver, node)
         return node.fixings, self._optimum(terms, node.solution)
