@@ -72,6 +72,7 @@ class Setting:
     bids_only: tuple[str, ...] = ()  # the areas whose solver is reached as an integer-only engine
     engine: str = BIDS_ONLY  # that solver
     without: tuple[str, ...] = ()  # parts of the method to switch off, by name
+    improve_for_s: float | None = None  # as in `tieline run`
     processor_limit_s: float = math.inf  # of all areas together; the run is then given up
 
 
@@ -85,6 +86,8 @@ def build_negotiator(folder: Path) -> Path:
 def rehearse(study: Study, setting: Setting) -> Rehearsal:
     solvers = dict.fromkeys(setting.bids_only, setting.engine) | study.worker_solvers
     method, search = settings_without(setting.without)
+    if setting.improve_for_s is not None:
+        method.setdefault("Improve", {})["MostTime"] = round(setting.improve_for_s * 1e9)
     # The workers are forked. One that inherits HiGHS's thread pool without its threads crashes.
     highspy.Highs.resetGlobalScheduler(True)
     with ExitStack() as stack:

@@ -1,6 +1,7 @@
 package method
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -171,6 +172,7 @@ func TestASlowAreaChangesItsPlanWhenItsNeighbourCannotGiveWay(t *testing.T) {
 	m := slowTrial(t, "east")
 	hub, east := m.traders["hub"], m.traders["east"]
 	hub.relaxedMW, hub.committedMW, east.committedMW = -190, -190, 180
+	m.run.Settings.SlowAreas.WideGap = math.Inf(1) // Its plans would all be the same.
 	if m.agree(200, 190, nearMW); !east.recommitted {
 		t.Error("east never changed its unit commitment")
 	}

@@ -35,7 +35,7 @@ def test_a_feasible_study_is_solved_and_its_gap_bound_holds(
     kind: str, negotiator: Path, tmp_path: Path
 ) -> None:
     study = written(FEASIBLE[kind](QUICK), tmp_path)
-    run = rehearse(study, Setting(negotiator))
+    run = rehearse(study, Setting(negotiator, improve_for_s=1))
     cost = checked_cost(study, run)
 
     central = solve_central(study, time_limit_s=10, gap=2e-3)
@@ -51,14 +51,14 @@ def test_a_study_solved_by_hand_reaches_its_optimum(
     name: str, solver: str, negotiator: Path, tmp_path: Path
 ) -> None:
     study = written(TINY[name].study, tmp_path)
-    run = rehearse(study, Setting(negotiator, solver))
+    run = rehearse(study, Setting(negotiator, solver, improve_for_s=1))
     assert checked_cost(study, run) == pytest.approx(TINY[name].optimal_cost, rel=2e-3)
 
 
 def test_the_gap_is_narrow_even_at_a_shedding_price_that_dwarfs_a_neighbours_costs(
     negotiator: Path, tmp_path: Path
 ) -> None:
-    run = rehearse(written(TINY["shedding"].study, tmp_path), Setting(negotiator))
+    run = rehearse(written(TINY["shedding"].study, tmp_path), Setting(negotiator, improve_for_s=1))
     assert run.gap_bound is not None
     assert run.gap_bound < 1e-3 * TINY["shedding"].optimal_cost
 
@@ -67,7 +67,10 @@ def test_the_gap_is_narrow_even_at_a_shedding_price_that_dwarfs_a_neighbours_cos
 def test_a_study_whose_relaxation_cannot_agree_is_refused_with_the_periods(
     kind: str, negotiator: Path, tmp_path: Path
 ) -> None:
-    run = rehearse(written(INFEASIBLE_IN_RELAXATION[kind](QUICK), tmp_path), Setting(negotiator))
+    run = rehearse(
+        written(INFEASIBLE_IN_RELAXATION[kind](QUICK), tmp_path),
+        Setting(negotiator, improve_for_s=1),
+    )
     assert run.result is None
     assert run.reason is not None
     assert "no agreement exists" in run.reason
@@ -89,4 +92,4 @@ def test_a_rehearsal_survives_an_earlier_solve_on_several_threads(
     highspy.Highs.resetGlobalScheduler(True)
     load_highs(highspy.HighsLp(), threads=4).run()
     study = written(TINY["pair"].study, tmp_path)
-    checked_cost(study, rehearse(study, Setting(negotiator, "plain")))
+    checked_cost(study, rehearse(study, Setting(negotiator, "plain", improve_for_s=1)))

@@ -29,7 +29,9 @@ def run(
     folder: Path, negotiator: Path, tie_two: dict[str, Any], base: Rehearsal | None = None
 ) -> tuple[Rehearsal, list[float]]:
     write_json(folder / "scenarios/changed/grid.json", {"ties": {"two": tie_two}})
-    played = rehearse(load_study(folder, "changed"), Setting(negotiator, base=base))
+    played = rehearse(
+        load_study(folder, "changed"), Setting(negotiator, base=base, improve_for_s=1)
+    )
     assert played.result, played.reason
     return played, list(played.result.flows_mw["two"])
 

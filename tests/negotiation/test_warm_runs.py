@@ -41,7 +41,9 @@ class Control:
     def run(self, base: Rehearsal | None, scenario: str | None = None, start: int = 0) -> Rehearsal:
         """Run, and check every rule: the past, and the ramps out of it, included."""
         study = self.study(scenario)
-        run = rehearse(study, Setting(self._negotiator, base=base, from_period=start))
+        run = rehearse(
+            study, Setting(self._negotiator, base=base, from_period=start, improve_for_s=1)
+        )
         assert run.result, run.reason
         assert audit(study, run.result, start, base.result if base else None).violations == ()
         return run
