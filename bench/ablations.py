@@ -50,6 +50,7 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "unevenness": {"Warm.Unevenness": NEVER},
     "plans-by-rounds": {"SlowAreas.SetbacksBeforeRounds": NEVER},
     "planning-again": {"SlowAreas.WideGap": NEVER},
+    "late-quotes": {"SlowAreas.LagFactor": NEVER},
     "first-softening": {"SlowAreas.FirstSoftening": 1},
     "swing-growth": {"SlowAreas.SwingGrowth": 1},
     "rest-share": {"SlowAreas.RestShare": 0},

@@ -14,7 +14,7 @@ type branch struct {
 	// Stage is nil once the branch is over.
 	Stage  stage
 	Market *market
-	// Calls has the open calls, by the index of their area. A stage steps only when there are none.
+	// Calls has the open calls, by the index of their area. A stage steps only when none is waited for.
 	Calls map[int]*call
 	// Round counts the times that calls were opened, and StageRounds those in the present stage.
 	Round       uint32
@@ -37,6 +37,8 @@ type call struct {
 	Left time.Duration
 	// Failures counts the times in a row that the area's solver has failed at this task.
 	Failures int
+	// Late says that it is a quote that the others have gone on without, and Awaited that they have come to rest.
+	Late, Awaited bool
 }
 
 func (b *branch) isMain() bool { return b.Number == 0 }
@@ -54,7 +56,7 @@ func (b *branch) fork() *branch {
 // advance steps through the stages until one of them has opened a round.
 func (b *branch) advance() {
 	b.withdrawOverdueCalls()
-	for b.Stage != nil && len(b.Calls) == 0 {
+	for b.Stage != nil && !b.waiting() {
 		if e := b.Stage.step(b); e != pending {
 			b.follow(e)
 		}
@@ -88,8 +90,28 @@ func (b *branch) withdrawOverdueCalls() {
 		if dispensable && open.Left != 0 && r.standInsAllowed() && r.Budget.overdue(taken) {
 			delete(b.Calls, i)
 			r.Budget.record(i, task, 2*taken) // It would have taken longer still.
+		} else if task.GetQuote() != nil && open.Left != 0 && r.standInsAllowed() && r.Budget.lagging(taken) {
+			// It is too soon to call the area slow, but not for the others to begin pricing.
+			open.Late = true
 		}
 	}
+}
+
+func (b *branch) waiting() bool {
+	for _, open := range b.Calls {
+		if !open.Late || open.Awaited {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitLateCalls has the branch wait until they are answered or overdue. It reports whether there are any.
+func (b *branch) awaitLateCalls() bool {
+	for _, open := range b.Calls {
+		open.Awaited = true
+	}
+	return len(b.Calls) > 0
 }
 
 // ask opens a round. Each area gets the task made for it, unless that is nil.

@@ -67,6 +67,12 @@ func (b *budget) overdue(taken time.Duration) bool {
 	return !b.ManyTies && taken >= 2*b.settings.SlowAreas.BriefCall && b.holdsOthersUp(taken)
 }
 
+// lagging reports whether a call has been open for clearly longer than most areas' took.
+func (b *budget) lagging(taken time.Duration) bool {
+	s := b.settings.SlowAreas
+	return !b.ManyTies && taken >= s.BriefCall && float64(taken) > s.LagFactor*float64(b.medianCall(taken))
+}
+
 // holdsOthersUp reports whether a call that takes so long is far slower than most areas' are. An area
 // that has never answered may be as slow as that. So at least half of the areas are never slow.
 func (b *budget) holdsOthersUp(taken time.Duration) bool {
@@ -77,11 +83,15 @@ func (b *budget) holdsOthersUp(taken time.Duration) bool {
 	if b.ManyTies && taken <= s.LongCall {
 		return false
 	}
+	return taken > time.Duration(s.Factor)*b.medianCall(taken)
+}
+
+func (b *budget) medianCall(ifUnanswered time.Duration) time.Duration {
 	last := make([]time.Duration, len(b.Paces))
 	for i, p := range b.Paces {
-		last[i] = cmp.Or(p.Last, taken)
+		last[i] = cmp.Or(p.Last, ifUnanswered)
 	}
-	return taken > time.Duration(s.Factor)*median(last)
+	return median(last)
 }
 
 // roundTime is what a round takes among the areas that are waited for.

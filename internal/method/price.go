@@ -64,7 +64,9 @@ func (p *pricing) step(b *branch) event {
 	case testable:
 		p.Test = askForBounds(b, p.FailedTests, nil)
 	case priced && p.readyForPlans(b):
-		return needsPlans
+		if !b.awaitLateCalls() {
+			return needsPlans
+		}
 	default:
 		if p.Rounds++; p.Rounds%m.settings.Price.PatientRounds == 0 && !p.flowsMeet(b) {
 			m.stiffen(2) // The answers move too little for a secant to be read from them.

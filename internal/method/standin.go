@@ -31,12 +31,12 @@ func ofCalled(taskFor func(*area) *pb.Task) func(*area) *pb.Task {
 // standInsAllowed is false once they have stopped bringing the flows together. The run then waits.
 func (r *Run) standInsAllowed() bool { return r.SlowCalls.Setbacks < r.Settings.SlowAreas.MostSetbacks }
 
-// chooseStandIns gives a stand-in to each area whose last call held the others up.
+// chooseStandIns gives a stand-in to each area whose last call held the others up, or is still open.
 func chooseStandIns(b *branch) {
 	m := b.Market
 	for _, a := range m.Areas {
 		a.IntegerOnly = b.run.Budget.Paces[a.Index].IntegerOnly
-		a.StandIn = a.IntegerOnly || b.run.standInsAllowed() && b.run.Budget.wasSlow(a.Index)
+		a.StandIn = a.IntegerOnly || b.Calls[a.Index] != nil || b.run.standInsAllowed() && b.run.Budget.wasSlow(a.Index)
 	}
 	// An area can be told how all the others would respond only if they are there to respond.
 	alone := len(slices.DeleteFunc(slices.Clone(m.Areas), called)) == 1 && b.run.standInsAllowed()
