@@ -2,6 +2,7 @@ package method
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -175,5 +176,42 @@ func TestASlowAreaChangesItsPlanWhenItsNeighbourCannotGiveWay(t *testing.T) {
 	m.run.Settings.SlowAreas.WideGap = math.Inf(1) // Its plans would all be the same.
 	if m.agree(200, 190, nearMW); !east.recommitted {
 		t.Error("east never changed its unit commitment")
+	}
+}
+
+func TestTheOthersPriceWhileASlowAreasQuoteIsOpen(t *testing.T) {
+	m, priced := slowTrial(t, "east"), 0
+	m.watch = func() {
+		if slices.ContainsFunc(m.run.Calls(), func(c Call) bool { return c.Task.GetQuote() != nil }) {
+			priced = m.traders["hub"].calls("price")
+		}
+	}
+	if m.agree(200, 100, nearMW); priced < 2 {
+		t.Errorf("they priced %d times", priced)
+	}
+}
+
+func TestAnAreaWhoseQuoteIsMerelyLateJoinsThePricing(t *testing.T) {
+	m := newTrial(t, 1)
+	m.traders["east"].takes = func(task *pb.Task) time.Duration {
+		if task.GetQuote() != nil {
+			return 8 * time.Second
+		}
+		return 2 * time.Second
+	}
+	if m.agree(200, 100, nearMW); m.traders["east"].calls("plan") > 0 {
+		t.Error("it was taken for a slow area")
+	}
+}
+
+func TestASlowAreaIsCalledAgainOnlyWhileThatNarrowsItsGap(t *testing.T) {
+	plans := func(lumpLoss float64) int {
+		m := slowTrial(t, "east")
+		m.traders["east"].lumpLoss = lumpLoss
+		m.version()
+		return m.traders["east"].calls("plan")
+	}
+	if narrow, wide := plans(0), plans(1e4); wide != narrow+1 {
+		t.Errorf("it made %d plans with a narrow gap, and %d with a wide one", narrow, wide)
 	}
 }

@@ -318,7 +318,7 @@ func DefaultSettings() *Settings {
 		Warm: WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4, MostRounds: 30, Unevenness: 2.5},
 		Time: TimeSettings{Reserve: 0.1, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
-			Factor: 5, BriefCall: 3 * time.Second, BriefCallsInRun: 150, LagFactor: 1.4, RestTolerance: 4e-4, RestShare: 0.1, MostStaleness: 20,
+			Factor: 5, BriefCall: 3 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.1, MostStaleness: 20,
 			MostDistance: 2e-3, MostSetbacks: 4, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SwingGrowth: 1.6, SteepestShare: 0.02, SplitShare: 0.1,
 			Premium: 30, HeldRounds: 8, ManyTies: 9, LongCall: 20 * time.Second,
 		},

@@ -14,6 +14,8 @@ from bench.rehearsal import Rehearsal, Setting, rehearse
 from tests.catalogue import FEASIBLE, INFEASIBLE_IN_RELAXATION, INFEASIBLE_WITH_INTEGERS, TINY
 
 QUICK = Settings(areas=3, generators=(20, 24), periods=8, seed=5)
+# A count, unlike a time, gives the same result on a busy machine.
+FEW_MOVES = "Improve.MostFailures=4", "Improve.SideAttempts=0"
 
 
 def written(generated: GeneratedStudy, folder: Path) -> Study:
@@ -35,7 +37,7 @@ def test_a_feasible_study_is_solved_and_its_gap_bound_holds(
     kind: str, negotiator: Path, tmp_path: Path
 ) -> None:
     study = written(FEASIBLE[kind](QUICK), tmp_path)
-    run = rehearse(study, Setting(negotiator, improve_for_s=1))
+    run = rehearse(study, Setting(negotiator, without=FEW_MOVES))
     cost = checked_cost(study, run)
 
     central = solve_central(study, time_limit_s=10, gap=2e-3)

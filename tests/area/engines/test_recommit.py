@@ -63,3 +63,21 @@ def test_polishing_gains_and_never_loses() -> None:
         gains.append((before.objective - after.objective) / (1 + abs(before.objective)))
     assert min(gains) >= 0
     assert max(gains) > 1e-3
+
+
+def test_a_reversal_fixes_one_unit_against_the_plan_and_the_seed_says_which() -> None:
+    choices = 0
+    for case in range(10):
+        rng = np.random.default_rng(case)
+        problem = random_area(rng)
+        solver = ColumnRelaxation(problem)
+        diver, other = (Diver(solver, problem, random_terms(rng, problem), 0) for _ in range(2))
+        free = np.full((len(problem.units), problem.periods), FREE, np.int8)
+        stale = other.advance(other.solve(free)).solution.on > 0.5
+        reversals = [recommit.reverse_one(diver, free, stale, seed) for seed in range(6)]
+        for fixings in reversals:
+            fixed = fixings != FREE
+            assert fixed.any(axis=1).sum() <= 1
+            assert (fixings[fixed] != stale[fixed]).all()
+        choices = max(choices, len({fixings.tobytes() for fixings in reversals}))
+    assert choices > 2
