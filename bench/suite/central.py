@@ -51,11 +51,11 @@ def solve(case: Case, setting: Setting, search_s: float) -> list[Finding]:
         costs = [solved.cost]
         bound: float | None = solved.bound
     else:
-        start = rehearse(_made_easier(folder, case.kind.day), setting).result
+        start = rehearse(_made_easier(folder, case.settings.day), setting).result
         central = solve_central(study, search_s, GAP, start=start)
         costs, bound = _valid_costs(study, start, central.result), central.bound
     known = ({"cost": min(costs)} if costs else {}) | ({} if bound is None else {"bound": bound})
-    print(case.kind.day, case.settings.generators, case.seed, known, flush=True)
+    print(case.settings.day, case.settings.generators, case.seed, known, flush=True)
     return [(study_key(folder), known)]
 
 
