@@ -46,6 +46,7 @@ class Kind:
     slow_floor_s: float = 0  # for the area with the most tie capacity, or for all the engines
     engines: int = 0  # so many areas are integer-only: those with the most tie capacity
     deadline_s: float = 900
+    loops: Networks | None = None  # the AC ties have reactances, and these areas have networks
 
 
 _SLOW = Kind(updates=1, floor_s=2, slow_floor_s=40)
@@ -64,6 +65,11 @@ KINDS = {
     "slow-area": _SLOW,
     "slow-scarce": replace(_SLOW, day=Day.SCARCE),
     "slow-solar": replace(_SLOW, day=Day.SOLAR),
+    "loops": Kind(loops=Networks.NONE),
+    "loops-networks": Kind(loops=Networks.ALL),
+    "loops-slow": Kind(floor_s=2, slow_floor_s=40, loops=Networks.NONE),
+    "loops-small": Kind(units=(20, 60), loops=Networks.NONE),
+    "loops-small-networks": Kind(units=(20, 60), loops=Networks.ALL),
     **{
         f"{name}{suffix}": replace(kind, engines=engines)
         for name, engines in {"one-engine": 1, "four-engines": 4, "all-engines": 1000}.items()
@@ -105,6 +111,11 @@ class Case:
             fleet=FLEETS[self.seed % len(FLEETS)],
             networks=NETWORKS[self.seed % len(NETWORKS)],
         )
+        if self.kind.loops:
+            settings = replace(settings, reactances=True, networks=self.kind.loops, buses=120)
+        if self.kind.loops and self.kind.units:  # three to twelve areas, at every size
+            small = replace(settings, generators=self.kind.units, periods=24, buses=20)
+            return replace(small, areas=3 + 3 * (self.seed % 4))
         if self.kind.units and self.name == "own-solver":
             return Settings(3, self.kind.units, periods=12, seed=self.seed)
         if self.kind.units:  # the same at every size

@@ -12,6 +12,8 @@
 //	budget.go        the time that is left, and how fast each area answers
 //	gap.go           the proof of how much dearer an agreement can be than the optimum
 //
+// For ties with a reactance, marketflows.go has what differs, and delivery.go the physical checks.
+//
 // Each stage has a file of its own, with a type that holds its state.
 //
 // Fields of unexported types are exported only so that Checkpoint can encode them.
