@@ -30,7 +30,9 @@ def add_options(parser: argparse.ArgumentParser) -> None:
 def main(arguments: argparse.Namespace) -> int:
     # Kinds that differ only in their floors and deadlines share their studies.
     solvable = (case for case in chosen_cases(arguments) if case.kind.day is not Day.SHORTAGE)
-    cases = {(case.kind.day, case.kind.units, case.kind.loops, case.seed): case for case in solvable}
+    cases = {
+        (case.kind.day, case.kind.units, case.kind.loops, case.seed): case for case in solvable
+    }
     with TemporaryDirectory(prefix="tieline-suite-") as scratch:
         limit_s = PROCESSOR_LIMITS_S[arguments.size]
         setting = Setting(build_negotiator(Path(scratch)), processor_limit_s=limit_s)

@@ -30,6 +30,11 @@ func startAttempt(b *branch) stage {
 	}
 	stiffness := r.Settings.Fix.Stiffness
 	b.Market.stiffen(stiffness[b.Attempt.Number%len(stiffness)])
+	for _, a := range b.Market.Areas {
+		if b.Market.steers(a) {
+			b.Market.stiffenArea(a, r.Settings.Kirchhoff.FixStiffness)
+		}
+	}
 	return startFixing(b)
 }
 

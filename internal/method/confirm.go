@@ -108,8 +108,10 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	least = max(least, s.NegligibleShare*r.Budget.haste()*r.Equilibrium.ValueTraded/(b.Market.TypicalPrice*max(c.MismatchMW, toleratedMW)))
 	beyond := func(i, t int) float64 {
 		premium := max(cmp.Or(b.Attempt.FirstPremium, 1)*math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t])), least)
-		if i >= a.Ties { // A market flow need only be near its target.
-			premium = r.Settings.Kirchhoff.PremiumShare * math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t]))
+		if i >= a.Ties { // A market flow need only be near its target, but must stay in a period that is closed.
+			if !a.Confirmed || !a.meets(t) {
+				premium = r.Settings.Kirchhoff.PremiumShare * math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t]))
+			}
 		} else if other, _ := b.Market.neighbour(a, i); pinned(other) && !a.Pinned {
 			// To call that area again would be dear. But if the others cannot close a gap, it must take it.
 			if premium *= r.Settings.SlowAreas.Premium; b.StageRounds > c.Pump.HeldUntil {

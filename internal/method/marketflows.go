@@ -151,3 +151,13 @@ func (m *market) firmWhereStuck(a *area, wasMW, movedMW table.Table) {
 // straining is a reason to go on pricing. A few MW that are worth little at the present prices may have a true
 // price a hundred times as high, and units that are fixed without it leave no way to close them.
 func straining(a *area) bool { return a.Straining && called(a) }
+
+// meets reports whether the area's latest answer is at all of a period's targets.
+func (a *area) meets(t int) bool {
+	for i := range a.Ends {
+		if math.Abs(a.offTargetMW(i, t)) > exactMW {
+			return false
+		}
+	}
+	return true
+}

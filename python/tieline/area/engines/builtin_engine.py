@@ -153,9 +153,7 @@ def _worth_a_search(diver: Diver, node: Node, task: ConfirmTask) -> Bools:
     if diver.problem.market_flows is None:
         return diver.misses(node)
     off_mw, settings = np.abs(node.solution.exports_mw - diver.terms.targets_mw), diver.settings
-    if task.thorough:
+    if task.seed >= settings.patient_tries:
         return np.asarray(diver.misses(node) | (off_mw > settings.market_flow_miss_mw).any(axis=0))
     far = off_mw[: len(diver.problem.ties)].sum(axis=0) > settings.network_miss_mw
-    early = task.seed < settings.patient_tries
-    short = node.solution.shortfall_mw > NOISE_MW
-    return np.asarray(diver.misses(node) & (far | short | (not early)))
+    return np.asarray(far | (node.solution.shortfall_mw > NOISE_MW))

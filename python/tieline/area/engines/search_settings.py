@@ -47,7 +47,7 @@ class SearchSettings:
     worthwhile_change_share: float = 5e-5
     # While confirming, a market flow that is this near to its target is no reason to search.
     market_flow_miss_mw: float = 1
-    # In an area that has market flows, nor are exports this near, in so many first tries.
+    # In so many first tries no market flow is, and nor are its exports if they are this near.
     network_miss_mw: float = 10
     patient_tries: int = 2
 
