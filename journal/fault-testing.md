@@ -417,8 +417,8 @@ was destroyed, and the replicas of its empty successor caught up about a second 
 | Finding | Cause | Now |
 |---|---|---|
 | *Steady*: on unchanged data a run moved the flows to a schedule that was 7% dearer. | The slow area was asked whether its old plan still stood only if the other areas' residuals were small. Otherwise the base version dropped out of the comparison. | Once the prices have converged, the slow area is asked whenever the others' plans stand (dcbac31). That can cost one more slow call, which was not measured at full size. |
-| *Available*: no new run committed for two minutes. | An intraday run was overtaken more than twenty times, mostly by runs with deadlines of seconds, which wait their turn for only half of their time. Later runs with long deadlines then waited behind it. Each attempt took about 55 rounds of up to a second. | **Open.** It costs time, and gave no wrong answer. |
-| *Survives*: a what-if missed its deadline of ten minutes, after 30 rounds. | What-ifs get only idle time, and the slow area's two workers probably had almost none. | **Open.** |
+| *Available*: no new run committed for two minutes. | An intraday run was overtaken more than twenty times, mostly by runs with deadlines of seconds, which wait their turn for only half of their time. Later runs with long deadlines then waited behind it. Each attempt took about 55 rounds of up to a second. | **Open** then. It costs time, and gave no wrong answer. [Since fixed](#the-slow-area-again). |
+| *Survives*: a what-if missed its deadline of ten minutes, after 30 rounds. | What-ifs get only idle time, and the slow area's two workers probably had almost none. | **Open** then, and [since fixed](#the-slow-area-again). |
 
 The harness stopped at the second of these, so it read nothing back, and *atomic* and *one outcome* could not be judged. It also reported *resumes*, wrongly:
 the coordinator's log shows that the run had been overtaken, but the checker excuses that only in a run whose end it knows.
@@ -431,6 +431,25 @@ fatal messages are no longer sampled. That fits what was seen, but we have not s
 
 Two more runs were made at cd202cb. The one with a slow area kept 19 promises and broke *survives* again, by a what-if that missed its deadline. The one of the first kind
 was stopped before anything was read back, after 535 faults. The second validator passed all 322 of their results. **No complete run has been made since.**
+
+### The slow area again
+
+What-ifs now [get a share of the workers](what-ifs.md), and a run that is overtaken again [inherits the deadline](overtaken-runs.md#urgent-runs-that-cannot-wait) of the run that overtook it.
+These are all the runs of `make faults-slow`, with seed 1, at load averages of 30 to 110. The author of the fixes made them.
+
+| Commit | Faults | Versions | What-ifs evaluated | Verdict |
+|---|---|---|---|---|
+| f168e35, before the fixes | 276 | 77 | 2 of 3 | *Survives* broken once. |
+| 1211284 | 284 | 119 | 14 of 14 | **All kept.** |
+| 9e2bec9 | 284 | 119 | 13 of 13 | *Prompt* broken 129 times, and the others kept. |
+
+All 129 late replies came within the same 30 s. Two other clusters ran on the same eight cores, and their solves fell to about a third in 20 of those seconds.
+So the machine was probably at fault, but the run counts as failed.
+
+*Resumes* excused an overtaken run only if a client had heard its outcome. A run without one now counts as still open, and two doctored records test both sides of that.
+
+`TestALeaderHandsOverBeforeItStops` failed once at a load average over 200. Its log shows that the transfer of leadership timed out while a follower took over a second
+to apply one write. A stopping leader waits only 300 ms for the transfer, and then leaves the others to hold an election. That was left as it is.
 
 ### The time that a hand-over takes
 
