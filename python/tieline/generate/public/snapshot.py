@@ -110,7 +110,7 @@ def _dispatch_mw(case: Case, load_share: float) -> Floats:
     bounds += [(-b.reverse_limit_mw, b.limit_mw) for b in branches] + [(-np.inf, np.inf)] * buses
     costs = np.concatenate([prices, dearest, np.zeros(len(branches) + buses)])
     load_mw = np.pad(load_share * case.load_mw, (0, rows.shape[0] - buses))
-    found = linprog(costs, A_eq=rows, b_eq=load_mw, bounds=bounds, method="highs-ipm")
+    found = linprog(costs, A_eq=rows.tocsr(), b_eq=load_mw, bounds=bounds, method="highs-ipm")
     if found.x is None:
         raise InputError("", "CASE", f"has no DC power flow: {found.message}")
     return np.asarray(found.x[: len(units)])
