@@ -125,8 +125,11 @@ def test_it_cannot_answer_for_another_area(cluster: Cluster, coordinator: Coordi
     with rogue(cluster) as south:
         run = coordinator.submit(DEADLINE)
         order = south.hear("order")
+        well_formed = answer()
+        if order.order.task.keep.HasField("terms"):  # A run that follows a version asks for more.
+            well_formed.answer.relaxed_exports_mw[:] = well_formed.answer.exports_mw
         for sequence in range(order.sequence + 100):
-            south.reply(pb.Instruction(epoch=order.epoch, sequence=sequence), answer())
+            south.reply(pb.Instruction(epoch=order.epoch, sequence=sequence), well_formed)
         south.finish()
     progress = eventually(lambda: (p := coordinator.runs()[0].progress).solves["south"] and p)
     assert progress and progress.solves["north"] == 0
