@@ -94,3 +94,34 @@ or when calls are dear. That study now ends within 0.01% of the optimum.
 
 Holding the flows has a price after a large update. Large areas take about a second to confirm new plans, and the run did that twice, before and after pricing.
 A full-size run on a new wind forecast took 3.4 to 4.8 s, against 2.0 to 2.5 s at eb95a54. Flows that were held with three times the acceptable gap are no longer tried again.
+
+## Holding the flows after a small update
+
+**Problem.** After an update of 0.1% on load and 1% on wind the flows still moved by about 5,900 MWh. The held plans had gaps of 0.04 to 0.3% of the cost,
+so the run threw them away and negotiated afresh.
+
+**The cause** was the premium. Confirming raises it when the mismatch is small, and a holding attempt began with no mismatch at all. So it was over a thousand
+typical prices. An area changes its commitment only where it would miss a target, and at that premium it met every target with its old commitment, at any cost.
+
+| Tried, on full-size tuning studies | Result |
+|---|---|
+| One round at a premium of one typical price, and then the same targets at a higher one | 12 of 15 updates held, in 2 to 5 rounds |
+| The area makes both steps in one call, with a trial premium of 0.2 usual prices (kept) | 28 of 30 held, in 2 to 5 rounds, and a slow area needs only one call |
+| The same with 0.6 | 28 of 30 held; the mean gap was 0.036% against 0.033% |
+| No trial, but a firm premium of 20 | 16 of 30 held |
+
+An area keeps its old commitment unless the new one saves 0.005% of its cost, so a change of 1 MW need not move a unit.
+
+**Holding is tried only if it can succeed.** The first round now also answers the terms of pricing. That gives each area's price and slope near the old flows, and so
+an estimate of what those flows lose. In the runs that we traced it was under 100,000 after a small update and over 2,500,000 after a new wind forecast, against an allowed gap of about 200,000.
+A large update thus goes straight on to pricing, and has lost no round. The flows are never held twice: the second try had given the same gap within 6%, every time.
+
+**One rule** replaced three thresholds: the gap may exceed that of the last search, scaled to the open periods, by 0.2% of the value traded. The estimate and the point of giving up are
+fixed multiples of that one figure. We first compared the estimate with the 0.2% alone. Runs with a slow area then held in only 6 of 20 reporting studies. Tuning studies
+showed why: a bound that was fitted to the slow area's tangent is loose for the others, and that looseness is part of the estimate. Compared with the whole allowed gap, 11 of 20 hold.
+The others negotiate afresh as before, and move 24,000 to 270,000 MWh. Better inherited prices would cure that.
+
+**The reference was too kind.** The suite's fresh solve had the base version's flows, so it could hold them too. It now runs without keeping.
+
+**A chain does not drift**, because a run that keeps the flows hands on the gap of the last search and not its own. Holding lets the gap grow, until one run searches again and
+brings it back. [The figures](../docs/performance.md#intraday-runs-that-keep-the-flows) are for twenty chains.

@@ -6,6 +6,8 @@ type attempt struct {
 	Number int
 	// Holding says that this one only confirms the base version's flows: see keep.go.
 	Holding bool
+	// FromBase has the areas that are yet to confirm from the base version's unit commitments.
+	FromBase map[int]bool
 	// FirstPremium, if set, is the number of usual prices at which confirming starts.
 	FirstPremium float64
 	// Move is set if it starts from the best agreement.

@@ -90,7 +90,7 @@ func (c *confirming) task(b *branch, a *area) *pb.Task {
 		MarginPeriods: s.MarginPeriods[try%len(s.MarginPeriods)], Seed: uint32(try), Thorough: b.StageRounds >= s.ThoroughRound,
 		Exact: (b.StageRounds+1)%s.RoundsPerExactSearch == 0 && !b.run.Budget.hurried(),
 	}
-	if a.FromBase {
+	if b.Attempt.FromBase[a.Index] {
 		startFromBase(b, a, task)
 	}
 	return &pb.Task{Kind: &pb.Task_Confirm{Confirm: task}}

@@ -164,7 +164,7 @@ func startHolding(b *branch) stage {
 	b.Attempt.FirstPremium = r.Settings.Warm.HoldingPremium * float64(len(k.Plans)) / float64(max(fallen, 1))
 	for i, a := range b.Market.Areas {
 		plan := k.Plans[i]
-		a.StandIn, a.FromBase = !k.Asked[i], true
+		a.StandIn = !k.Asked[i]
 		if k.Asked[i] && plan.Confirmed && standing <= r.allowedGap() {
 			a.Latest.ExportsMW, a.Residual, a.Confirmed = plan.Latest.ExportsMW, plan.Residual, true
 		}
@@ -173,13 +173,18 @@ func startHolding(b *branch) stage {
 }
 
 func confirmBaseFlows(b *branch) stage {
+	b.Attempt.FromBase = map[int]bool{}
+	for i := range b.Market.Areas {
+		b.Attempt.FromBase[i] = true
+	}
 	b.Market.setFlows(b.run.Base.FlowsMW)
 	return startConfirming(b)
 }
 
 // startFromBase completes an area's first task at the base version's flows.
 func startFromBase(b *branch, a *area, task *pb.ConfirmTask) {
-	task.FromBase, task.BoundMultipliers, a.FromBase = true, a.BoundMultipliers.Flatten(), false
+	delete(b.Attempt.FromBase, a.Index)
+	task.FromBase, task.BoundMultipliers = true, a.BoundMultipliers.Flatten()
 	if holding(b) {
 		for _, multiplier := range task.GetMultipliers() {
 			task.TrialPremiums = append(task.TrialPremiums, b.run.Settings.Warm.TrialPremium*(b.Market.TypicalPrice+math.Abs(multiplier))/2)
@@ -201,17 +206,19 @@ func holdingInVain(b *branch) bool {
 
 // negotiate goes on to look for new flows. Those that were held remain to be compared with them.
 func negotiate(b *branch) stage {
-	r, held := b.run, b.run.Best
-	if b.Stage.name() != confirmStage {
-		held = nil
-	} else if held != nil && held.GapBound > r.Settings.Warm.HopelessFactor*r.allowedGap() {
-		held, r.Best = nil, nil
+	r := b.run
+	if b.Stage.name() == confirmStage && r.Best != nil && r.Best.GapBound > r.Settings.Warm.HopelessFactor*r.allowedGap() {
+		r.Best = nil
 	}
 	if pricesHaveConverged(b) {
 		return startAttempt(b)
 	}
+	held := r.Best
 	next := returnToPricing(b)
-	r.Best = held
+	if held != nil && r.Base.Held {
+		// No move may start from its states, whose bounds are at other prices than the coming equilibrium's.
+		r.Best, held.Areas = held, nil
+	}
 	return next
 }
 

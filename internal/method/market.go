@@ -55,8 +55,6 @@ type area struct {
 	BoundMultipliers table.Table
 	// Confirmed says that Latest has a validated plan behind it.
 	Confirmed bool
-	// FromBase says that it is next to confirm from the base version's unit commitment.
-	FromBase bool
 
 	// Known says that its curve comes from an answer of its own, in this run or an earlier one.
 	Known bool

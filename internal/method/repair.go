@@ -14,8 +14,5 @@ func startRepairing(b *branch) stage {
 	b.run.Base.Repaired = true
 	b.returnToEquilibrium()
 	b.Attempt = attempt{SettledAgain: true} // Nothing has settled, so there is nothing to go back to.
-	for _, a := range b.Market.Areas {
-		a.FromBase = true
-	}
 	return confirmBaseFlows(b)
 }

@@ -1,5 +1,6 @@
 """Second thoughts about a commitment."""
 
+from dataclasses import replace
 from itertools import product
 
 import numpy as np
@@ -81,3 +82,26 @@ def test_a_reversal_fixes_one_unit_against_the_plan_and_the_seed_says_which() ->
             assert (fixings[fixed] != stale[fixed]).all()
         choices = max(choices, len({fixings.tobytes() for fixings in reversals}))
     assert choices > 2
+
+
+def test_a_stale_commitment_is_replaced_only_for_a_saving_that_is_worth_it() -> None:
+    gains = []
+    for seed in range(20):
+        rng = np.random.default_rng(seed)
+        problem = random_area(rng)
+        solver, terms = ColumnRelaxation(problem), random_terms(rng, problem)
+        settings = SearchSettings(worthwhile_change_share=0.01)
+        firm, lenient, other = (
+            Diver(solver, problem, each, 0, settings=settings)
+            for each in (
+                replace(terms, pin_price=1000),
+                replace(terms, pin_price=1),
+                random_terms(rng, problem),
+            )
+        )
+        free = np.full((len(problem.units), problem.periods), FREE, np.int8)
+        before = firm.solve(other.advance(other.solve(free)).fixings)
+        after = recommit.relieve(firm, lenient, before, margin_periods=2)
+        assert after is before or before.objective - after.objective > after.share(0.01)
+        gains.append(before.objective - after.objective)
+    assert min(gains) == 0 < max(gains)
