@@ -121,6 +121,9 @@ fixed multiples of that one figure. We first compared the estimate with the 0.2%
 showed why: a bound that was fitted to the slow area's tangent is loose for the others, and that looseness is part of the estimate. Compared with the whole allowed gap, 11 of 20 hold.
 The others negotiate afresh as before, and move 24,000 to 270,000 MWh. Better inherited prices would cure that.
 
+**A wide gap could still hide a saving.** In a study of small areas, 5% more wind in the last period was ignored, at 0.55% of that period's cost. Every plan was still valid, and the
+gap was within the old one. An area now also checks whether its same units could give the same exports for 0.05% less, and if so treats its plan as one that no longer stands.
+
 **The reference was too kind.** The suite's fresh solve had the base version's flows, so it could hold them too. It now runs without keeping.
 
 **A chain does not drift**, because a run that keeps the flows hands on the gap of the last search and not its own. Holding lets the gap grow, until one run searches again and

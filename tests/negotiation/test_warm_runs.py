@@ -144,3 +144,23 @@ def test_a_new_tie_is_used_and_can_be_lost_while_it_carries_power(control: Contr
     assert tripped.result
     assert not any(tripped.result.flows_mw["new"][start:])
     control.run(built)  # and the study without it is solved from that version too
+
+
+def test_a_wide_gap_does_not_hide_better_wind_in_the_last_period(control: Control) -> None:
+    last = SETTINGS.periods - 1
+    for file in (control.folder / "areas").iterdir():
+        farms = json.loads(file.read_bytes())["renewable_generators"]
+        for farm in farms.values():
+            farm["power_output_maximum"][last] += 2 / len(farms)
+        patch = control.folder / "scenarios/breeze/areas" / file.name
+        write_json(patch, {"renewable_generators": farms})
+    searched = control.run(control.day_ahead, start=last)
+    run, study = control.run(searched, "breeze", last), control.study("breeze")
+    assert run.result
+    assert searched.result
+    before, after = (
+        audit(study, r, last, searched.result).cost for r in (searched.result, run.result)
+    )
+    assert before
+    assert after
+    assert after < 0.9995 * before

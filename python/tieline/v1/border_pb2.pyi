@@ -645,7 +645,8 @@ class KeepTask(_message.Message):
     @_builtins.property
     def terms(self) -> Global___Terms:
         """If given, the area also answers these as it would a PriceTask, in relaxed_exports_mw and multipliers.
-        Where its plan no longer stands, the residual is that answer's.
+        It may then also reject a valid plan that has become needlessly dear. Where its plan no longer
+        stands, the residual is that answer's.
         """
 
     def __init__(

@@ -1520,7 +1520,8 @@ type KeepTask struct {
 	TargetsMw   []float64 `protobuf:"fixed64,1,rep,packed,name=targets_mw,json=targetsMw,proto3" json:"targets_mw,omitempty"`
 	Multipliers []float64 `protobuf:"fixed64,2,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
 	// If given, the area also answers these as it would a PriceTask, in relaxed_exports_mw and multipliers.
-	// Where its plan no longer stands, the residual is that answer's.
+	// It may then also reject a valid plan that has become needlessly dear. Where its plan no longer
+	// stands, the residual is that answer's.
 	Terms         *Terms `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -45,6 +45,8 @@ class SearchSettings:
 
     # The base version's unit commitment gives way only to one that is this much cheaper.
     worthwhile_change_share: float = 5e-5
+    # Its plan no longer stands once the same units could give the same exports for this much less.
+    outdated_share: float = 5e-4
     # While confirming, a market flow that is this near to its target is no reason to search.
     market_flow_miss_mw: float = 1
     # In so many first tries no market flow is, and nor are its exports if they are this near.

@@ -96,6 +96,12 @@ class TermsReader:
             shortfall_price=self.shortfall_price(task),
         )
 
+    def pinned(self, task: Task, exports_mw: Floats) -> Terms:
+        """Terms under which the area keeps these exports unless that would leave it short."""
+        price, zeros = self.shortfall_price(task), np.zeros(self.shape)
+        pin_price = price / self._settings.shortfall_in_premiums
+        return Terms(exports_mw, zeros, zeros, np.zeros(self.shape[1]), pin_price, price)
+
     def of_quote(self, task: Task) -> Terms:
         """Nobody knows a price yet, so the area trades with a neighbour much like itself."""
         price = self._price(task)

@@ -6,13 +6,14 @@ from decimal import ROUND_CEILING, Context
 
 import numpy as np
 
-from tieline.area.engines.engine import Engine, Optimum
+from tieline.area.engines.engine import NOISE_MW, Engine, Optimum
+from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.tasks.standing import standing_plan
 from tieline.area.tasks.state import State
 from tieline.area.validator import validate
 from tieline.common.arrays import Floats
-from tieline.solvers.relaxation import FREE, Fixings
+from tieline.solvers.relaxation import FREE, Fixings, ImpossibleFixingsError
 from tieline.v1.border_pb2 import Answer, FixTask, KeepTask, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
@@ -131,13 +132,31 @@ class Tasks:
             relaxed = self._engine.solve(terms, _nothing_fixed(state))
             state = _after(state, relaxed)
         state = self._from_base(task, task.keep.multipliers, state)
-        reply = kept(self._inputs, self._base_plan_json, task.keep, state)
+        standing = standing_plan(self._inputs, self._terms.table(task.keep.targets_mw))
+        if relaxed and standing and self._is_outdated(task, state, *standing):
+            standing = None
+        reply = kept(standing, self._base_plan_json, task.keep, state)
         if relaxed:
             reply.answer.relaxed_exports_mw[:] = _flat(relaxed.exports_mw)
             reply.answer.multipliers[:] = _flat(relaxed.multipliers)
             if not reply.plan_json:
                 reply.answer.residual = round_up(state.residual())
         return reply
+
+    def _is_outdated(self, task: Task, state: State, cost: float, exports_mw: Floats) -> bool:
+        """Whether the same units could now give a valid plan's exports for clearly less, as after a
+        better wind forecast. In a small area the gap is too wide for the coordinator to see that.
+        An operator's own solver is spared the call."""
+        if self._inputs.own:
+            return False
+        try:
+            best = self._engine.solve(
+                self._terms.pinned(task, exports_mw), state.on.astype(np.int8)
+            )
+        except ImpossibleFixingsError:  # The validator has a tolerance, and the solver has none.
+            return False
+        is_pinned = bool(np.abs(best.exports_mw - exports_mw).max(initial=0) <= NOISE_MW)
+        return is_pinned and cost - best.cost > DEFAULT_SETTINGS.outdated_share * abs(cost)
 
     def _from_base(self, task: Task, bound_multipliers: Sequence[float], state: State) -> State:
         """Take up the base version's unit commitment, and prove a bound unless there is one."""
@@ -150,11 +169,11 @@ class Tasks:
 
 
 def kept(
-    inputs: AreaInputs, base_plan_json: bytes, task: KeepTask, state: State
+    standing: tuple[float, Floats] | None, base_plan_json: bytes, task: KeepTask, state: State
 ) -> FinishJobRequest:
     """Answer with the base version's plan if it stands, and with that plan's residual."""
     reply = solved(state, Answer(exports_mw=task.targets_mw, multipliers=task.multipliers))
-    if standing := standing_plan(inputs, np.reshape(task.targets_mw, state.exports_mw.shape)):
+    if standing:
         cost, exports_mw = standing
         reply.answer.exports_mw[:] = _flat(exports_mw)
         reply.answer.residual = round_up(

@@ -10,6 +10,7 @@ from tieline.area.engines.planner import Bids, Planner, WholePlan
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.tasks.answers import kept, round_up, solved
+from tieline.area.tasks.standing import standing_plan
 from tieline.area.tasks.state import State
 from tieline.area.validator import validate
 from tieline.common.arrays import Floats
@@ -111,7 +112,8 @@ class PlansOnlyTasks:
     def _keep(self, task: Task, state: PlanState) -> FinishJobRequest:
         if state.bound == -np.inf:
             return self._declined(state)
-        reply = kept(self._inputs, self._base_plan_json, task.keep, state)
+        standing = standing_plan(self._inputs, self._reader.table(task.keep.targets_mw))
+        reply = kept(standing, self._base_plan_json, task.keep, state)
         reply.answer.no_solver_call = True
         return reply
 
