@@ -136,6 +136,8 @@ class ColumnRelaxation:
     def _dual_value(self, coupling: Coupling, duals: Floats) -> float:
         prices = coupling.prices(duals)
         known = self._mixture_values(prices)
+        if isinstance(self._master, CompactMaster):  # its mixture may beat every true schedule
+            known = np.full_like(known, np.inf)
         _, values = cheapest_schedules(self._fleet.optimistic(), prices, self._own_masks, known)
         return coupling.least_value(duals) + float(values.sum())
 
