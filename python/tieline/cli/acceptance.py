@@ -16,7 +16,7 @@ from tieline.v1.acceptance_pb2 import Acceptance, AnsweredRun, Shortage, TieLimi
 
 
 def accepted(folder: options.Dir, area: options.Area = None, as_json: options.Json = False) -> None:
-    """Show the ties and limits that your area answers for. `load` changes them."""
+    """Show the ties and limits that your area has accepted. Use `load` to change them."""
     with _own_gateway(folder, area) as gateway:
         files = gateway.acceptance().files
     lines = [
@@ -34,10 +34,10 @@ def accepted(folder: options.Dir, area: options.Area = None, as_json: options.Js
 def answered(
     folder: options.Dir,
     area: options.Area = None,
-    limit: Annotated[int, Option(min=1, max=1_000_000, help="How many to list.")] = 20,
+    limit: Annotated[int, Option(min=1, max=1_000_000, help="The number of runs to list.")] = 20,
     as_json: options.Json = False,
 ) -> None:
-    """List the newest runs that your area answered or declined, with their limits and calls."""
+    """List the runs that your area has answered or declined, with their tie limits."""
     with _own_gateway(folder, area) as gateway:
         runs = gateway.answered(limit)
     if as_json:
@@ -50,14 +50,24 @@ def what_ifs(
     folder: options.Dir,
     area: options.Area = None,
     most: Annotated[
-        int | None, Option(metavar="N", min=0, max=1000, help="Answer at most so many in --per.")
+        int | None,
+        Option(
+            metavar="N",
+            min=0,
+            max=1000,
+            help="Answer at most N what-ifs in the time given by --per.",
+        ),
     ] = None,
-    per: Annotated[str, Option(metavar="TIME", help="The time that --most is for.")] = "24h",
-    refuse: Annotated[bool, Option("--refuse", help="Answer none.")] = False,
-    allow: Annotated[bool, Option("--allow", help="Answer all, as at first.")] = False,
+    per: Annotated[
+        str, Option(metavar="TIME", help="The length of time to which --most applies.")
+    ] = "24h",
+    refuse: Annotated[bool, Option("--refuse", help="Answer no what-ifs.")] = False,
+    allow: Annotated[
+        bool, Option("--allow", help="Answer all what-ifs, which is the default.")
+    ] = False,
     as_json: options.Json = False,
 ) -> None:
-    """Cap or refuse the what-ifs that your area answers. With no option, show the cap."""
+    """Limit how many what-ifs your area answers. With no option, show the limit."""
     if (choices := (most is not None) + refuse + allow) > 1:
         raise BadRequestError("--most, --refuse and --allow: give only one")
     cap = WhatIfCap(most=most or 0)

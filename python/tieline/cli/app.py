@@ -27,7 +27,8 @@ from tieline.cli import (
 from tieline.client.protocol import PROTOCOL
 
 app = typer.Typer(
-    help="Independent grid operators agree on one jointly cheapest schedule.",
+    help="Tieline finds the cheapest tie-line schedule for several grid operators, "
+    "without collecting their data. Try `tieline demo`.",
     epilog="Exit status: 0 done, 2 bad input, 3 refused, 4 unavailable or outcome unknown.",
     add_completion=False,
     no_args_is_help=True,

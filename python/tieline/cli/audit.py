@@ -13,10 +13,10 @@ from tieline.v1.audit_pb2 import AuditEntry
 def audit(
     folder: options.Dir,
     area: Annotated[str, Option(metavar="NAME", help="List only this area's log.")] = "",
-    limit: Annotated[int, Option(min=1, help="List the newest so many of each log.")] = 20,
+    limit: Annotated[int, Option(min=1, help="The number of entries to list from each log.")] = 20,
     as_json: options.Json = False,
 ) -> None:
-    """List who changed files, outages, the timetable or trust, in each log that our keys own."""
+    """List who changed the files, the outages, the timetable and the trusted certificates."""
     access = Access.open(folder)
     owners: list[str | None] = [access.own_area(area)] if area else [*access.areas]
     if not area and not access.is_one_area():

@@ -16,13 +16,15 @@ _MARKS = {True: "ok", False: "WRONG", None: "-"}
 
 def conform(
     study: options.StudyFolder,
-    area: Annotated[str, Argument(metavar="AREA", help="Only its file and grid.json are read.")],
+    area: Annotated[
+        str, Argument(metavar="AREA", help="The area to test. No other area's file is read.")
+    ],
     scenario: options.Scenario = "",
     engines: options.Engines = None,
     engine_time_limit: options.EngineTimeLimit = "60s",
     as_json: options.Json = False,
 ) -> None:
-    """Say what an area's own engine gets wrong. The exit status is 1 if there is anything."""
+    """Test an area's own solver. The exit status is 1 if it fails any check."""
     from tieline.area.engines.own.conformance import examine
     from tieline.area.model.inputs import AreaInputs
     from tieline.area.tasks.meshed import check_bids_suffice

@@ -22,13 +22,16 @@ def import_matpower(
     out: Folder,
     by: Annotated[
         Literal["area", "zone"] | None,
-        Option(help="The buses' label to split by. By default area, or zone if there is one area."),
+        Option(
+            help="Form areas from the buses' area or zone numbers. The default is area, or zone "
+            "if the case has only one area."
+        ),
     ] = None,
     areas: Annotated[
         int | None, Option(help="Merge the smallest areas into neighbours until this many remain.")
     ] = None,
     date: Annotated[
-        str, Option(help="The FERC day of pglib-uc that gives the load its shape.")
+        str, Option(help="The day in pglib-uc's FERC data whose load profile is used.")
     ] = "2015-07-01",
     periods: Annotated[int, Option(help="Hours in the horizon.")] = 48,
     reactances: Reactances = False,
@@ -43,7 +46,9 @@ def import_matpower(
 
 def import_rts_gmlc(
     out: Folder,
-    date: Annotated[str, Option(help="One of the twelve days that pglib-uc has.")] = "2020-07-06",
+    date: Annotated[
+        str, Option(help="The first day: one of the twelve in pglib-uc.")
+    ] = "2020-07-06",
     reactances: Reactances = False,
     as_json: options.Json = False,
 ) -> None:

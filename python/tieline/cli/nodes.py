@@ -16,27 +16,36 @@ from tieline.operations.cluster import Cluster, Settings, leaving, loading
 def up(
     study: options.StudyFolder,
     folder: options.Dir,
-    replicas: Annotated[int, Option(help="In each group: 1, 3 or 5.")] = 3,
-    workers: Annotated[int, Option(min=1, help="In each area.")] = 1,
+    replicas: Annotated[
+        int, Option(help="Replicas of the coordinator and of each gateway: 1, 3 or 5.")
+    ] = 3,
+    workers: Annotated[int, Option(min=1, help="The number of workers in each area.")] = 1,
     solve_floor: Annotated[
         list[str] | None,
-        Option(metavar="[AREA=]SECONDS", help="Make every solver call take at least this long."),
+        Option(
+            metavar="[AREA=]SECONDS",
+            help="Imitate a slow solver: make every call take at least this long.",
+        ),
     ] = None,
     bids_only: Annotated[
         list[str] | None,
-        Option(metavar="AREA|all", help="Reach this area's solver as an integer-only engine."),
+        Option(
+            metavar="AREA|all",
+            help="Imitate an operator's engine that takes bids and returns only complete plans.",
+        ),
     ] = None,
     solver: Annotated[
-        str, Option(metavar="NAME", help="default, columns, plain or MODULE:CLASS.")
+        str,
+        Option(metavar="NAME", help="The areas' solver: default, columns, plain or MODULE:CLASS."),
     ] = "default",
     engines: options.Engines = None,
     engine_time_limit: options.EngineTimeLimit = "60s",
     improve_for: Annotated[
-        str | None, Option(metavar="TIME", help="The default of `run --improve-for`.")
+        str | None, Option(metavar="TIME", help="The default for `tieline run --improve-for`.")
     ] = None,
     as_json: options.Json = False,
 ) -> None:
-    """Start a whole cluster on this machine, or those of its nodes that are down."""
+    """Start a trial cluster on this machine, or restart its nodes that are down."""
     from tieline.operations.cluster import lifecycle
 
     if replicas not in (1, 3, 5):
@@ -82,11 +91,11 @@ def load(
     folder: options.Dir,
     study: Annotated[
         Path | None,
-        Argument(metavar="[STUDY]", help="The files to load. A local cluster knows its own."),
+        Argument(metavar="[STUDY]", help="The folder to load. A local cluster does not need it."),
     ] = None,
     as_json: options.Json = False,
 ) -> None:
-    """Load a study's files, as far as our keys reach. Runs under way keep what they began with."""
+    """Load the grid or your area's file, with their scenarios, for the runs that start next."""
     if Cluster.is_in(folder):
         cluster = Cluster.open(folder)
         if study and str(study.resolve()) != cluster.settings.study:
@@ -112,7 +121,7 @@ def load(
 
 
 def confirm(folder: options.Dir, as_json: options.Json = False) -> None:
-    """After a restore, say that the backup's files are current, so that runs can publish again."""
+    """After a restore, confirm that the backup's files are current, so that runs can publish."""
     access = Access.open(folder)
     waiting = loading.unconfirmed_groups(access)
     for area in waiting:
@@ -126,7 +135,7 @@ def confirm(folder: options.Dir, as_json: options.Json = False) -> None:
 
 
 def leave(folder: options.Dir, as_json: options.Json = False) -> None:
-    """As an area's operator, agree that your area is taken out of the grid."""
+    """Give your consent, as an operator, for your area to be removed from the grid."""
     access = Access.open(folder)
     if not access.is_one_area():
         raise BadRequestError(

@@ -22,43 +22,59 @@ Dir = Annotated[
         "--dir",
         metavar="DIR",
         envvar="TIELINE_DIR",
-        help="A local cluster's folder, a party's or a person's.",
+        help="Your credentials folder, or the folder of a local cluster.",
     ),
 ]
-StudyFolder = Annotated[Path, Argument(metavar="STUDY", help="A study's folder.")]
-Scenario = Annotated[str, Option(metavar="NAME", help="Apply this scenario's patches.")]
+StudyFolder = Annotated[
+    Path, Argument(metavar="STUDY", help="The folder with grid.json and areas/.")
+]
+Scenario = Annotated[str, Option(metavar="NAME", help="Apply the changes of this scenario.")]
 Out = Annotated[Path | None, Option(metavar="RESULT", help="Write the result folder here.")]
 Json = Annotated[bool, Option("--json", help="Print one JSON object.")]
 AllowHold = Annotated[
     bool,
-    Option("--allow-hold", help="Go on around an area whose solver is down, at its last plan."),
+    Option(
+        "--allow-hold",
+        help="If an area's solver is down, keep its last plan and schedule the other areas "
+        "around it.",
+    ),
 ]
 GoodEnoughGap = Annotated[
     str | None,
     Option(
         metavar="GAP",
-        help="Stop improving at this gap: an amount of money, or a share of the value traded "
-        "such as 0.5%.",
+        help="Stop looking for a cheaper schedule once it is proven to be this close to the "
+        "optimum. Give an amount of money, or a share of the value traded such as "
+        "0.5%.",
     ),
 ]
 ImproveFor = Annotated[
     str | None,
     Option(
         metavar="TIME",
-        help="Stop improving this long after submission. 0s publishes the first agreement.",
+        help="Stop looking for a cheaper schedule this long after submission. 0s publishes "
+        "the first valid one.",
     ),
 ]
 
 Engines = Annotated[
     list[str] | None,
-    Option("--engine", metavar="AREA=COMMAND", help="The external program that plans an area."),
+    Option("--engine", metavar="AREA=COMMAND", help="Plan this area with an external program."),
 ]
 EngineTimeLimit = Annotated[
-    str, Option(metavar="TIME", help="For one call of a program. It is stopped after twice this.")
+    str,
+    Option(
+        metavar="TIME",
+        help="The time allowed for one call of an external program. The program is stopped "
+        "after twice this time.",
+    ),
 ]
 
 Area = Annotated[
-    str | None, Option(metavar="NAME", help="By default the one whose keys are in --dir.")
+    str | None,
+    Option(
+        metavar="NAME", help="The area. By default it is the one whose credentials are in --dir."
+    ),
 ]
 
 _UNITS_S = {"ms": 0.001, "s": 1, "m": 60, "h": 3600}

@@ -22,7 +22,10 @@ def outage(
     folder: options.Dir,
     name: Annotated[
         str | None,
-        Argument(metavar="[UNIT|TIE]", help="A thermal unit or a tie. Without one, only list."),
+        Argument(
+            metavar="[UNIT|TIE]",
+            help="A thermal unit or a tie. Without one, the outages are listed.",
+        ),
     ] = None,
     area: options.Area = None,
     since: Annotated[
@@ -30,16 +33,19 @@ def outage(
         Option(
             "--from",
             metavar="WHEN",
-            help="A period of the latest version, or a time; by default period 0. "
-            "With --over, it says which outage.",
+            help="When the outage begins: a time, or a period of the latest version. The "
+            "default is period 0. With --over, it selects the outage to end.",
         ),
     ] = "",
-    until: Annotated[str, Option(metavar="WHEN", help="When it is back, if that is known.")] = "",
+    until: Annotated[
+        str, Option(metavar="WHEN", help="When the outage ends, if that is known.")
+    ] = "",
     over: Annotated[
         bool,
         Option(
             "--over",
-            help="End the outages that are under way or have no end, or else cancel all.",
+            help="End the outages that are under way or have no end. If there are none, cancel "
+            "the planned ones.",
         ),
     ] = False,
     as_json: options.Json = False,

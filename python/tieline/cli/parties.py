@@ -21,14 +21,27 @@ from tieline.common import files
 if TYPE_CHECKING:
     from tieline.operations.party.party import Party
 
-party_app = typer.Typer(help="Be an organisation's own authority.", no_args_is_help=True)
+party_app = typer.Typer(
+    help="Manage your organisation's certificates, and whom it trusts.", no_args_is_help=True
+)
 enrol_app = typer.Typer(help="Get a certificate for a node or a person.", no_args_is_help=True)
 
-Own = Annotated[Path, Argument(metavar="PARTY", help="The party's own folder.")]
+Own = Annotated[Path, Argument(metavar="PARTY", help="The folder with your certificate authority.")]
 Holder = Annotated[Path, Argument(metavar="FOLDER", help="The node's or person's folder.")]
-Role = Annotated[str, Option(help="gateway, worker, operator; coordinator, dispatcher, reader.")]
-Name = Annotated[str, Option(help="The holder's name. The same one again is a renewal.")]
-Days = Annotated[int, Option(min=1, max=3650, help="How long the certificate lasts.")]
+Role = Annotated[
+    str,
+    Option(
+        help="In an area: gateway, worker or operator. In the coordination service: "
+        "coordinator, dispatcher or reader."
+    ),
+]
+Name = Annotated[
+    str,
+    Option(help="The name of the node or person. Use the same name again to renew a certificate."),
+]
+Days = Annotated[
+    int, Option(min=1, max=3650, help="The number of days for which the certificate is valid.")
+]
 Settings = Annotated[
     list[str] | None,
     Option("--set", metavar="FIELD=JSON", help="Set a field of a node's node.json."),
@@ -42,12 +55,17 @@ _PUBLISH_S = 10.0
 def found(
     folder: Own,
     replica: Annotated[
-        list[str], Option(metavar="HOST[:PORT]", help="Once for each of 1, 3 or 5 replicas.")
+        list[str],
+        Option(
+            metavar="HOST[:PORT]", help="A replica's address. Give this option 1, 3 or 5 times."
+        ),
     ],
-    area: Annotated[str, Option(help="Leave it out for the coordination service.")] = "",
+    area: Annotated[
+        str, Option(help="The area's name. Leave it out for the coordination service.")
+    ] = "",
     as_json: options.Json = False,
 ) -> None:
-    """Make a party's authority, and the card by which other parties will know it."""
+    """Create your certificate authority, and the card that introduces it to other parties."""
     from tieline.operations.party.party import Party
 
     party = Party.found(folder, area or None, replica)
@@ -60,13 +78,19 @@ def found(
 def admit(
     folder: Own,
     card: Annotated[Path, Argument(metavar="CARD", help="The other party's card.json.")],
-    fingerprint: Annotated[str, Option(help="The card's, as its owner has read it out to you.")],
+    fingerprint: Annotated[
+        str,
+        Option(
+            help="The card's fingerprint, which its owner has given you separately, such as by "
+            "telephone."
+        ),
+    ],
     area: Annotated[
         str, Option(help="The area that has sent the card. It is required to add a new area.")
     ] = "",
     as_json: options.Json = False,
 ) -> None:
-    """Trust another party, or take a later card that its trusted authority has signed."""
+    """Trust another party's card, or accept a newer card from a party that you trust."""
     from tieline.operations.party.cards import read_card, read_signatures
 
     sent = read_card(card)
@@ -81,7 +105,9 @@ def admit(
 @party_app.command()
 def expel(
     folder: Own,
-    area: Annotated[str, Option(help="Leave it out for the coordination service.")] = "",
+    area: Annotated[
+        str, Option(help="The area's name. Leave it out for the coordination service.")
+    ] = "",
     as_json: options.Json = False,
 ) -> None:
     """Stop trusting another party. No run that needs it can commit until it is admitted again."""
@@ -93,14 +119,18 @@ def expel(
 @party_app.command()
 def sign(
     folder: Own,
-    request: Annotated[Path, Argument(metavar="REQUEST", help="From `tieline enrol request`.")],
+    request: Annotated[
+        Path, Argument(metavar="REQUEST", help="The file that `tieline enrol request` wrote.")
+    ],
     role: Role,
     name: Name,
-    out: Annotated[Path, Option(metavar="GRANT", help="Write the answer here.")],
+    out: Annotated[
+        Path, Option(metavar="GRANT", help="The file to write, for `tieline enrol accept`.")
+    ],
     days: Days = 365,
     as_json: options.Json = False,
 ) -> None:
-    """Answer a request with a certificate."""
+    """Issue a certificate to a node or a person that has requested one."""
     with _signing(folder) as party:
         party.sign(request, role, name, days).write(out)
     _say(as_json, [f"Take {out} to {name}, for `tieline enrol accept`."], grant=str(out))
@@ -116,7 +146,7 @@ def enrol(
     settings: Settings = None,
     as_json: options.Json = False,
 ) -> None:
-    """Request, sign and accept at once, for a folder on this machine."""
+    """Request, sign and install a certificate in one step, for a folder on this machine."""
     with _signing(folder) as party:
         party.enrol(holder, role, name, days, **_settings(settings or []))
     _say(as_json, [f"{holder} now holds the keys of {name}."], name=name, role=role)
@@ -125,9 +155,14 @@ def enrol(
 @party_app.command()
 def revoke(
     folder: Own,
-    name: Annotated[str, Argument(metavar="NAME", help="The holder.")] = "",
+    name: Annotated[str, Argument(metavar="NAME", help="The name of the node or person.")] = "",
     superseded: Annotated[
-        bool, Option("--superseded", help="Keep the newest. Without NAME, do so for every holder.")
+        bool,
+        Option(
+            "--superseded",
+            help="Revoke only the certificates that have been renewed. Without NAME, do this "
+            "for every node and person.",
+        ),
     ] = False,
     as_json: options.Json = False,
 ) -> None:
@@ -153,7 +188,7 @@ def revoke(
 @party_app.command()
 def move(
     folder: Own,
-    name: Annotated[str, Argument(metavar="NAME", help="The replica.")],
+    name: Annotated[str, Argument(metavar="NAME", help="The replica's name.")],
     address: Annotated[str, Argument(metavar="HOST[:PORT]", help="Its new address.")],
     as_json: options.Json = False,
 ) -> None:
@@ -165,7 +200,7 @@ def move(
 
 @party_app.command()
 def rotate(folder: Own, as_json: options.Json = False) -> None:
-    """Add a new authority, which signs from now on. Renew every certificate, then `retire`."""
+    """Start to replace your authority. Next, renew every certificate and run `retire`."""
     with _changing(folder) as party:
         party.rotate()
     _publish(party, as_json, "Now renew every certificate.", _card_line(party))
@@ -173,7 +208,7 @@ def rotate(folder: Own, as_json: options.Json = False) -> None:
 
 @party_app.command()
 def retire(folder: Own, as_json: options.Json = False) -> None:
-    """End a rotation: destroy the old authority's key, and trust nothing that it has signed."""
+    """Finish replacing your authority: delete the old key, and distrust its certificates."""
     with _changing(folder) as party:
         _check_renewed(party, party.register.names())
         party.retire()
@@ -228,7 +263,7 @@ def status(folder: Own, as_json: options.Json = False) -> None:
 
 @enrol_app.command()
 def request(holder: Holder, as_json: options.Json = False) -> None:
-    """Make a new key, which stays here, and a request to take to `tieline party sign`."""
+    """Create a private key in this folder, and a request for `tieline party sign`."""
     from tieline.operations.party import enrolment
 
     path = enrolment.request(holder)
@@ -238,11 +273,13 @@ def request(holder: Holder, as_json: options.Json = False) -> None:
 @enrol_app.command()
 def accept(
     holder: Holder,
-    grant: Annotated[Path, Argument(metavar="GRANT", help="From `tieline party sign`.")],
+    grant: Annotated[
+        Path, Argument(metavar="GRANT", help="The file that `tieline party sign` wrote.")
+    ],
     settings: Settings = None,
     as_json: options.Json = False,
 ) -> None:
-    """Install the certificate. A running node takes it up by itself."""
+    """Install the certificate. A running node starts to use it without a restart."""
     from tieline.operations.party import enrolment
 
     answer = enrolment.Grant.read(grant)

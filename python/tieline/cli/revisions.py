@@ -22,7 +22,7 @@ def revise(
     ] = "",
     as_json: options.Json = False,
 ) -> None:
-    """Load a forecast or a scenario at your area's gateway, for the runs that start from now on."""
+    """Load a new forecast or a scenario for your area, for the runs that start next."""
     from tieline.client import revising
     from tieline.study.model_file import read_area_source
 

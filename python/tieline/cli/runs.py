@@ -24,7 +24,11 @@ log = logging.getLogger(__name__)
 def run(
     folder: options.Dir,
     deadline: Annotated[
-        str, Option(metavar="TIME", help="Refuse the run after this long, such as 900s or 15m.")
+        str,
+        Option(
+            metavar="TIME",
+            help="The time allowed, such as 900s or 15m. A run that takes longer is refused.",
+        ),
     ],
     scenario: options.Scenario = "",
     from_period: Annotated[
@@ -33,16 +37,23 @@ def run(
             metavar="K",
             min=0,
             max=2**32 - 1,
-            help="Keep the periods before K as they are. By default, those that have begun.",
+            help="Keep the periods before K as they are in the latest version. By default, a "
+            "study with a start time keeps those that have begun.",
         ),
     ] = None,
-    what_if: Annotated[bool, Option("--what-if", help="Evaluate, and publish nothing.")] = False,
+    what_if: Annotated[
+        bool, Option("--what-if", help="Calculate a schedule without publishing it.")
+    ] = False,
     allow_hold: options.AllowHold = False,
-    key: Annotated[str, Option(help="The same key again follows the same run.")] = "",
+    key: Annotated[
+        str,
+        Option(help="A name for the run. If you give the same key again, no second run starts."),
+    ] = "",
     start: Annotated[
         str,
         Option(
-            metavar="TIME", help="Roll the horizon on to begin then, such as 2030-01-31T00:00Z."
+            metavar="TIME",
+            help="Move the horizon forward to begin at this time, such as 2030-01-31T00:00Z.",
         ),
     ] = "",
     back_to: Annotated[
@@ -51,7 +62,7 @@ def run(
             metavar="VERSION",
             min=1,
             max=2**63,
-            help="Continue this earlier version, to undo a horizon that was rolled by mistake.",
+            help="Build on this earlier version, if the horizon was moved by mistake.",
         ),
     ] = None,
     good_enough_gap: options.GoodEnoughGap = None,
@@ -59,7 +70,7 @@ def run(
     out: options.Out = None,
     as_json: options.Json = False,
 ) -> None:
-    """Submit a run and follow it to its outcome."""
+    """Calculate and publish a schedule, and wait for the outcome."""
     time_allowed = timedelta(seconds=options.seconds("--deadline", deadline))
     wanted = improvement(good_enough_gap, options.time_to_improve(improve_for))
     options.check_out(out)
@@ -85,12 +96,13 @@ def run(
 def follow(
     folder: options.Dir,
     run_id: Annotated[
-        str | None, Argument(metavar="[RUN]", help="By default the newest run.")
+        str | None,
+        Argument(metavar="[RUN]", help="The run's identifier. The default is the most recent run."),
     ] = None,
     out: options.Out = None,
     as_json: options.Json = False,
 ) -> None:
-    """Follow a run that someone else started, and end as `run` would."""
+    """Wait for a run that has already started, and report its outcome."""
     options.check_out(out)
     access = Access.open(folder)
     with Coordinator(access.endpoint()) as coordinator:
@@ -100,10 +112,10 @@ def follow(
 
 def runs(
     folder: options.Dir,
-    limit: Annotated[int, Option(min=1, max=10_000, help="How many to list.")] = 20,
+    limit: Annotated[int, Option(min=1, max=10_000, help="The number of runs to list.")] = 20,
     as_json: options.Json = False,
 ) -> None:
-    """List the newest runs."""
+    """List the most recent runs."""
     with Coordinator(Access.open(folder).endpoint()) as coordinator:
         listed = coordinator.runs(limit)
     if as_json:
@@ -115,11 +127,13 @@ def runs(
 
 
 def cancel(
-    run_id: Annotated[str, Argument(metavar="RUN", help="As `tieline runs` lists it.")],
+    run_id: Annotated[
+        str, Argument(metavar="RUN", help="The run's identifier, from `tieline runs`.")
+    ],
     folder: options.Dir,
     as_json: options.Json = False,
 ) -> None:
-    """Refuse a run that has no outcome yet."""
+    """Cancel a run that has not finished."""
     with Coordinator(Access.open(folder).endpoint()) as coordinator:
         decided = coordinator.cancel(run_id)
     if decided.outcome == Run.OUTCOME_REFUSED:

@@ -17,7 +17,7 @@ def scenarios(
     delete: Annotated[str, Option(metavar="NAME", help="Delete this scenario.")] = "",
     as_json: options.Json = False,
 ) -> None:
-    """List the scenarios or delete one. With one area's keys, these are that area's patches."""
+    """List the scenarios or delete one. An operator sees only its own area's patches."""
     access = Access.open(folder)
     if delete:
         _check_deletable(access, delete)

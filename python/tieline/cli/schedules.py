@@ -28,7 +28,8 @@ PATIENCE_S = 7.0
 def schedule(
     folder: options.Dir,
     version: Annotated[
-        int | None, Option(metavar="N", min=1, max=2**63, help="By default the latest.")
+        int | None,
+        Option(metavar="N", min=1, max=2**63, help="The version. The default is the latest."),
     ] = None,
     node: Annotated[str | None, Option(metavar="NAME", help="Ask this replica only.")] = None,
     out: options.Out = None,

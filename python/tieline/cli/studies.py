@@ -14,28 +14,40 @@ from tieline.client import BadRequestError
 _SHOWN_VIOLATIONS = 20
 
 Reactances = Annotated[
-    bool, Option("--reactances", help="Make the AC ties obey Kirchhoff's laws; all areas consent.")
+    bool,
+    Option(
+        "--reactances",
+        help="Give the AC ties reactances, so that they obey Kirchhoff's laws. Every area's "
+        "file consents to this.",
+    ),
 ]
 
 
 def generate(
     out: Annotated[Path, Argument(metavar="OUT", help="The folder to write.")],
-    areas: Annotated[int, Option(help="How many areas.")] = 12,
+    areas: Annotated[int, Option(help="The number of areas.")] = 12,
     generators: Annotated[
-        str, Option(metavar="LOW:HIGH", help="Thermal units in each area.")
+        str,
+        Option(metavar="LOW:HIGH", help="The range for the number of thermal units in each area."),
     ] = "300:800",
-    ties: Annotated[int | None, Option(help="By default 30 for every twelve areas.")] = None,
-    periods: Annotated[int, Option(help="In the horizon.")] = 48,
+    ties: Annotated[
+        int | None, Option(help="The number of ties. The default is 30 for every twelve areas.")
+    ] = None,
+    periods: Annotated[int, Option(help="The number of periods.")] = 48,
     seed: Annotated[int, Option(help="The same seed gives the same files.")] = 1,
     period_minutes: Annotated[float, Option(help="The length of a period.")] = 60,
     networks: Annotated[
         Literal["none", "some", "all"], Option(help="Which areas get a DC network.")
     ] = "some",
-    buses: Annotated[int | None, Option(help="In each network; by default 4 to 40.")] = None,
+    buses: Annotated[
+        int | None, Option(help="The number of buses in each network. The default is 4 to 40.")
+    ] = None,
     money_scale: Annotated[float, Option(help="Multiply every cost by this.")] = 1.0,
     fleet: Annotated[
         Literal["synthetic", "pglib", "ferc", "ca", "rts_gmlc"],
-        Option(help="Made-up units, or real ones from all or one part of pglib-uc."),
+        Option(
+            help="Use synthetic units, or real ones from pglib-uc or from one of its data sets."
+        ),
     ] = "synthetic",
     day: Annotated[
         Literal[
@@ -51,7 +63,7 @@ def generate(
             "large-units",
             "rival-stations",
         ],
-        Option(help="An ordinary day, or one that is hard in the way named."),
+        Option(help="An ordinary day, or one with a particular difficulty."),
     ] = "ordinary",
     updates: Annotated[
         int, Option(help="Add a chain of this many small forecast updates, as scenarios.")
@@ -59,7 +71,7 @@ def generate(
     reactances: Reactances = False,
     as_json: options.Json = False,
 ) -> None:
-    """Write a seeded synthetic study. It has a feasible schedule, except on the day `shortage`."""
+    """Write a synthetic study. It has a feasible schedule unless you give --day shortage."""
     from tieline import generate as generator
 
     settings = generator.Settings(
@@ -120,14 +132,23 @@ def check(
     study: options.StudyFolder,
     result: Annotated[Path, Argument(metavar="RESULT", help="A result folder.")],
     scenario: options.Scenario = "",
-    from_period: Annotated[int, Option(metavar="K", help="Check an intraday result.")] = 0,
+    from_period: Annotated[
+        int,
+        Option(
+            metavar="K", help="For an intraday result, the first period that the run could change."
+        ),
+    ] = 0,
     base: Annotated[
-        Path | None, Option(metavar="RESULT", help="The version whose past it must keep.")
+        Path | None,
+        Option(
+            metavar="RESULT",
+            help="For an intraday result, the result folder of the version before it.",
+        ),
     ] = None,
     engines: options.Engines = None,
     as_json: options.Json = False,
 ) -> None:
-    """Check a result against its study, and price it. The exit status is 1 if it is invalid."""
+    """Check a result and calculate its cost. The exit status is 1 if it is invalid."""
     from tieline.reference.audit import audit
     from tieline.study import load_study, read_result
 
@@ -160,12 +181,17 @@ def check(
 def central(
     study: options.StudyFolder,
     scenario: options.Scenario = "",
-    time_limit: Annotated[str, Option(metavar="TIME", help="Stop searching after this.")] = "600s",
+    time_limit: Annotated[
+        str, Option(metavar="TIME", help="Stop the search after this long.")
+    ] = "600s",
     gap: Annotated[float, Option(min=0, max=1, help="Stop at this proven relative gap.")] = 1e-4,
-    threads: Annotated[int, Option(min=1, help="For the search.")] = 1,
-    relax: Annotated[bool, Option("--relax", help="Find only the relaxation's bound.")] = False,
+    threads: Annotated[int, Option(min=1, help="The number of threads for the solver.")] = 1,
+    relax: Annotated[
+        bool, Option("--relax", help="Solve only the LP relaxation, for a lower bound.")
+    ] = False,
     start: Annotated[
-        Path | None, Option(metavar="RESULT", help="Begin from this result's commitment.")
+        Path | None,
+        Option(metavar="RESULT", help="Start from the unit commitment in this result folder."),
     ] = None,
     out: options.Out = None,
     as_json: options.Json = False,

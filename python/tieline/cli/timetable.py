@@ -16,26 +16,32 @@ from tieline.v1.coordinator_pb2 import GetTimetableResponse, Slot, Timetable
 def timetable(
     folder: options.Dir,
     day_ahead: Annotated[
-        str, Option(metavar="HH:MM", help="Set a day-ahead run that closes then.")
+        str, Option(metavar="HH:MM", help="Make a day-ahead run with this daily deadline.")
     ] = "",
     zone: Annotated[
-        str, Option(metavar="NAME", help="The zone of that time, like Europe/Berlin; else UTC.")
+        str,
+        Option(
+            metavar="NAME",
+            help="The time zone of --day-ahead, such as Europe/Berlin. The default is UTC.",
+        ),
     ] = "",
     takes: Annotated[
-        str, Option(metavar="TIME", help="How long before that the day-ahead run starts.")
+        str, Option(metavar="TIME", help="How long before its deadline the day-ahead run starts.")
     ] = "15m",
     every: Annotated[
-        str, Option(metavar="TIME", help="Set intraday runs this often, such as 15m.")
+        str, Option(metavar="TIME", help="Make intraday runs this often, such as 15m.")
     ] = "",
     allow_hold: options.AllowHold = False,
     good_enough_gap: options.GoodEnoughGap = None,
     improve_for: options.ImproveFor = None,
-    stop: Annotated[bool, Option("--stop", help="Start no more runs.")] = False,
-    date: Annotated[str, Option(metavar="YYYY-MM-DD", help="List this day's slots.")] = "",
-    limit: Annotated[int, Option(min=0, max=10_000, help="List this many; by default 20.")] = 0,
+    stop: Annotated[bool, Option("--stop", help="Stop the timetable.")] = False,
+    date: Annotated[str, Option(metavar="YYYY-MM-DD", help="List the runs of this day.")] = "",
+    limit: Annotated[
+        int, Option(min=0, max=10_000, help="The number of runs to list. The default is 20.")
+    ] = 0,
     as_json: options.Json = False,
 ) -> None:
-    """Show the timetable and what became of its slots, or set it with --day-ahead and --every."""
+    """Show the timetable of automatic runs, or set it with --day-ahead and --every."""
     if stop and (day_ahead or every):
         raise BadRequestError("--stop: goes with neither --day-ahead nor --every")
     improving = improvement(good_enough_gap, options.time_to_improve(improve_for))

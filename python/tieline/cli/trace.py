@@ -35,14 +35,15 @@ _COLUMNS = (
 def trace(
     folder: options.Dir,
     run_id: Annotated[
-        str | None, Argument(metavar="[RUN]", help="By default the newest run.")
+        str | None,
+        Argument(metavar="[RUN]", help="The run's identifier. The default is the most recent run."),
     ] = None,
     plot: Annotated[
-        Path | None, Option(metavar="FILE", help="Draw it in this .png, .svg or .pdf instead.")
+        Path | None, Option(metavar="FILE", help="Plot the rounds in this .png, .svg or .pdf file.")
     ] = None,
     as_json: options.Json = False,
 ) -> None:
-    """Show a run round by round: its stage, residuals, gap, penalties, and who was waited for."""
+    """Show a run's iteration log: the stage, residuals, gap and penalties of each round."""
     with Coordinator(Access.open(folder).endpoint()) as coordinator:
         message = coordinator.trace(run_id or newest(coordinator))
     found = Trace.from_message(message)

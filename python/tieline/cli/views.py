@@ -25,7 +25,10 @@ log = logging.getLogger(__name__)
 
 Which = Annotated[
     str | None,
-    Argument(metavar="[VERSION|RUN]", help="A version or a what-if; by default the latest."),
+    Argument(
+        metavar="[VERSION|RUN]",
+        help="A version number or a what-if's identifier. The default is the latest version.",
+    ),
 ]
 _BACKGROUND_NICENESS = 19
 
@@ -34,10 +37,17 @@ def diff(
     folder: options.Dir,
     first: Annotated[
         str | None,
-        Argument(metavar="[FROM]", help="A version or a what-if; by default the last but one."),
+        Argument(
+            metavar="[FROM]",
+            help="A version number or a what-if's identifier. The default is the version before "
+            "the latest.",
+        ),
     ] = None,
     second: Annotated[
-        str | None, Argument(metavar="[TO]", help="Another; by default the latest version.")
+        str | None,
+        Argument(
+            metavar="[TO]", help="The one to compare it with. The default is the latest version."
+        ),
     ] = None,
     as_json: options.Json = False,
 ) -> None:
@@ -76,12 +86,19 @@ def export(
         str | None, Option(metavar="NAME", help="Only this area's ties. An IEC document needs it.")
     ] = None,
     start: Annotated[
-        str | None, Option(metavar="TIME", help="Of period 0, for a study that has no times.")
+        str | None,
+        Option(metavar="TIME", help="When period 0 begins, if the study has no start time."),
     ] = None,
     codes: Annotated[
-        Path | None, Option(metavar="FILE", help="The EICs of the parties, areas and ties.")
+        Path | None,
+        Option(
+            metavar="FILE", help="A JSON file with the EIC codes of the parties, areas and ties."
+        ),
     ] = None,
-    out: Annotated[Path | None, Option(metavar="FILE", help="By default standard output.")] = None,
+    out: Annotated[
+        Path | None,
+        Option(metavar="FILE", help="The file to write. The default is standard output."),
+    ] = None,
     as_json: options.Json = False,
 ) -> None:
     """Write a schedule as CSV, or as the market document that European operators exchange."""
@@ -113,11 +130,12 @@ def report(
         Path | None, Option(metavar="FILE", help="Also write the area's plan here, as CSV.")
     ] = None,
     alone: Annotated[
-        bool, Option(help="Solve the area without its ties, which takes seconds, for its gain.")
+        bool,
+        Option(help="Also solve the area without its ties, to calculate its gain from trading."),
     ] = True,
     as_json: options.Json = False,
 ) -> None:
-    """Show an area its own plan, cost and gain against going alone. It takes that area's keys."""
+    """Show your area's plan, its cost, and what it gained by trading."""
     client = Client(folder)
     area = client.access.own_area(area)
     found = client.report(_fetch(client, which), area)
