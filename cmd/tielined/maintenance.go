@@ -16,10 +16,10 @@ import (
 // maintenanceCommands are the procedures of docs/nodes.md.
 func maintenanceCommands() []*cobra.Command {
 	return []*cobra.Command{
-		nodeCommand("init CONFIG", "Found a new group: once, before the replica's first start", found),
-		nodeCommand("backup CONFIG FILE", "Copy the state of the replica's running group to a file", backup),
-		nodeCommand("restore CONFIG FILE", "Start a stopped group again from a backup, on one replica", restore),
-		nodeCommand("override CONFIG", "Have waiting replicas go on without members that are gone for good", override),
+		nodeCommand("init CONFIG", "Create an empty store. Do this only once, before a new group's first start", found),
+		nodeCommand("backup CONFIG FILE", "Write a backup of the running group to a file", backup),
+		nodeCommand("restore CONFIG FILE", "Restore a stopped group from a backup. Do this on one replica only", restore),
+		nodeCommand("override CONFIG", "Let waiting replicas continue without members that are permanently lost", override),
 	}
 }
 

@@ -50,6 +50,7 @@ nav:
   - Connect to it:
       - docs/formats.md
       - docs/real-grids.md
+      - docs/loop-law.md
       - docs/solvers.md
       - docs/pypsa.md
       - docs/exports.md

@@ -46,7 +46,7 @@ def test_runs_and_changes_name_their_author_and_an_area_keeps_its_own(tmp_path: 
         assert (private[0]["by"], private[0]["subject"]) == ("operator operator", "outages")
         assert unit in private[0]["text"] and unit not in str(public)
         assert {entry["area"] for entry in private} == {NORTH}
-        tieline("audit", "--dir", party, "--area", NORTH).assert_bad_input("no area's keys")
+        tieline("audit", "--dir", party, "--area", NORTH).assert_bad_input("no area's credentials")
         assert {entry["area"] for entry in do(rig.folder, "audit")["entries"]} == {
             None,
             NORTH,

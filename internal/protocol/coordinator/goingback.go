@@ -38,9 +38,9 @@ func (d Frontend) backTo(ctx context.Context, request *pb.SubmitRunRequest, late
 	case err != nil:
 		return base, err
 	case publish.StartOf(base.Version.GetKey()) == nil:
-		return base, machine.InputErrorf("back_to_version: version %d has no horizon in time to go back to", number)
+		return base, machine.InputErrorf("back_to_version: version %d has no start time, so there is no horizon to go back to", number)
 	case len(joined) > 0:
-		return base, machine.InputErrorf("back_to_version: %q joined after version %d, which has no past for them", joined, number)
+		return base, machine.InputErrorf("back_to_version: %q joined after version %d, which has no plan for them", joined, number)
 	}
 	return base, nil
 }

@@ -82,7 +82,7 @@ func checkTie(tie *pb.Tie, grid *pb.Grid) error {
 	}
 	for period, limit := range tie.LimitMw {
 		if limit < -tie.ReverseLimitMw[period] {
-			return fmt.Errorf("limit_mw[%d]: leaves no flow above the reverse limit", period)
+			return fmt.Errorf("limit_mw[%d]: contradicts reverse_limit_mw, so that no flow is possible", period)
 		}
 	}
 	if len(tie.RampMw) == 0 {
@@ -139,7 +139,7 @@ func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
 		}
 		if gone := without([]string{old.FromArea, old.ToArea}, grid.Areas); len(gone) > 0 {
 			return nil, fmt.Errorf("from_period: %s has left, and the periods to be kept have flows on its tie %s: "+
-				"run from period 0 or, in a study with times, start the horizon at the next period", gone[0], old.Name)
+				"run from period 0 or, if the study has a start time, start the horizon at the next period", gone[0], old.Name)
 		}
 		i := slices.IndexFunc(grid.Ties, func(tie *pb.Tie) bool { return tie.Name == old.Name })
 		if i < 0 {
@@ -148,7 +148,7 @@ func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
 				Name: old.Name, FromArea: old.FromArea, ToArea: old.ToArea, Kind: old.Kind, LimitMw: none, ReverseLimitMw: none,
 			})
 		} else if grid.Ties[i].FromArea != old.FromArea || grid.Ties[i].ToArea != old.ToArea {
-			return nil, fmt.Errorf("grid.json: ties.%s: has other ends than in version %d, whose past is kept", old.Name, base.Version.Number)
+			return nil, fmt.Errorf("grid.json: ties.%s: must connect the same areas as in version %d, because the run keeps that version's past periods", old.Name, base.Version.Number)
 		}
 	}
 	sortTies(grid)

@@ -115,9 +115,9 @@ func checkOutage(o *pb.TieOutage, grid *pb.Grid, timed bool) error {
 	case !slices.ContainsFunc(grid.Ties, func(tie *pb.Tie) bool { return tie.Name == o.Tie }):
 		return errors.New("tie: is not one of the grid's")
 	case timed && (o.From == nil || o.FromPeriod != 0 || o.UntilPeriod != 0):
-		return errors.New("from, until: must be times, since a roll of the horizon renumbers the periods")
+		return errors.New("from, until: must be times, because the periods are renumbered when the horizon moves")
 	case !timed && (o.From != nil || o.Until != nil):
-		return errors.New("from, until: must be periods, since the study has no times")
+		return errors.New("from, until: must be periods, because the study has no start time")
 	case !usable(o.From) || !usable(o.Until):
 		return errors.New("from, until: must be in the years 2000 to 2199")
 	case o.Until != nil && !o.Until.AsTime().After(o.From.AsTime()), o.UntilPeriod != 0 && o.UntilPeriod <= o.FromPeriod:

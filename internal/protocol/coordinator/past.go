@@ -37,8 +37,8 @@ func keepWhatHasBegun(run *pb.Run, grid *pb.Grid, latest publish.Base) error {
 	}
 	from := begun(h, latest, now)
 	if from == h.Periods {
-		return fmt.Errorf("from_period: every period of version %d has begun: roll the horizon on with a later start, "+
-			"or give from_period (0 for all) to plan past hours anew", latest.Version.Number)
+		return fmt.Errorf("from_period: every period of version %d has begun: move the horizon forward with a later start, "+
+			"or give from_period (0 for all) to plan past hours again", latest.Version.Number)
 	}
 	run.Request, run.FromPeriodChosen = proto.CloneOf(request), true
 	run.Request.FromPeriod = uint32(from)
@@ -49,7 +49,7 @@ func keepWhatHasBegun(run *pb.Run, grid *pb.Grid, latest publish.Base) error {
 	}
 	kept, err := gridAfter(grid, from, latest)
 	if waiting := without(grid.Areas, kept.GetAreas()); err == nil && len(waiting) > 0 {
-		warn(run, "%q cannot join a run that keeps a past: start the horizon at the next period", waiting)
+		warn(run, "%q cannot join a run that keeps past periods: start the horizon at the next period", waiting)
 	}
 	return err
 }
@@ -73,8 +73,8 @@ func checkKeepsWhatHasBegun(r *run, latest publish.Base, now time.Time) error {
 // warnOfDroppedScenario notes that a run would undo a scenario, which may stand for a real event.
 func warnOfDroppedScenario(run *pb.Run, latest publish.Base) {
 	if scenario := latest.Basis.GetScenario(); scenario != "" && scenario != run.Request.Scenario && !run.Request.WhatIf {
-		warn(run, "the run drops scenario %q, under which the version that it follows was made: "+
-			"if that stands for a real event, record it with `tieline outage` or in the files", scenario)
+		warn(run, "the run drops scenario %q, which the previous version was based on: "+
+			"if that scenario describes a real event, record it with `tieline outage` or in the files", scenario)
 	}
 }
 

@@ -73,7 +73,7 @@ class ScheduleData:
 
     def time_of(self, period: int) -> datetime:
         if self.start is None:
-            raise BadRequestError(f"--start: is needed, because {self.name} has no time")
+            raise BadRequestError(f"--start: is needed, because {self.name} has no start time")
         return self.start + timedelta(minutes=period * self.period_minutes)
 
     def starting(self, start: datetime) -> Self:

@@ -52,7 +52,7 @@ def conform(
         print(json.dumps({"conforms": conforms, "checks": checks, "seconds": seconds}))
     elif conforms:
         relaxed = f", and a relaxed one {seconds['relaxed']:.2g} s" if seconds["relaxed"] else ""
-        pace = f"A whole plan takes {seconds['whole']:.2g} s{relaxed}."
+        pace = f"A complete plan takes {seconds['whole']:.2g} s{relaxed}."
         print(f"The engine of {area} can take part in a run. {pace}")
     else:
         print(f"The engine of {area} is not ready to take part in a run.")

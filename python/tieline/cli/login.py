@@ -19,13 +19,13 @@ def login(
         str | None, Option(metavar="NAME", help="Log in as this area's operator.")
     ] = None,
     lifetime: Annotated[
-        str, Option("--for", metavar="TIME", help="How long it lasts, at most 168h.")
+        str, Option("--for", metavar="TIME", help="How long the login lasts, at most 168h.")
     ] = "12h",
     read_only: Annotated[
-        bool, Option("--read-only", help="The link can watch, but not act, as for a wall screen.")
+        bool, Option("--read-only", help="Allow viewing only, as for a wall display.")
     ] = False,
     gateway: Annotated[
-        bool, Option("--gateway", help="Open the area's own page, with its plan, at its gateway.")
+        bool, Option("--gateway", help="Open your area's own page, which shows its plan.")
     ] = False,
     as_json: options.Json = False,
 ) -> None:

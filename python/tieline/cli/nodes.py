@@ -116,7 +116,7 @@ def load(
         parts = loading.load_own_part(Access.open(folder), study)
     else:
         raise BadRequestError("STUDY: is needed, because --dir is not a local cluster")
-    text = f"Up to date with {study}, scenarios included: {', '.join(parts)}."
+    text = f"These are up to date with {study} and its scenarios: {', '.join(parts)}."
     tell(text, {"study": str(study), "loaded": parts}, as_json=as_json)
 
 
@@ -139,7 +139,7 @@ def leave(folder: options.Dir, as_json: options.Json = False) -> None:
     access = Access.open(folder)
     if not access.is_one_area():
         raise BadRequestError(
-            "--dir: must have one area's keys. On a local cluster, take the area out of "
+            "--dir: must hold one area's credentials. On a local cluster, take the area out of "
             "grid.json and run `tieline load`"
         )
     area = access.own_area()

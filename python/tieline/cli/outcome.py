@@ -65,7 +65,7 @@ def summary_of(run: Run) -> str:
 
 
 def held_note(held: Sequence[str]) -> str | None:
-    return f"Held at the plan and flows of the version before: {', '.join(held)}." if held else None
+    return f"Held at their previous plans and flows: {', '.join(held)}." if held else None
 
 
 def _word(enum_name: str) -> str:

@@ -149,7 +149,7 @@ def enrol(
     """Request, sign and install a certificate in one step, for a folder on this machine."""
     with _signing(folder) as party:
         party.enrol(holder, role, name, days, **_settings(settings or []))
-    _say(as_json, [f"{holder} now holds the keys of {name}."], name=name, role=role)
+    _say(as_json, [f"{holder} now holds the credentials of {name}."], name=name, role=role)
 
 
 @party_app.command()
@@ -176,7 +176,9 @@ def revoke(
             _check_renewed(party, names)
             revoked = party.revoke_superseded(names)
         elif party.publishes_as(name):
-            raise BadRequestError(f"{name} publishes from here: renew it, then use --superseded")
+            raise BadRequestError(
+                f"this command uses the certificate of {name}: renew it, then use --superseded"
+            )
         else:
             revoked = party.revoke(name)
     lines = [f"Revoked certificate {issued.generation} of {issued.name}." for issued in revoked]
@@ -284,7 +286,7 @@ def accept(
 
     answer = enrolment.Grant.read(grant)
     enrolment.accept(holder, answer, **_settings(settings or []))
-    line = f"{holder} now holds the keys of {answer.name}."
+    line = f"{holder} now holds the credentials of {answer.name}."
     _say(as_json, [line], name=answer.name, role=answer.role)
 
 
@@ -333,7 +335,9 @@ def _check_renewed(party: Party, names: list[str]) -> None:
     for name, reply in exchange.publish(party.folder).items():
         issued = party.register.of(name)
         if name in names and reply.certificate and reply.certificate != issued[-1].serial:
-            raise BadRequestError(f"{name} still shows an older certificate: accept its grant")
+            raise BadRequestError(
+                f"{name} still uses an older certificate: run `tieline enrol accept` there"
+            )
 
 
 def _card_line(party: Party) -> str:

@@ -55,7 +55,7 @@ def _show_gain(report: Report) -> None:
     if alone.finding == Finding.IMPOSSIBLE:
         mwh = alone.least_shortfall_mw * report.schedule.period_hours
         why = f"It would miss its balance or reserve by at least {mwh:,.1f} MWh."
-        print("The area cannot go alone, so its gain has no figure.")
+        print("The area cannot go alone, so no gain can be calculated.")
         print(why + where if mwh else "Its own solver finds no plan without the ties.")
     else:
         print(f"No plan for going alone was found, though one may exist.{where}")

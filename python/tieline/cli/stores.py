@@ -27,8 +27,8 @@ def damage(stores: Mapping[str, StoreHealth]) -> Iterator[str]:
     for name, store in stores.items():
         if store.damage:
             yield (
-                f"the disk of {name} is damaged: {store.damage}. It copies a sound state by itself "
-                "once a majority runs without it; a lone replica needs a backup restored"
+                f"the disk of {name} is damaged: {store.damage}. It repairs itself as soon as its "
+                "group has a majority without it. In a group of one, restore a backup"
             )
 
 

@@ -43,12 +43,12 @@ def timetable(
 ) -> None:
     """Show the timetable of automatic runs, or set it with --day-ahead and --every."""
     if stop and (day_ahead or every):
-        raise BadRequestError("--stop: goes with neither --day-ahead nor --every")
+        raise BadRequestError("--stop: cannot be combined with --day-ahead or --every")
     improving = improvement(good_enough_gap, options.time_to_improve(improve_for))
     wanted = Timetable(day_ahead_zone=zone, improvement=improving, allow_hold=allow_hold)
     if wanted.ListFields() and not (day_ahead or every):
         raise BadRequestError(
-            "--day-ahead or --every: is needed too, because a timetable is replaced whole"
+            "--day-ahead or --every: is needed too, because the whole timetable is replaced"
         )
     if every:
         wanted.intraday_every.FromTimedelta(_length("--every", every))
@@ -124,11 +124,11 @@ def _summary_of(found: GetTimetableResponse) -> str:
     if rules.HasField("day_ahead_takes"):
         closes, takes = rules.day_ahead_closes.ToTimedelta(), rules.day_ahead_takes.ToTimedelta()
         zone = rules.day_ahead_zone or "UTC"
-        lines.append(f"The day-ahead run closes at {closes} {zone}, and has {takes}.")
+        lines.append(f"The day-ahead run closes at {closes} {zone}, and is allowed {takes}.")
     if rules.HasField("intraday_every"):
         lines.append(f"An intraday run starts every {rules.intraday_every.ToTimedelta()}.")
     if given := _run_options(rules):
-        lines.append(f"Its runs have {', '.join(f'{k} = {v}' for k, v in given.items())}.")
+        lines.append(f"Options of each run: {', '.join(f'{k} = {v}' for k, v in given.items())}.")
     return "\n".join([*lines, f"Next: {upcoming['kind']}, at {upcoming['opens']}."])
 
 

@@ -83,7 +83,7 @@ def _notes(found: Trace) -> list[str]:
     notes = {
         "No round has ended.": not found.rounds,
         "Only some of this long run's rounds have been kept.": found.thinned,
-        "An area's keys show no residuals, gaps, penalties or other areas' names.": found.redacted,
+        "An operator sees no residuals, gaps, penalties or other areas' names.": found.redacted,
     }
     return [note for note, applies in notes.items() if applies]
 

@@ -30,7 +30,7 @@ class Access:
             return cls._of_one_party(folder)
         if not (local / "coordination").is_dir():
             raise BadRequestError(
-                f"--dir: {folder} has no keys: see `tieline up` or `tieline enrol`"
+                f"--dir: {folder} has no credentials: see `tieline up` or `tieline enrol`"
             )
         areas = (cls._of_one_party(party) for party in sorted(local.glob("areas/*")))
         gateways = {area: at for access in areas for area, at in access.gateways.items()}
@@ -60,7 +60,9 @@ class Access:
         """An area's gateway, or for None the coordinator."""
         if found := self.gateways.get(area) if area else self.coordinator:
             return found
-        raise BadRequestError(f"--dir: {self.folder} has no keys for {area or 'the coordinator'}")
+        raise BadRequestError(
+            f"--dir: {self.folder} has no credentials for {area or 'the coordinator'}"
+        )
 
     def is_one_area(self) -> bool:
         """Whether these are an area's keys alone, which see only that area's ties."""
@@ -74,7 +76,7 @@ class Access:
         if area in self.gateways or (area is None and len(self.gateways) == 1):
             return area or self.areas[0]
         if not self.gateways:
-            raise BadRequestError(f"--dir: {self.folder} has no area's keys")
+            raise BadRequestError(f"--dir: {self.folder} has no area's credentials")
         raise BadRequestError(f"--area: must be one of {', '.join(self.areas)}")
 
     def group_of(self, replica: str) -> str | None:

@@ -104,7 +104,9 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         if run.from_period_chosen and not from_period:
             request.from_period = run.request.from_period
         if run.request != request:
-            log.warning("key %s belongs to run %s, whose own options stand", request.key, run.id)
+            log.warning(
+                "key %s belongs to run %s, which keeps its own options", request.key, run.id
+            )
         return run
 
     def follow(self, run: pb.Run, watch: Callable[[pb.Run], None] = lambda _: None) -> pb.Run:

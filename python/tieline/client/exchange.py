@@ -48,7 +48,7 @@ def ask(
             except grpc.RpcError as error:
                 replies[name] = ExchangeTrustResponse(trouble=excuse(error))
     late = ExchangeTrustResponse(
-        trouble="it has not answered yet, and will learn it from its group"
+        trouble="it has not answered yet, and will get the change from its group"
     )
     return {name: replies.get(name, late) for name in calls}
 

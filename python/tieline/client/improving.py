@@ -40,7 +40,7 @@ def gap_note_of(run: Run) -> str | None:
     if run.no_gap_bound:
         return f"There is no gap bound, because {run.no_gap_bound}."
     if run.wide_gap:
-        return "The gap stayed wider than is good enough, so a cheaper schedule may exist."
+        return "The gap bound is wider than the good-enough gap, so a cheaper schedule may exist."
     return None
 
 

@@ -121,13 +121,15 @@ def change_unit(gateway: Gateway, unit: str, change: Change) -> None:
 
     def edit(file: Document) -> None:
         if "solver" in file:
-            raise BadRequestError(f"{unit}: the area has its own solver: revise its file instead")
+            raise BadRequestError(
+                f"{unit}: the area has its own solver, so revise its file instead"
+            )
         units = file["thermal_generators"]
         if unit not in units and not change.over:
             raise BadRequestError(f"{unit}: is not a thermal unit{suggestion(unit, units)}")
         has_time = isinstance(change.since, datetime) or isinstance(change.until, datetime)
         if has_time and latest.version and not (periods.start or file.get("start")):
-            raise BadRequestError("--from, --until: must be periods, since the study has no times")
+            raise BadRequestError("--from, --until: must be periods: the study has no start time")
         _change_in_file(file, unit, change, periods)
 
     revising.change_file(gateway, "the outage", edit)

@@ -35,7 +35,7 @@ export function whyAway(names) {
   const lacksWorker = (area) => area.state === "STATE_NO_WORKER";
   const areas = knownAreas().filter((area) => names.includes(area.name));
   if (areas.every(lacksWorker)) return "without a worker";
-  return areas.some((area) => isConnected(area.state)) ? "unable to answer" : "not attending";
+  return areas.some((area) => isConnected(area.state)) ? "unable to answer" : "not connected";
 }
 
 /** An area's operator is told of its own replicas, and of no others. */

@@ -59,9 +59,9 @@ function runView(run) {
       Round ${round}${history.length ? ` · mismatch ${rough(mismatchMw < FLOOR_MW ? 0 : mismatchMw)} MW` : ""}
       ${Number.isFinite(run.gapBound) ? gap(run) : nothing}
     </p>
-    ${run.held?.length ? html`<p class="caution">Held at the plan and flows of the version before: ${run.held.join(", ")}.</p>` : nothing}
+    ${run.held?.length ? html`<p class="caution">Held at their previous plans and flows: ${run.held.join(", ")}.</p>` : nothing}
     ${run.noGapBound ? html`<p class="caution">There is no gap bound, because ${run.noGapBound}.</p>` : nothing}
-    ${run.wideGap ? html`<p class="caution">The gap stayed wider than is good enough, so a cheaper schedule may exist.</p>` : nothing}
+    ${run.wideGap ? html`<p class="caution">The gap bound is wider than the good-enough gap, so a cheaper schedule may exist.</p>` : nothing}
     ${history.length > 1 ? html`<line-chart .chart=${convergence(history)}></line-chart>` : nothing}
     ${run.outcome ? nothing : waitingFor(run)}
     ${(run.refusal ? [] : run.warnings)?.map((warning) => html`<p class="caution">${sentence(warning)}.</p>`)}

@@ -28,7 +28,7 @@ def found(folder: Path, settings: Settings, areas: list[str], solvers: dict[str,
         if unfinished.exists():
             shutil.rmtree(made, ignore_errors=True)
         if made.exists():
-            raise BadRequestError(f"--dir: {made} is in the way, and belongs to no cluster")
+            raise BadRequestError(f"--dir: {made} already exists, but belongs to no cluster")
     _save(cluster, unfinished)
     coordination = _found_party(cluster, None)
     _found_areas(cluster, areas, solvers)

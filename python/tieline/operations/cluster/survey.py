@@ -89,7 +89,7 @@ class Survey:
                 if not gateway.workers:
                     yield Obstacle(area, f"{area} has no worker")
                 elif coordinator and area not in coordinator.attending_areas:
-                    yield Obstacle(area, f"{area} is not attending the coordinator")
+                    yield Obstacle(area, f"{area} is not connected to the coordinator")
 
 
 def awaits_confirmation(area: str | None) -> str:
