@@ -73,6 +73,9 @@ generated full-size studies are solved as before.
   The price is that an area which truly needs 10 to 20 s a call is waited for in every round.
 - **The stopping test** is at its widest there. `case10000_goc` stopped pricing after 21 rounds in place of 54, with the same cost within 0.002%, but
   with twice the `gap_bound`.
+- **Confirming** searched among commitments wherever a target was missed, which in a congested network is everywhere. One call to the 1,983-bus area had
+  not ended after a minute. The first try now searches only where the miss is over 1% of demand. `case10000_goc` confirms in 3 s in place of 13.
+- **Improving** goes by the gap less the part that pricing left, which no further attempt can remove.
 - **A bound** sends the ties to their limits, and the pricing call after it took 40 s in place of 10. It is now taken on a copy of the solver.
 
 ## Wrong guesses

@@ -29,7 +29,9 @@ A sparse factorisation makes six areas of 3,000 buses in 3 s. We kept the old de
 ordered by rounding errors, and that order decides which lines are tight, so new arithmetic could have changed the studies behind
 recorded benchmarks. Twenty-two studies, two of each kind of day, came out the same byte for byte. Above 500 buses they may differ.
 
-## What is left
+## A bug that a public grid found
 
-`case1803_snem` imports, but its costs are nearly all zero. Its prices fall towards zero, the stopping test is relative to them, and the
-run did not end in 6,800 rounds.
+Two thirds of the units of `case1803_snem` cost 0.001 a MWh, and the others 7 to 18. An area took its scale of money from its median unit, so the
+stopping test asked for far less than was within reach, and pricing had not ended after 6,800 rounds. We first took it for an
+infeasible study, because ordinary prices looked like runaway ones and set off one attempt at a proof after another. The scale is now at least a
+twentieth of the price that a tenth of the units exceed, and pricing ends after 53 rounds.

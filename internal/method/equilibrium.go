@@ -13,6 +13,7 @@ type equilibrium struct {
 	Prices      table.Table
 	ValueTraded float64
 	// SlowGap is the part of any gap that the slow areas' plans and tangents leave, and no attempt mends.
+	// Where ties are many, it is the part that pricing has left, since that stops early there.
 	SlowGap float64
 	// Converged is false for an inherited market that has passed no stopping test on today's data.
 	Converged bool

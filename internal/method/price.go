@@ -32,6 +32,9 @@ func (p *pricing) step(b *branch) event {
 	switch {
 	case test != nil && p.converged(b):
 		e := test.equilibrium(m)
+		if b.run.Budget.ManyTies && m.every(called) {
+			e.SlowGap = m.optimalityResidual()
+		}
 		if worthAnotherPlan(b, e) {
 			b.run.SlowCalls.LastGap = e.SlowGap
 			return needsPlans

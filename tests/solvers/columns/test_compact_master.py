@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.columns.compact_master import CompactMaster
+from tieline.solvers.money import typical_price
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import AreaProblem, Line
 from tieline.solvers.relaxation import FREE, ImpossibleFixingsError, prices_only
@@ -80,3 +81,11 @@ def test_a_large_congested_network_gets_the_compact_master() -> None:
     found = solver.solve(random_terms(rng, problem), nothing_fixed(problem))
     assert isinstance(solver._master, CompactMaster)
     assert_obeys_the_system(problem, found)
+
+
+def test_units_that_cost_next_to_nothing_do_not_set_the_scale_of_money() -> None:
+    units = random_area(np.random.default_rng(LARGE_SEED)).units
+    nearly_free = [replace(unit, curve_cost=unit.curve_cost * 1e-6) for unit in units * 2]
+    usual = typical_price(units)
+    assert usual
+    assert usual / 100 < (typical_price([*units, *nearly_free]) or 0) < usual

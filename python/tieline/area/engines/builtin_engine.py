@@ -147,13 +147,17 @@ class BuiltinEngine:
 def _worth_a_search(diver: Diver, node: Node, task: ConfirmTask) -> Bools:
     """The periods near which another unit commitment may do better.
 
-    A small miss in a network on loops is mostly a full line's, which the coordinator soon gets
-    round. And mostly the flows can follow a market flow. So those count only in later rounds.
+    A small miss in a large network, or one on loops, is mostly a full line's, which the coordinator
+    soon gets round. And mostly the flows can follow a market flow. So those count only later.
     """
-    if diver.problem.market_flows is None:
-        return diver.misses(node)
     off_mw, settings = np.abs(node.solution.exports_mw - diver.terms.targets_mw), diver.settings
+    is_short = node.solution.shortfall_mw > NOISE_MW
+    if diver.problem.market_flows is None:
+        if task.seed or not diver.has_large_network:
+            return diver.misses(node)
+        far_mw = NOISE_MW + settings.large_network_miss_share * np.abs(diver.problem.demand_mw)
+        return np.asarray(is_short | (off_mw.sum(axis=0) > far_mw))
     if task.seed >= settings.patient_tries:
         return np.asarray(diver.misses(node) | (off_mw > settings.market_flow_miss_mw).any(axis=0))
     far = off_mw[: len(diver.problem.ties)].sum(axis=0) > settings.network_miss_mw
-    return np.asarray(far | (node.solution.shortfall_mw > NOISE_MW))
+    return np.asarray(far | is_short)

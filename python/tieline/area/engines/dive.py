@@ -65,8 +65,8 @@ class Diver:
         self._priorities = self.sizes_mw * self._random.lognormal(
             0, self._spread, len(problem.units)
         )
-        self.large = len(problem.units) >= settings.large_fleet_units
-        self.large |= len(problem.load_share) >= settings.large_network_buses
+        self.has_large_network = len(problem.load_share) >= settings.large_network_buses
+        self.large = len(problem.units) >= settings.large_fleet_units or self.has_large_network
         self.solves = 0
         self._until_s = time.monotonic() + search_s
 
@@ -79,7 +79,7 @@ class Diver:
     def _impatience(self) -> float:
         """The factor by which a long dive in a large network accepts dearer roundings."""
         settings, buses = self.settings, len(self.problem.load_share)
-        if buses < settings.large_network_buses:
+        if not self.has_large_network:
             return 1
         excess = max(self.solves * buses - settings.patient_bus_solves, 0)
         return float(2 ** min(excess / settings.doubling_bus_solves, 7))

@@ -34,6 +34,8 @@ class SearchSettings:
     # first number, the two shares above double with every so many more.
     patient_bus_solves: float = 30_000
     doubling_bus_solves: float = 15_000
+    # There the first try at confirming searches only where it misses by this share of demand.
+    large_network_miss_share: float = 0.01
 
     # Branch and bound goes on only while it could gain this much.
     search_gap_share: float = 2e-4

@@ -1,5 +1,7 @@
 """A MATPOWER case is one hour. A day of pglib-uc's FERC data lends it all that concerns time."""
 
+from typing import Any
+
 import numpy as np
 from scipy.optimize import linprog
 from scipy.sparse import block_array, csr_array, diags_array, eye_array
@@ -103,7 +105,8 @@ def _dispatch_mw(case: Case, load_share: float) -> Floats:
     supply, spare = csr_array((np.ones(len(units)), places), (buses, len(units))), eye_array(buses)
     drops = diags_array(reactances).tocsr()[reactances != 0], -ends[reactances != 0]
     # The variables are outputs, shortages, surpluses, flows and angles.
-    rows = block_array([[supply, spare, -spare, -ends.T, None], [None, None, None, *drops]])
+    blocks = [[supply, spare, -spare, -ends.T, None], [None, None, None, *drops]]
+    rows: Any = block_array(blocks)  # the types published for linprog lack sparse matrices
     prices = np.array([unit.cost[-1] / unit.output_mw[-1] for unit in units])
     dearest = np.full(2 * buses, IMBALANCE_PRICE * np.abs(prices).max(initial=1))
     bounds = [(0.0, float(unit.output_mw[-1])) for unit in units] + [(0, np.inf)] * (2 * buses)
