@@ -33,5 +33,6 @@ recorded benchmarks. Twenty-two studies, two of each kind of day, came out the s
 
 Two thirds of the units of `case1803_snem` cost 0.001 a MWh, and the others 7 to 18. An area took its scale of money from its median unit, so the
 stopping test asked for far less than was within reach, and pricing had not ended after 6,800 rounds. We first took it for an
-infeasible study, because ordinary prices looked like runaway ones and set off one attempt at a proof after another. The scale is now at least a
-twentieth of the price that a tenth of the units exceed, and pricing ends after 53 rounds.
+infeasible study, because ordinary prices looked like runaway ones and set off one attempt at a proof after another. Such token
+costs now count as none. Our first fix took the scale from the dearest tenth of the units. That made it thirty times too high for California's fleet, which has many
+tiny, very dear units, and a test of the dive caught it.

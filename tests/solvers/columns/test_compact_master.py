@@ -86,6 +86,4 @@ def test_a_large_congested_network_gets_the_compact_master() -> None:
 def test_units_that_cost_next_to_nothing_do_not_set_the_scale_of_money() -> None:
     units = random_area(np.random.default_rng(LARGE_SEED)).units
     nearly_free = [replace(unit, curve_cost=unit.curve_cost * 1e-6) for unit in units * 2]
-    usual = typical_price(units)
-    assert usual
-    assert usual / 100 < (typical_price([*units, *nearly_free]) or 0) < usual
+    assert typical_price([*units, *nearly_free]) == typical_price(units)
