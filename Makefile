@@ -16,7 +16,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
 .PHONY: install wheel demo docs test simulate fuzz faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-slow \
-	planted lint format bench bench-failover proto requirements page-libraries clean go
+	planted ablations lint format bench bench-failover proto requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
@@ -83,6 +83,9 @@ faults-slow: install ## The first kind, with an area whose solver is much slower
 
 planted: install ## Show that the fault harness catches bugs planted in the daemon
 	tests/faults/planted/catch build/planted
+
+ablations: install ## Show that each heuristic of the method has a test that fails without it
+	python -m bench ablations --jobs $(JOBS) $(ARGS)
 
 lint: install ## Check formats, types, tidiness, and that the generated code is current
 	! $(GOFMT) -l bench cmd internal tests | grep .

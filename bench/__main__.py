@@ -10,6 +10,7 @@ COMMANDS = {
     "suite": ("suite.command", "many seeded studies of every kind, with their misses"),
     "report": ("suite.report", "print, compare or record saved results of the suite"),
     "central": ("suite.central", "solve the suite's studies centrally, for reference"),
+    "ablations": ("ablation_check", "which tests fail when each heuristic is switched off"),
     "disclosure": ("disclosure", "what an area's answers reveal about its private model"),
     "rehearse": ("rehearse", "one run of the method alone, on a simulated clock"),
     "main-job": ("main_job", "one cold run on a fresh cluster, and intraday runs after it"),

@@ -87,7 +87,7 @@ func TestSearchesAreCutShortOnlyNearTheDeadline(t *testing.T) {
 }
 
 func TestWithManyTiesAnAreaIsSlowOnlyAfterTwoLongPricingCalls(t *testing.T) {
-	b := &budget{settings: DefaultSettings(), Paces: []pace{{Last: time.Second}, {Last: time.Second}, {}}, ManyTies: true}
+	b := &budget{settings: testSettings(), Paces: []pace{{Last: time.Second}, {Last: time.Second}, {}}, ManyTies: true}
 	quote, price := &pb.Task{Kind: &pb.Task_Quote{Quote: &pb.QuoteTask{}}}, &pb.Task{Kind: &pb.Task_Price{Price: &pb.PriceTask{}}}
 	confirm := &pb.Task{Kind: &pb.Task_Confirm{Confirm: &pb.ConfirmTask{}}}
 	for call, c := range []struct {

@@ -85,7 +85,7 @@ func newTrial(t *testing.T, moneyScale float64) *trial {
 	for _, name := range grid.Areas[1:] {
 		grid.Ties = append(grid.Ties, &pb.Tie{Name: name + "-hub", FromArea: name, ToArea: "hub", LimitMw: limits, ReverseLimitMw: limits})
 	}
-	m.grid, m.run = grid, New(Problem{Grid: grid})
+	m.grid, m.run = grid, New(Problem{Grid: grid, Settings: testSettings()})
 	return m
 }
 

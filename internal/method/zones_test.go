@@ -17,7 +17,7 @@ func TestNoTransitThatANetworkLeavesUnlimitedEarnsAnythingInABound(t *testing.T)
 		grid.Ties = append(grid.Ties, &pb.Tie{Name: name, FromArea: "hub", ToArea: name, LimitMw: limitsMW, ReverseLimitMw: limitsMW})
 	}
 	m := newMarket(coupling.New(grid, 0))
-	m.settings, m.TypicalPrice = DefaultSettings(), 30
+	m.settings, m.TypicalPrice = testSettings(), 30
 	for i, multipliers := range [][]float64{{-20, -30, -40}, {-20.2}, {-30.4}, {-39.8}} {
 		m.record(m.Areas[i], &pb.Answer{ExportsMw: make([]float64, len(multipliers)), Multipliers: multipliers})
 		m.Areas[i].Terms = m.Areas[i].Latest
