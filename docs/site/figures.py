@@ -1,6 +1,6 @@
 """An MkDocs hook that draws formulas and diagrams while the site is built.
 
-The pages then need no scripts from elsewhere, and a mistake in a diagram fails the build.
+The pages then need no scripts from elsewhere, and a mistake in either fails the build.
 """
 
 import html
@@ -8,6 +8,7 @@ import re
 
 import mermaidx
 from latex2mathml.converter import convert
+from mkdocs.exceptions import PluginError
 
 _DIAGRAM = re.compile(r"^```mermaid\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 # As the extension pymdownx.arithmatex marks them.
@@ -27,4 +28,9 @@ def _diagram(match: re.Match[str]) -> str:
 
 
 def _formula(match: re.Match[str]) -> str:
-    return convert(html.unescape(match[2]), display="block" if match[1] == "div" else "inline")
+    latex = html.unescape(match[2]).replace(r"\arg", r"\operatorname{arg}")
+    mathml = convert(latex, display="block" if match[1] == "div" else "inline").replace(r"\_", "_")
+    # The converter copies a command that it does not know into its output.
+    if "\\" in mathml:
+        raise PluginError(f"this formula has a command that cannot be drawn: {latex}")
+    return mathml
