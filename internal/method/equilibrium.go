@@ -40,6 +40,8 @@ func (b *branch) tempered(a *area) table.Table {
 	e, most := b.run.Equilibrium, b.run.Settings.Fix.TemperedPrices
 	if b.Attempt.Move != nil {
 		most = b.run.Settings.Improve.TemperedPrices
+	} else if b.Market.steers(a) {
+		most = b.run.Settings.Kirchhoff.TemperedPrices
 	}
 	return a.Latest.Multipliers.Map(func(i, t int) float64 {
 		limit := most * (e.Market.TypicalPrice + math.Abs(e.Prices[a.Ends[i].Tie][t]))

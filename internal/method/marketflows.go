@@ -100,7 +100,13 @@ func (m *market) lawfulPrices() table.Table {
 		a.Curve = a.Latest
 		a.Penalty.Split = table.Table{a.Penalty.Split}.Map(func(_, t int) float64 { return s.ProvingSplit * a.Penalty.Split[t] })[0]
 	}
-	m.clear()
+	// Flatter curves would lose accuracy. Each clearing from the last one's split does as much as they would.
+	for range s.ProvingClearings {
+		m.clear()
+		for _, a := range m.Areas {
+			a.Curve.ExportsMW = slices.Concat(a.withNetOf(a.Terms.ExportsMW, a.Latest.ExportsMW.Net)[:a.Ties], a.Latest.ExportsMW[a.Ties:])
+		}
+	}
 	return m.meanMultipliers()
 }
 
@@ -150,7 +156,10 @@ func (m *market) firmWhereStuck(a *area, wasMW, movedMW table.Table) {
 
 // straining is a reason to go on pricing. A few MW that are worth little at the present prices may have a true
 // price a hundred times as high, and units that are fixed without it leave no way to close them.
-func straining(a *area) bool { return a.Straining && called(a) }
+func (p *pricing) straining(b *branch) bool {
+	return p.Rounds < b.run.Settings.Kirchhoff.StrainingRounds && !b.run.Budget.hurried() &&
+		!b.Market.every(func(a *area) bool { return a.StandIn || !a.Straining })
+}
 
 // meets reports whether the area's latest answer is at all of a period's targets.
 func (a *area) meets(t int) bool {

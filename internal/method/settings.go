@@ -264,13 +264,16 @@ type KirchhoffSettings struct {
 	// A row that is stuck more than StuckMW off its target grows StuckGrowth times firmer, up to MostFirmness,
 	// and one that overshoots becomes Easing times softer again.
 	StuckMW, StuckGrowth, MostFirmness, Easing float64
-	// Pricing goes on while a row of over StrainingFirmness is stuck more than StrainingMW off.
+	// Pricing goes on while a row of over StrainingFirmness is stuck more than StrainingMW off, up to StrainingRounds.
 	StrainingFirmness, StrainingMW float64
-	// The prices for a bound come from a clearing with this share of the weights on the split between ties.
-	ProvingSplit float64
+	StrainingRounds                int
+	// The prices for a bound come from so many clearings with this share of the weights on the split between ties.
+	ProvingSplit     float64
+	ProvingClearings int
 	// Their weights are this many times higher while units are fixed, since pricing ends on soft ones, under which
-	// an area that rounds would count on flows that the law does not allow.
-	FixStiffness float64
+	// an area that rounds would count on flows that the law does not allow. A full line can have a very high true
+	// price, so theirs are tempered less than in FixSettings.
+	FixStiffness, TemperedPrices float64
 	// Settling goes on for up to SettleRounds until such areas are within SettledMW of all their targets, and
 	// the weights grow by SettleGrowth in each further round.
 	SettleRounds            int
@@ -330,7 +333,8 @@ func DefaultSettings() *Settings {
 		},
 		Kirchhoff: KirchhoffSettings{
 			OpeningSteering: 2, LeastSteering: 0.03, MostSteering: 100, Noise: 5,
-			StuckMW: 1, StuckGrowth: 1.5, MostFirmness: 1e4, Easing: 1.5, StrainingFirmness: 8, StrainingMW: 2, ProvingSplit: 1e-7, FixStiffness: 1,
+			StuckMW: 1, StuckGrowth: 1.5, MostFirmness: 1e4, Easing: 1.5, StrainingFirmness: 8, StrainingMW: 2,
+			ProvingSplit: 1e-3, ProvingClearings: 3, StrainingRounds: 160, FixStiffness: 5, TemperedPrices: 30,
 			SettleRounds: 30, SettledMW: 1, SettleGrowth: 1.05, PremiumShare: 0.1, NearMW: 4, MarketFirmness: 4, Firming: 4,
 			MostCuts: 12, MissesBeforeCuts: 2, CutMarginMW: 0.05, CutFirmness: 1e4, PlanSplit: 5, PlanSteering: 0.5, PlanFirmness: 3,
 		},

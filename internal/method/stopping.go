@@ -2,7 +2,6 @@ package method
 
 import (
 	"math"
-	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
@@ -54,7 +53,7 @@ func (p *pricing) converged(b *branch) bool {
 // worthTesting reports whether the first half holds, and an estimate suggests that the second will.
 func (p *pricing) worthTesting(b *branch) bool {
 	m, s, leniency := b.Market, b.run.Settings.Price, p.leniency(b)
-	if !m.plansAreNear() || !p.flowsMeet(b) || leniency < s.MostLeniency && slices.ContainsFunc(m.Areas, straining) {
+	if !m.plansAreNear() || !p.flowsMeet(b) || p.straining(b) {
 		return false
 	}
 	tolerance := s.EstimateTolerance * leniency * leniency * m.valueTraded()
