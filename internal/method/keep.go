@@ -164,9 +164,9 @@ func startHolding(b *branch) stage {
 	b.Attempt.FirstPremium = r.Settings.Warm.HoldingPremium * float64(len(k.Plans)) / float64(max(fallen, 1))
 	for i, a := range b.Market.Areas {
 		plan := k.Plans[i]
-		a.StandIn = !k.Asked[i]
+		a.StandIn = a.StandIn || !k.Asked[i] // Such an area confirms last.
 		if k.Asked[i] && plan.Confirmed && standing <= r.allowedGap() {
-			a.Latest.ExportsMW, a.Residual, a.Confirmed = plan.Latest.ExportsMW, plan.Residual, true
+			a.Latest.ExportsMW, a.Residual, a.Confirmed, a.Pinned = plan.Latest.ExportsMW, plan.Residual, true, a.StandIn
 		}
 	}
 	return confirmBaseFlows(b)
