@@ -21,6 +21,8 @@ type budget struct {
 	// such an area, and its first call and its searches take far longer than its other calls. So it is
 	// slow only after two other calls in a row that were long.
 	ManyTies bool
+	// Meshed says that ties with a reactance form loops.
+	Meshed bool
 }
 
 // A pace is what has been observed of one area's calls, in this run or the one before.
@@ -160,6 +162,9 @@ func (b *budget) improvingEnds() time.Duration {
 	s := b.settings.Improve
 	if s.MostTime >= 0 {
 		return s.MostTime
+	}
+	if loops := b.settings.Kirchhoff; b.Meshed {
+		s.UsualTime = max(loops.ImprovingTime, time.Duration(loops.ImprovingFactor*float64(b.FirstAgreement)))
 	}
 	usual := max(min(s.UsualTime, b.Span/4), cmp.Or(b.FirstAgreement, b.elapsed())+time.Duration(s.UsualRounds)*b.roundTime())
 	return min(usual, time.Duration(s.MostShare*float64(b.Span)))

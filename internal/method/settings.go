@@ -292,6 +292,10 @@ type KirchhoffSettings struct {
 	// A slow area's terms weigh each tie and each market flow at these multiples of its net export. After its
 	// last plan, its stand-in is PlanFirmness times stiffer.
 	PlanSplit, PlanSteering, PlanFirmness float64
+	// In place of the UsualTime, a run may improve for ImprovingTime, or for so many times as long as its first
+	// agreement took. Much of a gap round loops is the relaxation's own, so it stays wide whatever is found.
+	ImprovingTime   time.Duration
+	ImprovingFactor float64
 }
 
 // DefaultSettings returns the settings that every figure in the documentation was measured with.
@@ -337,6 +341,7 @@ func DefaultSettings() *Settings {
 			ProvingSplit: 1e-3, ProvingClearings: 3, StrainingRounds: 160, FixStiffness: 5, TemperedPrices: 30,
 			SettleRounds: 30, SettledMW: 1, SettleGrowth: 1.05, PremiumShare: 0.1, NearMW: 4, MarketFirmness: 4, Firming: 4,
 			MostCuts: 12, MissesBeforeCuts: 2, CutMarginMW: 0.05, CutFirmness: 1e4, PlanSplit: 5, PlanSteering: 0.5, PlanFirmness: 3,
+			ImprovingTime: 50 * time.Second, ImprovingFactor: 3,
 		},
 	}
 }
