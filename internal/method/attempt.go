@@ -12,6 +12,8 @@ type attempt struct {
 	FirstPremium float64
 	// Move is set if it starts from the best agreement.
 	Move *move
+	// Replanned says that it began with new plans from the integer-only areas.
+	Replanned bool
 	// Fixed has the areas as settling found them.
 	Fixed        []*area
 	SettledAgain bool
@@ -23,11 +25,20 @@ func startAttempt(b *branch) stage {
 	b.Attempt = attempt{Number: r.Attempts}
 	r.Attempts++
 	b.returnToEquilibrium()
-	if b.Market.pinPlans(); b.Market.every(standIn) {
+	if plansAgain(b) {
+		return startReplanning(b)
+	}
+	return startCommitting(b)
+}
+
+// startCommitting pins the plans that stay, and has the other areas fix their units.
+func startCommitting(b *branch) stage {
+	r := b.run
+	if pinPlans(b); b.Market.every(standIn) {
 		b.Attempt.SettledAgain = true // There is nobody to fix or to settle.
 		return startConfirming(b)
 	}
-	if b.Attempt.Number > 0 && r.canMove() {
+	if b.Attempt.Number > 0 && !b.Attempt.Replanned && r.canMove() {
 		startMove(b)
 	}
 	stiffness := r.Settings.Fix.Stiffness

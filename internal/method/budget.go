@@ -17,6 +17,8 @@ type budget struct {
 	Paces      []pace
 	// FirstAgreement is how long it took to reach one, or zero.
 	FirstAgreement time.Duration
+	// Allowed is how long the run may take in all for an attempt that needs an engine's calls, or zero.
+	Allowed time.Duration
 	// ManyTies says that the areas are cut from a real network. A supply curve is a poor stand-in for
 	// such an area, and its first call and its searches take far longer than its other calls. So it is
 	// slow only after two other calls in a row that were long.
@@ -59,9 +61,17 @@ func (b *budget) wasSlow(area int) bool {
 func (b *budget) slow(area int) bool { return b.holdsOthersUp(b.Paces[area].usual()) }
 
 func (b *budget) anySlow() bool {
-	return slices.ContainsFunc(b.Paces, func(p pace) bool {
-		return b.holdsOthersUp(p.Last) || p.IntegerOnly && p.Last > b.settings.SlowAreas.BriefCall
-	})
+	for area := range b.Paces {
+		if b.dearToCall(area) {
+			return true
+		}
+	}
+	return false
+}
+
+// dearToCall also holds for an integer-only area that is no slower than the others, if all of them are slow.
+func (b *budget) dearToCall(area int) bool {
+	return b.wasSlow(area) || b.Paces[area].IntegerOnly && b.Paces[area].Last > b.settings.SlowAreas.BriefCall
 }
 
 // overdue reports whether a call has been open for too long to be waited for.
@@ -105,6 +115,17 @@ func (b *budget) roundTime() time.Duration {
 		}
 	}
 	return longest
+}
+
+// freeRounds is how many rounds the others can play in a small share of an integer-only area's call. Its bids
+// describe them better for each, and that saves calls.
+func (b *budget) freeRounds() (rounds int) {
+	for _, p := range b.Paces {
+		if p.IntegerOnly {
+			rounds = max(rounds, int(b.settings.IntegerOnly.RestShare*float64(p.Last)/float64(b.roundTime())))
+		}
+	}
+	return rounds
 }
 
 // dear reports whether calls take long enough for a user to care how many there are.
@@ -167,7 +188,12 @@ func (b *budget) improvingEnds() time.Duration {
 		s.UsualTime = max(loops.ImprovingTime, time.Duration(loops.ImprovingFactor*float64(b.FirstAgreement)))
 	}
 	usual := max(min(s.UsualTime, b.Span/4), cmp.Or(b.FirstAgreement, b.elapsed())+time.Duration(s.UsualRounds)*b.roundTime())
-	return min(usual, time.Duration(s.MostShare*float64(b.Span)))
+	return max(min(usual, time.Duration(s.MostShare*float64(b.Span))), b.Allowed)
+}
+
+// allowCalls gives the search for a better agreement the time for so many more calls to an area.
+func (b *budget) allowCalls(area, calls int) {
+	b.Allowed = max(b.Allowed, b.elapsed()+time.Duration(calls)*b.Paces[area].Last)
 }
 
 // mayImprove reports whether it may start to look for a better one.

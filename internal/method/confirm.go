@@ -24,12 +24,14 @@ type confirming struct {
 	Pump pump
 	// MismatchMW is the sum over all ties and periods, before the present round.
 	MismatchMW float64
-	// PinnedCalls counts each pinned area's calls in this stage.
+	// PinnedCalls counts the calls in this stage to each area that has a stand-in.
 	PinnedCalls []int
+	// MissedMW is the mismatch that the last round of such calls left.
+	MissedMW    float64
+	PinnedRound int
 }
 
 func startConfirming(b *branch) stage {
-	b.Market.pinStandIns()
 	return &confirming{Pump: startPump(b), PinnedCalls: make([]int, len(b.Market.Areas))}
 }
 
@@ -47,13 +49,18 @@ func (c *confirming) step(b *branch) event {
 		if c.Pump.inVain(b) {
 			return stuck
 		}
+		if c.PinnedRound == b.StageRounds {
+			c.MissedMW = m.totalMismatchMW()
+		}
 		c.Pump.stroke(b)
 	}
 	c.MismatchMW = m.totalMismatchMW()
 	// A pinned area's calls are dear, so it waits until the others have confirmed.
 	taskFor := func(a *area) *pb.Task { return c.task(b, a) }
 	if b.ask(ofCalled(taskFor)); len(b.Calls) == 0 {
+		pinStandIns(b)
 		b.ask(taskFor)
+		c.PinnedRound = b.StageRounds
 	}
 	if len(b.Calls) == 0 { // Every plan is at its targets.
 		if b.run.consider(b, m) {
@@ -75,12 +82,12 @@ func closeEnough(b *branch) bool {
 
 // task returns nil if the area's plan is already at its targets.
 func (c *confirming) task(b *branch, a *area) *pb.Task {
-	if a.Confirmed && (a.within(exactMW/2) || a.Pinned && a.within(toleratedMW/2)) {
+	if a.Confirmed && (a.within(exactMW/2) || a.StandIn && a.within(toleratedMW/2)) {
 		return nil
 	}
 	s := b.run.Settings.Confirm
 	multipliers, premiums := c.offer(b, a)
-	if a.Pinned {
+	if a.StandIn {
 		c.PinnedCalls[a.Index]++
 		c.Pump.HeldUntil = b.StageRounds + b.run.Settings.SlowAreas.HeldRounds
 	}
@@ -118,7 +125,7 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 				premium = 1
 			}
 		}
-		if a.Pinned && a.IntegerOnly {
+		if a.IntegerOnly {
 			premium = c.enginePremium(b, a)
 		}
 		return min(premium*(b.Market.TypicalPrice+s.OwnPriceShare*math.Abs(converged[i][t])), mostPremium*b.Market.TypicalPrice)
@@ -129,16 +136,6 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	})
 	premiums = latest.Map(func(i, t int) float64 { return math.Abs(converged[i][t]-latest[i][t])/2 + beyond(i, t) })
 	return multipliers, premiums
-}
-
-// enginePremium is soft in an integer-only area's first call, so that the flows can move to what it finds
-// dear to change. After that it is firm, since a lesser one leaves misses within the engine's tolerance.
-func (c *confirming) enginePremium(b *branch, a *area) float64 {
-	s := b.run.Settings.IntegerOnly
-	if c.PinnedCalls[a.Index] == 0 {
-		return s.SoftPremium
-	}
-	return s.FirmPremium
 }
 
 func (c *confirming) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {

@@ -25,6 +25,9 @@ func newEquilibrium(m *market, prices table.Table) *equilibrium {
 		agreed := m.copy()
 		for _, a := range agreed.Areas {
 			a.Latest.ExportsMW = a.Terms.ExportsMW // What the mismatch is worth would swamp it, either way.
+			if a.IntegerOnly {                     // Its bound may be so wide that the rounding of a residual would look like a loss.
+				a.Residual *= roundingFactor
+			}
 		}
 		e.SlowGap = agreed.gap()
 	}

@@ -30,6 +30,9 @@ func worthAnotherAttempt(b *branch) bool {
 	if r.Best.Held && r.Attempts == 1 && !r.Budget.dear() && !r.Budget.late() {
 		return true // One unlucky attempt is too little evidence that flows with a wide gap should stay.
 	}
+	if r.Attempts == 1 && worthReplanning(b) {
+		return true
+	}
 	patience := min(s.Patience*r.Best.GapBound/r.goodEnoughGap(), float64(s.MostFailures))
 	return float64(r.Attempts-r.LastGainAt) < patience && r.Budget.mayImprove()
 }

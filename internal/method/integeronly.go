@@ -13,6 +13,8 @@ import (
 // the plan stage, with a stand-in between its calls. This file has what differs. journal/integer-only.md
 // has the measurements.
 
+func integerOnly(a *area) bool { return a.IntegerOnly }
+
 // noteKind takes in what an answer says of the area's solver. It reports whether the run must start over,
 // because the area cannot do a task that the run has counted on.
 func (b *branch) noteKind(a *area, task *pb.Task, answer *pb.Answer) (startOver bool) {
@@ -51,23 +53,75 @@ func (m *market) temper(a *area, asked point) {
 // each call, as in target cascading, because whole plans have no prices at which they agree exactly.
 func (m *market) learnByRounds(a *area, earlier, asked point, calls int) {
 	s := m.settings.IntegerOnly
+	growth := 1 + s.Growth*max(1, float64(calls)/s.PatientCalls)
 	a.Curve = asked.toward(a.Latest, s.Step)
 	m.followSecants(a, earlier, uint32(calls))
 	m.stiffenWhereStuck(a, earlier, asked)
 	m.setPenalty(a, func(t int) (net, split float64) {
-		net, split = s.Growth*a.Penalty.Net[t], s.Growth*a.Penalty.Split[t]
+		net, split = growth*a.Penalty.Net[t], growth*a.Penalty.Split[t]
 		// Its bids hold the split between its ties stiffly. If that has a price, a softer curve would overshoot.
-		if m.splitHasAPrice(a) {
+		if m.splitHasAPrice(a, t) {
 			split = max(split, s.CongestedSplitShare*net)
 		}
-		return net, split
+		if !a.IntegerOnly {
+			return net, split
+		}
+		// Under any steeper weights the stopping test could pass at prices that are far apart.
+		steepest := m.steepest(a, a.Curve.Multipliers, t)
+		return min(net, steepest), min(split, steepest)
 	})
 }
 
-// splitHasAPrice reports whether the area's latest prices differed between its ties in any period.
-func (m *market) splitHasAPrice(a *area) bool {
+// splitHasAPrice reports whether the area's latest prices differ between its ties.
+func (m *market) splitHasAPrice(a *area, t int) bool {
 	prices := a.Latest.Multipliers[:a.Ties]
-	return prices.Map(func(i, t int) float64 { return prices[i][t] - prices[0][t] }).Largest() > slices.Max(m.settings.Price.ZoneSpreads)*m.TypicalPrice
+	return slices.ContainsFunc(prices, func(row []float64) bool {
+		return math.Abs(row[t]-prices[0][t]) > slices.Max(m.settings.Price.ZoneSpreads)*m.TypicalPrice
+	})
+}
+
+// enginePremium is soft in an integer-only area's first call to confirm, so that the flows can move to what
+// it finds dear to change. After that it is as firm as can do no harm: all that is still open is worth a small
+// share of the value traded. A lesser premium would leave misses that are within the engine's own tolerance.
+func (c *confirming) enginePremium(b *branch, a *area) float64 {
+	s, calls := b.run.Settings, c.PinnedCalls[a.Index]
+	if calls == 0 {
+		return s.IntegerOnly.SoftPremium
+	}
+	harmless := s.IntegerOnly.FirmShare * b.run.Budget.haste() * b.run.Equilibrium.ValueTraded / (b.Market.TypicalPrice * max(c.MissedMW, toleratedMW))
+	return min(max(harmless, math.Pow(s.Confirm.PremiumGrowth, float64(calls))), s.IntegerOnly.MostPremium*math.Pow(s.Confirm.PremiumGrowth, float64(calls-1)))
+}
+
+// plansAgain reports whether an attempt is to begin with new plans, because the same targets would only lead
+// an engine to the same plan. Where other areas can search without them, dear calls are spent on it only once.
+func plansAgain(b *branch) bool {
+	r, n := b.run, b.Attempt.Number
+	return n > 0 && slices.ContainsFunc(b.Market.Areas, integerOnly) && (r.Best == nil || b.Market.every(standIn) ||
+		n == 1 && worthReplanning(b) || !r.Budget.anySlow() && n%r.Settings.IntegerOnly.ReplanEvery == 1)
+}
+
+// worthReplanning reports whether money was lost in confirming, and there is time to win it back. If every area
+// is integer-only, a wide gap shows that, since it holds no slack of a relaxation.
+func worthReplanning(b *branch) bool {
+	r := b.run
+	lost := b.Market.every(integerOnly) || slices.ContainsFunc(b.Market.Areas, integerOnly) && !r.within(r.Best.GapBound, r.Settings.IntegerOnly.LostGap)
+	return lost && r.Settings.Improve.MostTime < 0 && !r.Budget.hurried()
+}
+
+// startReplanning has the integer-only areas take some more rounds, under other weights in each attempt.
+func startReplanning(b *branch) stage {
+	r, stiffness := b.run, b.run.Settings.IntegerOnly.Stiffness
+	for _, a := range b.Market.Areas {
+		if !a.IntegerOnly {
+			continue
+		}
+		a.ByRounds, b.Attempt.Replanned = true, true
+		b.Market.stiffenArea(a, stiffness[b.Attempt.Number%len(stiffness)])
+		if b.Attempt.Number == 1 {
+			r.Budget.allowCalls(a.Index, r.Settings.Time.LaterCalls)
+		}
+	}
+	return &planning{Again: true}
 }
 
 // rescaleMoney sets the money scale from the first plans, where no area could quote.

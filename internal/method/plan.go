@@ -16,6 +16,8 @@ import (
 type planning struct {
 	// Blind says that no area has answered yet, so that the money scale is only a guess.
 	Blind bool
+	// Again says that the prices have converged, and that an attempt begins with new plans: see startReplanning.
+	Again bool
 }
 
 // A plan is what a slow area's latest call gave, besides a point on its supply curve.
@@ -46,8 +48,8 @@ type slowCalls struct {
 }
 
 func startPlanning(b *branch) stage {
-	calls, distance := &b.run.SlowCalls, b.Market.distance()
-	if calls.Setbacks++; calls.Count <= 1 || distance < calls.LeastDistance || b.Market.plansAreNear() {
+	calls, distance := &b.run.SlowCalls, b.Market.estimatedGap(standIn)
+	if calls.Setbacks++; calls.Count <= 1 || distance < calls.LeastDistance || plansAreNear(b) {
 		calls.LeastDistance, calls.Setbacks = distance, 0
 	}
 	calls.Count++
@@ -58,14 +60,19 @@ func (*planning) name() stageName { return planStage }
 
 func (p *planning) step(b *branch) event {
 	m := b.Market
-	if b.StageRounds > 0 {
+	switch {
+	case p.Again:
+		if m.clear(); b.StageRounds >= m.settings.IntegerOnly.ReplanningRounds {
+			return replanned
+		}
+	case b.StageRounds > 0:
 		if p.Blind {
 			m.rescaleMoney()
 		}
 		return finished
 	}
 	b.ask(func(a *area) *pb.Task {
-		if called(a) {
+		if called(a) || p.Again && !a.IntegerOnly {
 			return nil
 		}
 		// Two slow neighbours plan at the same moment, so neither can follow the other.
@@ -82,7 +89,7 @@ func (p *planning) step(b *branch) event {
 		if a.IntegerOnly {
 			m.foldNetWeights(a, terms)
 		}
-		return &pb.Task{Kind: &pb.Task_Plan{Plan: &pb.PlanTask{Terms: terms, Premiums: premiums.Flatten()}}}
+		return &pb.Task{Kind: &pb.Task_Plan{Plan: &pb.PlanTask{Terms: terms, Exploring: a.ByRounds, Premiums: premiums.Flatten()}}}
 	})
 	return pending
 }
@@ -114,7 +121,9 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	} else {
 		a.Curve, a.OffMW = a.Latest, nil
 	}
-	a.Plan, a.Known, a.BoundMultipliers = p, true, a.Latest.Multipliers
+	if a.Plan, a.Known = p, true; !a.IntegerOnly { // An integer-only area keeps any bound that it has.
+		a.BoundMultipliers = a.Latest.Multipliers
+	}
 }
 
 // planTerms describes the rest of the market to one area: its neighbours' own multipliers, and how they

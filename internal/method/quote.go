@@ -1,6 +1,7 @@
 package method
 
 import (
+	"cmp"
 	"math"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -57,12 +58,17 @@ func (m *market) openPenalties() {
 	}
 }
 
-// quotedPrice is the median size of the areas' latest multipliers, where they have any.
+// quotedPrice is the median size of the areas' latest multipliers, where they have any. What an area has
+// only guessed counts if no area has quoted.
 func (m *market) quotedPrice() float64 {
+	return cmp.Or(m.medianPrice(func(a *area) bool { return a.Known }), m.medianPrice(integerOnly))
+}
+
+func (m *market) medianPrice(chosen func(*area) bool) float64 {
 	var prices []float64
 	for _, a := range m.Areas {
 		for _, multiplier := range a.onTies(a.Latest).Multipliers.Flatten() {
-			if math.Abs(multiplier) > 1/largestNumber {
+			if chosen(a) && math.Abs(multiplier) > 1/largestNumber {
 				prices = append(prices, math.Abs(multiplier))
 			}
 		}

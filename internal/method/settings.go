@@ -246,13 +246,28 @@ type IntegerOnlySettings struct {
 	NetShare float64
 	// A plan's prices count as within so many usual prices of those that were offered.
 	TemperedPrices float64
-	// Where several such areas plan at once, each curve moves by this Step, as in PriceSettings, and its
-	// weights grow by this factor. In a congested area each tie has this share of the weight on net export.
+	// The other areas price for at least this share of the time that an engine's call takes.
+	RestShare float64
+	// Where several such areas plan at once, each curve moves by this Step, as in PriceSettings, and its weights
+	// grow by this share. In a congested period each tie has at least the last share of the weight on net export.
 	Step, Growth, CongestedSplitShare float64
-	// The stopping test for those areas: their estimated gap, as a share of the value traded.
-	Tolerance float64
-	// They confirm first under the soft premium, and then under the firm one. Both are in usual prices.
-	SoftPremium, FirmPremium float64
+	// The stopping test is as in SlowAreas.MostDistance for a lone area. The allowance for whole units is at most
+	// MostLumps of what is traded. Areas that plan by rounds have RoundsShare of both, since they move less in a call.
+	MostLumps, RoundsShare float64
+	// The mean dual residual must be within this share of the usual price.
+	DualTolerance float64
+	// After so many calls the weights grow faster, and the tolerances begin to widen.
+	PatientCalls float64
+	// An area confirms first under SoftPremium, in typical prices. The next makes the remaining mismatch worth
+	// FirmShare of the value traded, but is at most MostPremium, since an engine may lose its accuracy.
+	SoftPremium, FirmShare, MostPremium float64
+	// A further attempt begins with so many rounds, and successive ones with these multiples of the weights.
+	ReplanningRounds int
+	Stiffness        []float64
+	// Where calls are quick, one attempt in so many is of this kind.
+	ReplanEvery int
+	// A gap of this share of the value traded is worth such an attempt even where calls are dear.
+	LostGap float64
 }
 
 // KirchhoffSettings are for ties that have a reactance. See journal/loop-law.md.
@@ -333,7 +348,9 @@ func DefaultSettings() *Settings {
 			Premium: 30, HeldRounds: 8, ManyTies: 9, LongCall: 20 * time.Second,
 		},
 		IntegerOnly: IntegerOnlySettings{
-			NetShare: 1, TemperedPrices: 3, Step: 0.75, Growth: 1.1, CongestedSplitShare: 1, Tolerance: 1e-3, SoftPremium: 1, FirmPremium: 3000,
+			NetShare: 0.7, TemperedPrices: 3, RestShare: 0.09, Step: 0.75, Growth: 0.1, CongestedSplitShare: 1,
+			MostLumps: 0.01, RoundsShare: 0.5, DualTolerance: 0.04, PatientCalls: 10, SoftPremium: 1, FirmShare: 1e-3, MostPremium: 3000,
+			ReplanningRounds: 2, Stiffness: []float64{0.1, 2, 0.5, 1, 0.25, 4}, ReplanEvery: 3, LostGap: 0.1,
 		},
 		Kirchhoff: KirchhoffSettings{
 			OpeningSteering: 2, LeastSteering: 0.03, MostSteering: 100, Noise: 5,

@@ -83,8 +83,12 @@ func (m *market) borrowWeights(a *area, others []*area) {
 // steepest limits a slope by the price that it starts from. Weights that have grown while a price was
 // stuck are far above any true slope, and a slow area would then move only a few MW with each call.
 func (m *market) steepest(a *area, multipliers table.Table, t int) float64 {
-	price := m.TypicalPrice + math.Abs(multipliers.Net(t))/float64(max(a.Ties, 1))
-	return price / max(m.settings.SlowAreas.SteepestShare*a.CapacityMW, a.noiseMW())
+	return m.usualPrice(a, multipliers, t) / max(m.settings.SlowAreas.SteepestShare*a.CapacityMW, a.noiseMW())
+}
+
+// usualPrice adds the size of an area's mean price in a period to the typical one, so that it is never zero.
+func (m *market) usualPrice(a *area, multipliers table.Table, t int) float64 {
+	return m.TypicalPrice + math.Abs(multipliers.Net(t))/float64(max(a.Ties, 1))
 }
 
 func mean(areas []*area, term func(*area) float64) float64 {
@@ -97,22 +101,24 @@ func mean(areas []*area, term func(*area) float64) float64 {
 
 // distance is the estimated gap of the stand-ins: how far their targets and multipliers have moved from
 // the slow areas' latest real answers.
-func (m *market) distance() float64 { return m.estimatedGap(standIn) }
-
-// plansAreNear reports whether every slow area has made a plan that the market has not left behind.
-func (m *market) plansAreNear() bool {
-	return m.every(func(a *area) bool { return called(a) || a.Plan != nil }) &&
-		m.distance() <= m.settings.SlowAreas.MostDistance*m.valueTraded() &&
-		m.estimatedGap(byRounds) <= m.settings.IntegerOnly.Tolerance*m.valueTraded()
+func (m *market) distance() float64 {
+	return m.estimatedGap(func(a *area) bool { return a.StandIn && !a.IntegerOnly })
 }
 
-func byRounds(a *area) bool { return a.ByRounds }
+// plansAreNear reports whether every slow area has made a plan that the market has not left behind.
+func plansAreNear(b *branch) bool {
+	m := b.Market
+	limit := m.settings.SlowAreas.MostDistance * m.valueTraded()
+	return m.every(func(a *area) bool { return called(a) || a.Plan != nil }) &&
+		m.distance() <= limit && plansHaveSettled(b) &&
+		m.estimatedGap(func(a *area) bool { return a.ByRounds && !a.IntegerOnly }) <= m.settings.IntegerOnly.RoundsShare*limit
+}
 
 // readyForPlans reports whether the slow areas must be heard, and the others have come to rest.
 func (p *pricing) readyForPlans(b *branch) bool {
 	m, s := b.Market, b.run.Settings.SlowAreas
-	rested := p.Rounds > 1 && m.estimatedGap(called) <= max(s.RestTolerance*m.valueTraded(), s.RestShare*m.distance())
-	return !m.every(called) && (p.Rounds >= s.MostStaleness || rested && !m.plansAreNear())
+	rested := p.Rounds > max(1, b.run.Budget.freeRounds()) && m.estimatedGap(called) <= max(s.RestTolerance*m.valueTraded(), s.RestShare*m.estimatedGap(standIn))
+	return !m.every(called) && (p.Rounds >= s.MostStaleness || rested && !plansAreNear(b))
 }
 
 // pin makes a slow area's plan its latest answer, and has the flows at its ties follow that.
@@ -130,36 +136,27 @@ func (a *area) confirmedState() uint64 {
 	return a.State
 }
 
-// pinPlans pins each plan that its neighbours can follow. Any other area must be called again to confirm,
-// so it keeps its stand-in until then.
-func (m *market) pinPlans() {
-	for _, a := range m.Areas {
+// pinPlans pins the plans that the others are to follow. An integer-only area whose plan was only a round of
+// ADMM, or whose calls are quick, will be called again to confirm, and keeps its stand-in until then.
+func pinPlans(b *branch) {
+	for _, a := range b.Market.Areas {
 		if a.StandIn {
 			a.pin()
-			a.Pinned = !a.IntegerOnly || a.Confirmed && !m.bordersOn(a, standIn)
 			if a.meshed() {
-				m.followPlan(a)
+				b.Market.followPlan(a)
 			}
 		}
-	}
-}
-
-// pinStandIns presumes that the areas that still have stand-ins will meet their targets.
-func (m *market) pinStandIns() {
-	for _, a := range m.Areas {
-		if a.StandIn && !a.Pinned {
-			a.Pinned, a.Confirmed, a.Latest.ExportsMW, a.Shortfall = true, false, a.Terms.ExportsMW, nil
+		if a.IntegerOnly && (a.ByRounds || !a.Confirmed || !b.run.Budget.dearToCall(a.Index)) {
+			a.Pinned, a.Confirmed, a.Shortfall = false, false, nil
 		}
 	}
 }
 
-func (m *market) bordersOn(a *area, is func(*area) bool) bool {
-	for end := range a.Ties {
-		if other, _ := m.neighbour(a, end); is(other) {
-			return true
-		}
+// pinStandIns is for when those areas are about to confirm. If their calls are dear, they then have their way.
+func pinStandIns(b *branch) {
+	for _, a := range b.Market.Areas {
+		a.Pinned = a.Pinned || a.StandIn && b.run.Budget.dearToCall(a.Index)
 	}
-	return false
 }
 
 // pinned leaves out an area with market flows until it has confirmed, since it has yet to be called anyway.

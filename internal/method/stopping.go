@@ -53,7 +53,7 @@ func (p *pricing) converged(b *branch) bool {
 // worthTesting reports whether the first half holds, and an estimate suggests that the second will.
 func (p *pricing) worthTesting(b *branch) bool {
 	m, s, leniency := b.Market, b.run.Settings.Price, p.leniency(b)
-	if !m.plansAreNear() || !p.flowsMeet(b) || p.straining(b) {
+	if !plansAreNear(b) || !p.flowsMeet(b) || p.straining(b) {
 		return false
 	}
 	tolerance := s.EstimateTolerance * leniency * leniency * m.valueTraded()

@@ -39,6 +39,7 @@ const (
 	finished                // the stage has done what it is for
 	misled                  // the prices of the warm start are no use today
 	needsPlans              // the slow areas must be heard, or the base version's flows need new plans
+	replanned               // the integer-only areas have new plans for an attempt
 	slowed                  // an area has turned slow
 	stuck                   // these unit commitments cannot be brought to agree
 	infeasible              // it is proven that no agreement exists
@@ -73,6 +74,7 @@ var transitions = []transition{
 	{priceStage, finished, always, startAttempt},
 
 	{planStage, finished, always, startPricing},
+	{planStage, replanned, always, startCommitting},
 
 	{fixStage, slowed, (*branch).isMain, interruptAttempt},
 	{fixStage, slowed, always, endBranch},

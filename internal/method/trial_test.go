@@ -60,6 +60,8 @@ type trader struct {
 	stubborn bool
 	// provesNoTangent says that its plans come without a bound.
 	provesNoTangent bool
+	// integerOnly says that it has only an engine, which may prove bounds.
+	integerOnly, provesBounds bool
 
 	memories  map[uint64]memory
 	tasks     []*pb.Task
@@ -135,7 +137,11 @@ func (m *trial) serve(request Call) {
 		return
 	}
 	delete(m.due, request.CallName)
-	answer := area.answer(request.Task)
+	answerTo := area.answer
+	if area.integerOnly {
+		answerTo = area.answerAsEngine
+	}
+	answer := answerTo(request.Task)
 	area.remember(request.Task, answer)
 	if err := m.run.Receive(request.CallName, answer, trialDeadline-m.now); err != nil {
 		m.t.Fatal(err)
@@ -239,7 +245,7 @@ type memory struct{ cost, bound, plan bool }
 func (a *trader) remember(task *pb.Task, answer *pb.Answer) {
 	now, kind := a.memories[task.FromState], KindOf(task)
 	now.cost = now.cost || !slices.Contains([]string{"bound", "certify", "keep"}, kind)
-	now.bound = now.bound && kind != "plan" || kind == "bound" || kind == "keep" || answer.Bounded || task.GetConfirm().GetFromBase()
+	now.bound = now.bound && (kind != "plan" || a.integerOnly) || kind == "bound" || kind == "keep" || answer.Bounded || task.GetConfirm().GetFromBase()
 	now.plan = slices.Contains([]string{"confirm", "keep", "plan"}, kind) && answer.Status == pb.Answer_STATUS_SOLVED
 	if slices.Contains([]string{"bound", "fix", "confirm"}, kind) && !(now.cost && now.bound) {
 		answer.Residual = math.Inf(1)

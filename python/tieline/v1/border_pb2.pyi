@@ -674,6 +674,9 @@ class PlanTask(_message.Message):
 
     TERMS_FIELD_NUMBER: _builtins.int
     PREMIUMS_FIELD_NUMBER: _builtins.int
+    EXPLORING_FIELD_NUMBER: _builtins.int
+    exploring: _builtins.bool
+    """The area will be called again, so this plan may break the ties' ramps."""
     @_builtins.property
     def terms(self) -> Global___Terms: ...
     @_builtins.property
@@ -685,10 +688,11 @@ class PlanTask(_message.Message):
         *,
         terms: Global___Terms | None = ...,
         premiums: _abc.Iterable[_builtins.float] | None = ...,
+        exploring: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["premiums", b"premiums", "terms", b"terms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["exploring", b"exploring", "premiums", b"premiums", "terms", b"terms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

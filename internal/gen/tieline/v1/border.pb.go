@@ -1584,7 +1584,9 @@ type PlanTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Terms *Terms                 `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
 	// A table, as in ConfirmTask. It holds the flows on ties to other slow areas at their targets.
-	Premiums      []float64 `protobuf:"fixed64,2,rep,packed,name=premiums,proto3" json:"premiums,omitempty"`
+	Premiums []float64 `protobuf:"fixed64,2,rep,packed,name=premiums,proto3" json:"premiums,omitempty"`
+	// The area will be called again, so this plan may break the ties' ramps.
+	Exploring     bool `protobuf:"varint,3,opt,name=exploring,proto3" json:"exploring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1631,6 +1633,13 @@ func (x *PlanTask) GetPremiums() []float64 {
 		return x.Premiums
 	}
 	return nil
+}
+
+func (x *PlanTask) GetExploring() bool {
+	if x != nil {
+		return x.Exploring
+	}
+	return false
 }
 
 // SurveyTask asks a meshed area for Answer.thevenin. It takes no solver call.
@@ -3485,10 +3494,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
 	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\x12'\n" +
-	"\x05terms\x18\x03 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"O\n" +
+	"\x05terms\x18\x03 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"m\n" +
 	"\bPlanTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x1a\n" +
-	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\"\f\n" +
+	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\x12\x1c\n" +
+	"\texploring\x18\x03 \x01(\bR\texploring\"\f\n" +
 	"\n" +
 	"SurveyTask\"I\n" +
 	"\tCheckTask\x12\x1d\n" +

@@ -11,6 +11,8 @@ from tieline.common.arrays import Floats
 from tieline.solvers.problem import TieEnd
 from tieline.solvers.relaxation import Terms
 
+_STEPS = 5  # on each side of the target, each wider than the last by the same factor
+
 
 class Bidding:
     """One call's terms, as a staircase of prices on each tie in each period.
@@ -23,8 +25,8 @@ class Bidding:
     def __init__(
         self, ties: Sequence[TieEnd], terms: Terms, typical_price: float, settings: SearchSettings
     ) -> None:
-        self._terms, shape = terms, (len(ties), 2, terms.targets_mw.shape[1])
-        low_mw, high_mw = np.reshape([reachable_mw(tie) for tie in ties], shape).swapaxes(0, 1)
+        self._terms = terms
+        low_mw, high_mw = limits_mw(ties, terms.targets_mw.shape[1])
         base_mw = terms.targets_mw.clip(low_mw, high_mw)
         usual_price = typical_price + np.abs(terms.multipliers)
 
@@ -32,11 +34,12 @@ class Bidding:
             """The steps on one side of the base, from the nearest outward."""
             rooms = [_ramp_room_mw(tie, sign * mw) for tie, mw in zip(ties, base_mw, strict=True)]
             room_mw = np.minimum(np.reshape(rooms, base_mw.shape), most_mw)
-            with np.errstate(divide="ignore"):
-                ladder_mw = np.multiply.outer(usual_price / terms.tie_weights, settings.bid_ladder)
-            ends_mw = np.dstack([np.minimum(ladder_mw, room_mw[..., None]), most_mw])
             confined = room_mw < most_mw
-            ends_mw[confined, -2] = room_mw[confined]
+            with np.errstate(divide="ignore"):
+                first_mw = (settings.first_step * usual_price / terms.tie_weights).clip(max=room_mw)
+            grown = np.minimum(np.arange(_STEPS) / (_STEPS - 1 - confined[..., None]), 1)
+            ends_mw = first_mw[..., None] ** (1 - grown) * room_mw[..., None] ** grown
+            ends_mw[..., -1] = most_mw
             middles_mw = ends_mw - np.diff(ends_mw, prepend=0) / 2
             extra = terms.pin_prices[..., None] + terms.tie_weights[..., None] * middles_mw
             extra[..., -1] += confined * (settings.ramp_premium * usual_price + terms.pin_prices)
@@ -49,29 +52,26 @@ class Bidding:
         )
         edges_mw = np.dstack([below_mw[..., ::-1], base_mw, above_mw])
         self.bids = Bids(edges_mw, np.dstack([below[..., ::-1], above]), base_mw)
-        self._deterrent = settings.ramp_premium * usual_price
 
     def prices(self, answer: WholePlan, *, has_network: bool) -> Floats:
         """What one more MW of export would cost the area, [tie, period].
 
         Without the engine's word for it, that lies between the prices of the last step that it
-        took and of the first that it refused.
+        took and of the first that it refused. Steps are coarse, so the ties are given one price
+        as far as their ranges allow: a difference would be taken for congestion.
         """
-        exports_mw, bids = answer.exports_mw, self.bids
-        offered, at_mw = self._price_at(exports_mw), exports_mw[..., None]
-        taken = bids.edges_mw[..., :-1] < np.minimum(at_mw, bids.edges_mw[..., 1:]) - TOLERANCE_MW
-        refused = bids.edges_mw[..., 1:] > np.maximum(at_mw, bids.edges_mw[..., :-1]) + TOLERANCE_MW
-        most = np.where(taken, bids.prices, np.inf).min(axis=-1, initial=np.inf)
-        least = np.where(refused, bids.prices, -np.inf).max(axis=-1, initial=-np.inf)
-        if answer.prices is not None:
-            return answer.prices
-        if has_network or not exports_mw.size:
-            # A tie at a limit says little, so it is taken to be like the ties that say more.
-            telling = most - least < self._deterrent
-            mean = (offered.clip(least, most) * telling).sum(axis=0) / telling.sum(axis=0).clip(1)
-            return np.where(telling | ~telling.any(axis=0), offered, mean).clip(least, most)
-        one_price = offered.mean(axis=0).clip(least.max(axis=0), most.min(axis=0))
-        return np.broadcast_to(one_price, exports_mw.shape)
+        if answer.prices is not None or not answer.exports_mw.size:
+            return np.zeros_like(answer.exports_mw) if answer.prices is None else answer.prices
+        prices, at_mw = self.bids.prices, answer.exports_mw[..., None]
+        starts_mw, ends_mw = self.bids.edges_mw[..., :-1], self.bids.edges_mw[..., 1:]
+        taken = starts_mw < np.minimum(at_mw, ends_mw) - TOLERANCE_MW
+        refused = ends_mw > np.maximum(at_mw, starts_mw) + TOLERANCE_MW
+        most = np.where(taken, prices, np.inf).min(axis=-1)
+        least = np.where(refused, prices, -np.inf).max(axis=-1)
+        # The median of the ranges' ends is the price that is nearest to all of them together.
+        offered = self._price_at(answer.exports_mw).clip(least, most).mean(axis=0)
+        common = np.median([*least, *most, offered], axis=0)
+        return common.clip(least, most) if has_network else np.broadcast_to(common, most.shape)
 
     def _price_at(self, exports_mw: Floats) -> Floats:
         """What the terms themselves pay for one more MW there."""
@@ -79,11 +79,11 @@ class Bidding:
         return -terms.multipliers - terms.tie_weights * (exports_mw - terms.targets_mw)
 
 
-def reachable_mw(tie: TieEnd) -> tuple[Floats, Floats]:
-    """The tie's least and most export in each period, given its ramps and where it starts."""
-    low_mw, high_mw = tie.minimum_mw.astype(float), tie.maximum_mw.astype(float)
+def without_ramps(tie: TieEnd) -> TieEnd:
+    """The tie as an engine knows it: only by the exports that its ramps let it reach."""
+    low_mw, high_mw = tie.minimum_mw, tie.maximum_mw
     if tie.ramp_mw is None:
-        return low_mw, high_mw
+        return tie
     # From any period to any other the flow can change by the sum of the ramps between them.
     passed_mw = np.cumsum(tie.ramp_mw)
     between_mw = np.abs(passed_mw - passed_mw[:, None])
@@ -91,7 +91,13 @@ def reachable_mw(tie: TieEnd) -> tuple[Floats, Floats]:
     if tie.initial_mw is not None:
         low_mw = np.maximum(low_mw, tie.initial_mw - passed_mw)
         high_mw = np.minimum(high_mw, tie.initial_mw + passed_mw)
-    return low_mw, np.maximum(low_mw, high_mw)
+    return TieEnd(tie.name, tie.bus, low_mw, np.maximum(low_mw, high_mw), None, None)
+
+
+def limits_mw(ties: Sequence[TieEnd], periods: int) -> Floats:
+    """The limits of every bid, [(least, most), tie, period]."""
+    limits = [(tie.minimum_mw, tie.maximum_mw) for tie in map(without_ramps, ties)]
+    return np.reshape(limits, (len(ties), 2, periods)).swapaxes(0, 1)
 
 
 def _ramp_room_mw(tie: TieEnd, flow_mw: Floats) -> Floats:

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from tieline.area.engines.bidding import reachable_mw
+from tieline.area.engines.bidding import without_ramps
 from tieline.area.engines.dive import Diver, Node
 from tieline.area.engines.engine import NOISE_MW
 from tieline.area.engines.planner import Bids, WholePlan
@@ -22,6 +22,7 @@ from tieline.solvers.problem import TieEnd
 from tieline.solvers.relaxation import FREE, Solution, Terms, prices_only
 from tieline.v1.border_pb2 import ConfirmTask, Task
 
+_MOST_SEARCH_S = 35.0
 _MARGIN_PERIODS = 2  # around those in which a dive did badly, and that are searched again
 
 
@@ -33,7 +34,7 @@ class DivingPlanner:
         self.ties: Sequence[TieEnd] = problem.ties
         self.has_network = bool(problem.lines)
         self.terms = TermsReader.of(problem, settings)
-        self._problem = replace(problem, ties=tuple(map(_without_ramps, problem.ties)))
+        self._problem = replace(problem, ties=tuple(map(without_ramps, problem.ties)))
         self._solver = BackedRelaxation(self._problem)
 
     def plan(self, bids: Bids, time_limit_s: float) -> WholePlan:
@@ -79,7 +80,10 @@ class DivingPlanner:
 
 
 class BranchingPlanner(DivingPlanner):
-    """Leaves the whole mixed-integer programme to HiGHS, which also proves a bound."""
+    """Leaves the whole mixed-integer programme to HiGHS, which also proves a bound.
+
+    It starts from a dive, because with hundreds of units HiGHS may find no plan in the time.
+    """
 
     def __init__(self, inputs: AreaInputs, settings: SearchSettings) -> None:
         super().__init__(inputs, settings)
@@ -88,15 +92,8 @@ class BranchingPlanner(DivingPlanner):
     def plan(self, bids: Bids, time_limit_s: float) -> WholePlan:
         terms = self._terms_of(bids)
         free = np.full((len(self._problem.units), self._problem.periods), FREE, np.int8)
-        found = self._model.commit(terms, free, time_limit_s, self._settings.engine_gap_share)
-        if found.on is None:
-            raise TimeoutError(f"HiGHS found no plan in {time_limit_s:.0f} s")
+        start, gap = self._dive(terms, time_limit_s).solution.on > 0.5, self._settings.engine_gap_share
+        found = self._model.commit(terms, free, min(time_limit_s, _MOST_SEARCH_S), gap, start)
         bound = found.bound - float(np.vdot(terms.multipliers, bids.base_mw))
-        solution = self._solver.solve(terms, found.on.astype(np.int8))
+        solution = self._solver.solve(terms, (start if found.on is None else found.on).astype(np.int8))
         return self._whole_plan(solution, bound if np.isfinite(bound) else None)
-
-
-def _without_ramps(tie: TieEnd) -> TieEnd:
-    """The limits are those of every bid. An engine is told nothing else of a tie."""
-    low_mw, high_mw = reachable_mw(tie)
-    return replace(tie, minimum_mw=low_mw, maximum_mw=high_mw, ramp_mw=None, initial_mw=None)

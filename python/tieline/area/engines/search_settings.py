@@ -63,9 +63,9 @@ class SearchSettings:
     exact_search_s: float = 5
     exact_units: int = 150
 
-    # An integer-only engine's bid steps end where the terms' price has moved by these shares of
-    # the usual price. The steps are fine near the target, where agreement is decided.
-    bid_ladder: tuple[float, ...] = (0.005, 0.018, 0.06, 0.2)
+    # The bid step next to the target ends where the terms' price has moved by this share of the
+    # usual price. It is that fine because agreement is decided there.
+    first_step: float = 0.005
     # A MW that might break a tie's ramp costs so many usual prices more.
     ramp_premium: float = 5
     # The built-in stand-in for such an engine searches again where a period's rounding lost this

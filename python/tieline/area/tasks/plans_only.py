@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from tieline.area.engines.bidding import Bidding, reachable_mw
+from tieline.area.engines.bidding import Bidding, limits_mw, without_ramps
 from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.engines.planner import Bids, Planner, WholePlan
 from tieline.area.engines.search_settings import SearchSettings
@@ -61,7 +61,7 @@ class PlansOnlyTasks:
     def _plan(self, task: Task, state: PlanState) -> FinishJobRequest:
         terms = self._reader.quadratic(task, task.plan.terms)
         terms = replace(terms, pin_price=self._reader.table(task.plan.premiums))
-        reply = self._planned(task, terms, replace(state, bound=-np.inf))
+        reply = self._planned(task, terms, state)
         reply.answer.relaxed_exports_mw[:] = reply.answer.exports_mw
         return reply
 
@@ -69,7 +69,8 @@ class PlansOnlyTasks:
         return self._planned(task, self._reader.exact(task), state)
 
     def _planned(self, task: Task, terms: Terms, state: PlanState) -> FinishJobRequest:
-        bidding = Bidding(self._planner.ties, terms, task.typical_price, self._settings)
+        ties = [without_ramps(tie) if task.plan.exploring else tie for tie in self._planner.ties]
+        bidding = Bidding(ties, terms, task.typical_price, self._settings)
         found = self._call(task, bidding.bids)
         prices = bidding.prices(found, has_network=self._planner.has_network)
         answer = Answer(exports_mw=found.exports_mw.flat, multipliers=(-prices).flat)
@@ -126,8 +127,7 @@ class PlansOnlyTasks:
 
     def _limits_mw(self) -> Floats:
         """[tie, period, (least, most)]"""
-        by_tie = [np.transpose(reachable_mw(tie)) for tie in self._planner.ties]
-        return np.reshape(by_tie, (*self._reader.shape, 2))
+        return np.moveaxis(limits_mw(self._planner.ties, self._reader.shape[1]), 0, -1)
 
     def _call(self, task: Task, bids: Bids) -> WholePlan:
         try:
