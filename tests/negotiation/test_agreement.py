@@ -95,3 +95,16 @@ def test_a_rehearsal_survives_an_earlier_solve_on_several_threads(
     load_highs(highspy.HighsLp(), threads=4).run()
     study = written(TINY["pair"].study, tmp_path)
     checked_cost(study, rehearse(study, Setting(negotiator, "plain", improve_for_s=1)))
+
+
+@pytest.mark.parametrize("name", TINY)
+def test_integer_only_areas_solve_a_study_solved_by_hand_and_their_bounds_hold(
+    name: str, negotiator: Path, tmp_path: Path
+) -> None:
+    study, optimum = written(TINY[name].study, tmp_path), TINY[name].optimal_cost
+    setting = Setting(negotiator, bids_only=tuple(study.areas), engine="bids-only-milp")
+    run = rehearse(study, setting)
+    cost = checked_cost(study, run)
+    assert cost == pytest.approx(optimum, rel=5e-3)
+    assert run.gap_bound is not None
+    assert run.gap_bound >= cost - optimum - 1e-6 * abs(optimum)

@@ -92,8 +92,13 @@ class BranchingPlanner(DivingPlanner):
     def plan(self, bids: Bids, time_limit_s: float) -> WholePlan:
         terms = self._terms_of(bids)
         free = np.full((len(self._problem.units), self._problem.periods), FREE, np.int8)
-        start, gap = self._dive(terms, time_limit_s).solution.on > 0.5, self._settings.engine_gap_share
+        start, gap = (
+            self._dive(terms, time_limit_s).solution.on > 0.5,
+            self._settings.engine_gap_share,
+        )
         found = self._model.commit(terms, free, min(time_limit_s, _MOST_SEARCH_S), gap, start)
         bound = found.bound - float(np.vdot(terms.multipliers, bids.base_mw))
-        solution = self._solver.solve(terms, (start if found.on is None else found.on).astype(np.int8))
+        solution = self._solver.solve(
+            terms, (start if found.on is None else found.on).astype(np.int8)
+        )
         return self._whole_plan(solution, bound if np.isfinite(bound) else None)
