@@ -99,7 +99,7 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	m.record(a, answer)
 	p := &plan{
 		ExportsMW: a.Latest.ExportsMW, Shortfall: a.Shortfall, Residual: a.Residual, State: a.State, BoundState: a.State,
-		Confirmed: answer.GetStatus() == pb.Answer_STATUS_SOLVED, Bounded: answer.GetBounded() && !a.meshed(),
+		Confirmed: answer.GetStatus() == pb.Answer_STATUS_SOLVED, Bounded: answer.GetBounded() && !a.meshed() && !a.IntegerOnly,
 	}
 	a.Latest = m.readPoint(a, answer.GetRelaxedExportsMw(), answer.GetMultipliers())
 	asked := m.asked(a, task.GetPlan().GetTerms())
