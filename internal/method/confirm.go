@@ -32,6 +32,7 @@ type confirming struct {
 }
 
 func startConfirming(b *branch) stage {
+	b.Market.presumeSlowAreas()
 	return &confirming{Pump: startPump(b), PinnedCalls: make([]int, len(b.Market.Areas))}
 }
 
@@ -58,7 +59,7 @@ func (c *confirming) step(b *branch) event {
 	// A pinned area's calls are dear, so it waits until the others have confirmed.
 	taskFor := func(a *area) *pb.Task { return c.task(b, a) }
 	if b.ask(ofCalled(taskFor)); len(b.Calls) == 0 {
-		pinStandIns(b)
+		pinEngines(b)
 		b.ask(taskFor)
 		c.PinnedRound = b.StageRounds
 	}

@@ -70,6 +70,8 @@ func (p *planning) step(b *branch) event {
 			m.rescaleMoney()
 		}
 		return finished
+	case p.Blind:
+		m.stiffen(m.settings.IntegerOnly.BlindStiffness)
 	}
 	b.ask(func(a *area) *pb.Task {
 		if called(a) || p.Again && !a.IntegerOnly {

@@ -152,10 +152,19 @@ func pinPlans(b *branch) {
 	}
 }
 
-// pinStandIns is for when those areas are about to confirm. If their calls are dear, they then have their way.
-func pinStandIns(b *branch) {
+// presumeSlowAreas pins any other slow area that has no plan to follow, as if it will meet its targets.
+func (m *market) presumeSlowAreas() {
+	for _, a := range m.Areas {
+		if a.StandIn && !a.Pinned && !a.IntegerOnly {
+			a.Pinned, a.Confirmed, a.Latest.ExportsMW, a.Shortfall = true, false, a.Terms.ExportsMW, nil
+		}
+	}
+}
+
+// pinEngines is for when the integer-only areas are about to confirm. If their calls are dear, they then have their way.
+func pinEngines(b *branch) {
 	for _, a := range b.Market.Areas {
-		a.Pinned = a.Pinned || a.StandIn && b.run.Budget.dearToCall(a.Index)
+		a.Pinned = a.Pinned || a.IntegerOnly && b.run.Budget.dearToCall(a.Index)
 	}
 }
 
