@@ -37,7 +37,7 @@ type area struct {
 	Penalty penalty
 	// Steering is, for each period, the weight on its market flows over that on its net export.
 	Steering []float64
-	// Firmness, unless it is nil, multiplies the weight on each row: see marketflows.go.
+	// Firmness, unless it is nil, multiplies the weight on each row: see firmness.go.
 	Firmness table.Table
 	// Straining says that a row is still stuck although it has been made much firmer.
 	Straining bool

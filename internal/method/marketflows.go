@@ -4,13 +4,13 @@ import (
 	"math"
 	"slices"
 
-	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
 // An area that loops pass through answers with its market flows as well as its exports. They are further
-// rows of the same tables, so every stage treats them as it does exports. This file has what differs.
+// rows of the same tables, so every stage treats them as it does exports. This file, firmness.go and
+// meshedplan.go have what differs.
 
 // weights has the weight on each row of the area's tables, apart from that on its net export.
 func (a *area) weights() table.Table {
@@ -47,37 +47,6 @@ func (a *area) withNetOf(exportsMW table.Table, netMW func(t int) float64) table
 		}
 		return exportsMW[i][t] + (netMW(t)-exportsMW.Net(t))/float64(a.Ties)
 	})
-}
-
-// followPlan takes the place of pinning for a slow area with market flows. No neighbour could follow its
-// plan tie by tie, so it must be called again to confirm. Until then its stand-in keeps near the plan.
-func (m *market) followPlan(a *area) {
-	a.Pinned, a.Curve.ExportsMW = false, a.withNetOf(a.Curve.ExportsMW, a.Plan.ExportsMW.Net)
-	m.stiffenArea(a, m.settings.Kirchhoff.PlanFirmness)
-}
-
-// meshedPlanTerms describes the rest of the market to a slow area. It cannot move one tie's flow alone, so it
-// is told how its own price would respond to its net export.
-func (m *market) meshedPlanTerms(a *area, weight func(slope float64, t int) float64) *pb.Terms {
-	stepMW := max(m.settings.SlowAreas.SteepestShare*a.CapacityMW, a.noiseMW())
-	pricesAt := func(sign float64) table.Table {
-		trial := m.copy()
-		moved := trial.Areas[a.Index]
-		moved.Pinned = true
-		moved.Latest.ExportsMW = a.withNetOf(a.Terms.ExportsMW, func(t int) float64 { return a.Terms.ExportsMW.Net(t) + sign*stepMW })
-		trial.clear()
-		return moved.Terms.Multipliers
-	}
-	s, above, below, own := m.settings.Kirchhoff, pricesAt(1), pricesAt(-1), m.copy().Areas[a.Index]
-	own.Penalty, own.Firmness, own.Steering = penalty{}, nil, slices.Repeat([]float64{s.PlanSteering}, m.coupling.Periods)
-	for t := range m.coupling.Periods {
-		now := a.Terms.Multipliers.Net(t)
-		slope := weight(min(above.Net(t)-now, now-below.Net(t))/(stepMW*float64(a.Ties)), t)
-		// The weights on the ties bear on the net export too.
-		net := slope / (1 + s.PlanSplit/float64(a.Ties))
-		own.Penalty.Net, own.Penalty.Split = append(own.Penalty.Net, net), append(own.Penalty.Split, s.PlanSplit*net)
-	}
-	return own.terms()
 }
 
 // steers reports whether the area's dispatch can change its market flows.
@@ -127,38 +96,6 @@ func (m *market) tradedMW(a *area, t int) float64 {
 func (m *market) stillSteering(rounds int) bool {
 	s := m.settings.Kirchhoff
 	return rounds < s.SettleRounds && !m.every(func(a *area) bool { return a.StandIn || !m.steers(a) || a.within(s.SettledMW) })
-}
-
-func (a *area) firmness(i, t int) float64 {
-	if a.Firmness == nil {
-		return 1
-	}
-	return a.Firmness[i][t]
-}
-
-// firmWhereStuck is stiffenWhereStuck for each row by itself. One full line often holds back a single tie
-// among dozens, and to stiffen them all for its sake would stop the others from moving.
-func (m *market) firmWhereStuck(a *area, wasMW, movedMW table.Table) {
-	s := m.settings.Kirchhoff
-	a.Straining = false
-	a.Firmness = wasMW.Map(func(i, t int) float64 {
-		nowMW, beforeMW, firmness := a.OffMW[i][t], wasMW[i][t], a.firmness(i, t)
-		switch {
-		case math.Abs(beforeMW) > s.StuckMW && nowMW/beforeMW > m.settings.Penalty.StuckShare && math.Abs(movedMW[i][t]) < math.Abs(nowMW)/2:
-			a.Straining = a.Straining || firmness > s.StrainingFirmness && math.Abs(nowMW) > s.StrainingMW
-			return min(firmness*s.StuckGrowth, s.MostFirmness)
-		case nowMW*beforeMW < 0:
-			return max(firmness/s.Easing, 1)
-		}
-		return firmness
-	})
-}
-
-// straining is a reason to go on pricing. A few MW that are worth little at the present prices may have a true
-// price a hundred times as high, and units that are fixed without it leave no way to close them.
-func (p *pricing) straining(b *branch) bool {
-	return p.Rounds < b.run.Settings.Kirchhoff.StrainingRounds && !b.run.Budget.hurried() &&
-		!b.Market.every(func(a *area) bool { return a.StandIn || !a.Straining })
 }
 
 // meets reports whether the area's latest answer is at all of a period's targets.

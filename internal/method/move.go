@@ -49,7 +49,7 @@ func startMove(b *branch) {
 			splice(inside, relaxed.Curve.ExportsMW, a.Latest.ExportsMW),
 			splice(inside, relaxed.Curve.Multipliers, a.Curve.Multipliers),
 		}
-		a.Penalty = relaxed.Penalty
+		a.Penalty, a.Firmness = relaxed.Penalty, relaxed.Firmness
 		b.Market.rescale(a, func(t int) float64 {
 			if inside(t) {
 				return 1
@@ -81,7 +81,7 @@ func (r *Run) drawWindow(random *rand.Rand) (from, until int) {
 func (r *Run) departure(t int) (value float64) {
 	m := r.Equilibrium.Market
 	for i, a := range m.Areas {
-		price := m.valuation(a.Terms.Multipliers.Net(t) / float64(max(len(a.Ends), 1)))
+		price := m.valuation(a.Terms.Multipliers.Net(t) / float64(max(a.Ties, 1)))
 		value += price * math.Abs(r.Best.Areas[i].Latest.ExportsMW.Net(t)-a.Terms.ExportsMW.Net(t))
 	}
 	return value
