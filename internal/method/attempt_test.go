@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -57,5 +58,15 @@ func TestAGoodFirstAttemptIsTheOnlyOne(t *testing.T) {
 	m := wasteful(t, 0)
 	if m.version(); m.run.Attempts != 1 {
 		t.Errorf("it made %d", m.run.Attempts)
+	}
+}
+
+func TestSpareWorkersFindACheapCommitmentSooner(t *testing.T) {
+	m := wasteful(t, 5)
+	for _, area := range m.traders {
+		area.takes = each(2 * time.Second)
+	}
+	if gap := m.version().GapBound; gap > 100 || m.now > 80*time.Second {
+		t.Errorf("the gap is %g after %v", gap, m.now)
 	}
 }

@@ -1,9 +1,13 @@
 package method
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -101,5 +105,22 @@ func TestWithManyTiesAnAreaIsSlowOnlyAfterTwoLongPricingCalls(t *testing.T) {
 		if b.record(2, c.task, c.seconds*time.Second); b.wasSlow(2) != c.slow {
 			t.Errorf("after call %d, slow is %t", call, !c.slow)
 		}
+	}
+}
+
+// As in an area that is cut from a real network, the hub's first call is long, and a whole plan longer still.
+func TestAnAreaWithManyTiesIsNotAskedForPlansAfterOneLongCall(t *testing.T) {
+	m := newTrial(t, 1)
+	for n := range 8 {
+		parallel := proto.CloneOf(m.grid.Ties[n%2])
+		parallel.Name += fmt.Sprint(n)
+		m.grid.Ties = append(m.grid.Ties, parallel)
+	}
+	m.run = New(Problem{Grid: m.grid, Settings: testSettings()})
+	m.traders["hub"].takes = func(task *pb.Task) time.Duration {
+		return cmp.Or(map[string]time.Duration{"quote": 30 * time.Second, "plan": 200 * time.Second}[KindOf(task)], 2*time.Second)
+	}
+	if m.version(); m.now > 200*time.Second {
+		t.Errorf("the run took %v", m.now)
 	}
 }

@@ -95,3 +95,14 @@ func TestPeriodsAreNamedAsTheStudyNumbersThem(t *testing.T) {
 		}
 	}
 }
+
+// The areas' prices are good enough for a bound, but so unsteady that the estimate of the gap never looks it.
+func TestPricingEndsAlthoughASolversPricesNeverSettle(t *testing.T) {
+	m := newTrial(t, 1)
+	for _, area := range m.traders {
+		area.takes, area.quoteError = each(0), 1
+	}
+	if m.version(); m.traders["east"].calls("price") > 500 {
+		t.Errorf("it took %d rounds", m.traders["east"].calls("price"))
+	}
+}

@@ -65,3 +65,32 @@ func TestFlowsJumpOnlyAfterAPeriodHasGoneInACircle(t *testing.T) {
 		t.Errorf("the first jump came in east's call %d", jumped)
 	}
 }
+
+func TestAnAreaIsAskedForDeeperSearchesUntilOneClosesTheGap(t *testing.T) {
+	for name, finds := range map[string]func(*pb.ConfirmTask) bool{
+		"a unit that must start eight hours sooner": func(task *pb.ConfirmTask) bool { return task.GetMarginPeriods() >= 8 },
+		"a commitment that no single dive finds":    (*pb.ConfirmTask).GetThorough,
+		"one that only an exact solver finds":       (*pb.ConfirmTask).GetExact,
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := edgy(t)
+			m.traders["east"].finds = finds
+			if m.version(); !m.traders["east"].recommitted {
+				t.Error("east never changed its unit commitment")
+			}
+		})
+	}
+}
+
+func TestTheLastMWOfALargeSystemIsNotWorthSeveralRounds(t *testing.T) {
+	m := edgy(t)
+	m.traders["east"].committedMW = 189.5
+	m.watch = func() {
+		if e := m.run.Equilibrium; e != nil {
+			e.ValueTraded = 5e7 // That is 20,000 MW for two days.
+		}
+	}
+	if m.version(); m.traders["east"].calls("confirm") > 1 {
+		t.Errorf("east confirmed %d times", m.traders["east"].calls("confirm"))
+	}
+}

@@ -47,6 +47,10 @@ type trader struct {
 	planLoss float64
 	// lumpLoss is what any whole commitment wastes.
 	lumpLoss float64
+	// strainLoss is what the base version's commitment wastes, unless a trial premium below its price shows that.
+	strainLoss float64
+	// quoteError is how far its solver misstates its prices, up and down in turn.
+	quoteError float64
 	// luckySeed, if set, gives a commitment that wastes nothing. lucky lists the states that have one.
 	luckySeed *uint32
 	lucky     map[uint64]bool
@@ -58,10 +62,14 @@ type trader struct {
 	lacksMW float64
 	// stubborn says that no premium does.
 	stubborn bool
+	// finds, if set, says whether the search that a task asks for finds the commitment that it needs.
+	finds func(*pb.ConfirmTask) bool
 	// provesNoTangent says that its plans come without a bound.
 	provesNoTangent bool
 	// integerOnly says that it has only an engine, which may prove bounds.
 	integerOnly, provesBounds bool
+	// fleet, if set, gives the answers instead.
+	fleet *fleet
 
 	memories  map[uint64]memory
 	tasks     []*pb.Task
@@ -103,6 +111,15 @@ func (m *trial) area(name string) *area {
 // play runs to the outcome. It fails the test at the deadline.
 func (m *trial) play() (*Agreement, *Failure) {
 	m.t.Helper()
+	agreement, failure := m.playUntilDeadline()
+	if agreement == nil && failure == nil {
+		m.t.Fatalf("no outcome by the deadline, at %v", m.run.Progress())
+	}
+	return agreement, failure
+}
+
+func (m *trial) playUntilDeadline() (*Agreement, *Failure) {
+	m.t.Helper()
 	for ; m.now < trialDeadline; m.now += time.Second / 4 {
 		m.run.Tick(trialDeadline - m.now)
 		for _, request := range m.run.Calls() {
@@ -118,7 +135,6 @@ func (m *trial) play() (*Agreement, *Failure) {
 			return agreement, failure
 		}
 	}
-	m.t.Fatalf("no outcome by the deadline, at %v", m.run.Progress())
 	return nil, nil
 }
 
@@ -137,12 +153,7 @@ func (m *trial) serve(request Call) {
 		return
 	}
 	delete(m.due, request.CallName)
-	answerTo := area.answer
-	if area.integerOnly {
-		answerTo = area.answerAsEngine
-	}
-	answer := answerTo(request.Task)
-	area.remember(request.Task, answer)
+	answer := area.reply(request.Task)
 	if err := m.run.Receive(request.CallName, answer, trialDeadline-m.now); err != nil {
 		m.t.Fatal(err)
 	}
@@ -164,6 +175,19 @@ func (m *trial) agree(eastMW, westMW, withinMW float64) {
 
 func (a *trader) calls(kind string) int {
 	return len(slices.DeleteFunc(slices.Clone(a.tasks), func(task *pb.Task) bool { return KindOf(task) != kind }))
+}
+
+func (a *trader) reply(task *pb.Task) *pb.Answer {
+	if a.fleet != nil {
+		return a.fleet.answer(task)
+	}
+	answerTo := a.answer
+	if a.integerOnly {
+		answerTo = a.answerAsEngine
+	}
+	answer := answerTo(task)
+	a.remember(task, answer)
+	return answer
 }
 
 func (a *trader) answer(task *pb.Task) *pb.Answer {
@@ -212,6 +236,9 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 	case "confirm":
 		if confirm := task.GetConfirm(); confirm.GetFromBase() {
 			a.prices, a.lucky[answer.State] = confirm.GetBoundMultipliers(), a.needsBase
+			if !slices.ContainsFunc(confirm.GetTrialPremiums(), func(premium float64) bool { return premium < a.price }) {
+				lumpLoss += a.strainLoss
+			}
 		}
 		a.meet(task.GetConfirm(), answer)
 		answer.Residual = a.residual() + lumpLoss
@@ -270,13 +297,13 @@ func (a *trader) trade(task *pb.Terms, mostMW float64, answer *pb.Answer) {
 			i, t := n/trialPeriods, n%trialPeriods
 			asked := multipliers[i][t] + slope(i, t)
 			x[i][t] = table.Clamp(x[i][t]-(a.price+a.slope*x[i][t]+asked)/(a.slope+weights.Net[t]+weights.Split[t]), -trialLimitMW, mostMW)
-			a.exportsMW[n], answer.Multipliers[n] = x[i][t], multipliers[i][t]+slope(i, t)
+			a.exportsMW[n], answer.Multipliers[n] = x[i][t], multipliers[i][t]+slope(i, t)+a.quoteError*math.Cos(math.Pi*float64(len(a.tasks)))
 		}
 	}
 }
 
 func (a *trader) meet(task *pb.ConfirmTask, answer *pb.Answer) {
-	if !a.stubborn && slices.Max(task.GetTargetsMw()) > a.committedMW && a.committedMW < a.relaxedMW && slices.Max(task.GetPremiums()) > 10*a.price {
+	if !a.stubborn && (a.finds == nil || a.finds(task)) && slices.Max(task.GetTargetsMw()) > a.committedMW && a.committedMW < a.relaxedMW && slices.Max(task.GetPremiums()) > 10*a.price {
 		a.recommitted, a.committedMW = true, a.relaxedMW
 	}
 	a.exportsMW = nil

@@ -170,3 +170,14 @@ func TestKeepingDoesNotWidenTheGapThatIsAccepted(t *testing.T) {
 		t.Errorf("the next run would accept a gap of %g", readWarmStart(kept.WarmStart).AttainedGap)
 	}
 }
+
+// East's old unit commitment still meets the flows, but dearly. Only under a low premium would it miss them.
+func TestACommitmentThatHasBecomeDearIsMendedAtTheSameFlows(t *testing.T) {
+	base := newTrial(t, 1).version()
+	m := newTrial(t, 1).withStandingPlans().follow(base)
+	east := m.traders["east"]
+	east.stands, east.strainLoss = false, 1000
+	if again := m.version(); !sameFlows(base, again) || m.run.Round != 2 {
+		t.Errorf("flows %v became %v, in %d rounds", base.Flows, again.Flows, m.run.Round)
+	}
+}

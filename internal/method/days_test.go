@@ -1,0 +1,103 @@
+package method
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// A day is a kind of seeded study, in which fleets lie on a ring of ties.
+type day struct {
+	// Each of the areas has so many units. The largest has at most largestMW.
+	areas, units, periods int
+	largestMW, limitMW    float64
+	// spread is the standard deviation of the logarithm of the units' prices.
+	spread float64
+	// load is the share of all units that the highest demand takes.
+	load float64
+	// call is how long a call takes. The first area is slow if slowCall is set.
+	call, slowCall time.Duration
+	// quoteError is the share by which the areas' solvers may misstate a price.
+	quoteError float64
+	// reactance is that of every tie. An area's ties meet at one bus.
+	reactance float64
+	// engines counts the areas that are integer-only.
+	engines int
+	// update, if set, has the run follow a version. One period's demand has since risen by this share.
+	update float64
+	// moves limits the attempts in a row that gain nothing. With none, the first agreement is published.
+	moves int
+}
+
+func (d day) withMoves(moves int) day {
+	d.moves = moves
+	return d
+}
+
+func (d day) fleet(random *rand.Rand) *fleet {
+	f := &fleet{limitsMW: []float64{d.limitMW, d.limitMW}, quoteError: d.quoteError, meshed: d.reactance != 0, states: make([]fleetState, 1)}
+	level, capacityMW := 20+25*random.Float64(), 0.0
+	for range d.units {
+		mw, price := d.largestMW*math.Pow(0.05, random.Float64()), level*math.Exp(d.spread*random.NormFloat64())
+		f.units = append(f.units, unit{leastMW: mw * (0.3 + 0.5*random.Float64()), mostMW: mw, price: price, noLoad: 0.3 * price * mw})
+		capacityMW += mw
+	}
+	slices.SortFunc(f.units, func(u, v unit) int { return cmp.Compare(v.mostMW, u.mostMW) })
+	for t := range d.periods {
+		f.demandMW = append(f.demandMW, d.load*capacityMW*(1-0.45*float64(t)/float64(d.periods)))
+	}
+	return f
+}
+
+// An outcome is what a user cares for in a run. A refusal costs more than any schedule.
+type outcome struct{ seconds, cost float64 }
+
+// play runs one seed's study under the given settings.
+func (d day) play(t *testing.T, seed uint64, settings Settings) outcome {
+	settings.Improve.MostFailures, settings.Improve.SideAttempts = d.moves, 0
+	random, grid, fleets := rand.New(rand.NewPCG(seed, 0)), &pb.Grid{Periods: uint32(d.periods)}, map[string]*fleet{}
+	limitsMW := slices.Repeat([]float64{d.limitMW}, d.periods)
+	for i := range d.areas {
+		name, next := fmt.Sprint(i), fmt.Sprint((i+1)%d.areas)
+		grid.Areas, fleets[name] = append(grid.Areas, name), d.fleet(random)
+		grid.Ties = append(grid.Ties, &pb.Tie{Name: name + "-" + next, FromArea: name, ToArea: next, LimitMw: limitsMW, ReverseLimitMw: limitsMW, Reactance: &d.reactance})
+		fleets[name].integerOnly = i < d.engines
+	}
+	problem := Problem{Grid: grid, Settings: &settings}
+	if d.update != 0 {
+		base, result := d.run(t, problem, fleets)
+		if base == nil {
+			return result
+		}
+		for name, f := range fleets {
+			f.base = f.states[base.States[name]]
+			f.demandMW[1] *= 1 + d.update
+		}
+		problem.Base, problem.WarmStart = base.Flows, base.WarmStart
+	}
+	_, result := d.run(t, problem, fleets)
+	return result
+}
+
+func (d day) run(t *testing.T, problem Problem, fleets map[string]*fleet) (*Agreement, outcome) {
+	m := &trial{t: t, due: map[CallName]time.Duration{}, traders: map[string]*trader{}, run: New(problem)}
+	for name, f := range fleets {
+		m.traders[name] = &trader{fleet: f, takes: each(d.call)}
+	}
+	m.traders["0"].takes = each(cmp.Or(d.slowCall, d.call))
+	agreement, _ := m.playUntilDeadline()
+	if agreement == nil {
+		return nil, outcome{trialDeadline.Seconds(), math.MaxFloat32}
+	}
+	result := outcome{seconds: m.now.Seconds()}
+	for _, name := range m.run.Names {
+		result.cost += fleets[name].states[agreement.States[name]].cost()
+	}
+	return agreement, result
+}
