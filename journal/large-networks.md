@@ -75,6 +75,8 @@ generated full-size studies are solved as before.
   with twice the `gap_bound`.
 - **Confirming** searched among commitments wherever a target was missed, which in a congested network is everywhere. One call to the 1,983-bus area had
   not ended after a minute. The first try now searches only where the miss is over 1% of demand. `case10000_goc` confirms in 3 s in place of 13.
+- **The exact search** by HiGHS is left out from 600 buses. It first dispatches the plain model with no time limit, and on a real cluster a worker of the
+  4,217-bus area had been at that for five minutes when we looked at its stack.
 - **Improving** goes by the gap less the part that pricing left, which no further attempt can remove.
 - **A bound** sends the ties to their limits, and the pricing call after it took 40 s in place of 10. It is now taken on a copy of the solver.
 

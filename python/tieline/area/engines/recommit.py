@@ -121,6 +121,8 @@ def _search_window(diver: Diver, best: Node, window: slice) -> Node:
 def recommit_exactly(diver: Diver, plan: Solution, released: Bools, seed: int) -> Bools:
     """Leave the released periods to HiGHS, whose cuts solve puzzles that no dive will."""
     on = plan.on > 0.5
+    if diver.has_large_network:  # HiGHS can need many minutes for one dispatch of such a network
+        return on
     chosen = np.random.default_rng(seed).permutation(len(on)) < diver.settings.exact_units
     fixings = fixed_except(on[chosen], released)
     model = PlainRelaxation(_holding(diver.problem, plan, ~chosen))
