@@ -96,7 +96,7 @@ def test_only_an_areas_own_keys_show_its_plan(
     output = Client(north).report().output
     assert rows.groupby("period").mw.sum().tolist() == pytest.approx(output.sum(axis=1).tolist())
 
-    tieline("report", "--dir", dispatcher).assert_bad_input("keys")
+    tieline("report", "--dir", dispatcher).assert_bad_input("credentials")
     tieline("report", "--dir", north, "--area", BASIN).assert_bad_input("--area")
     with pytest.raises(BadRequestError, match="may not"):
         Client(north).run()
