@@ -55,3 +55,42 @@ Pinning a slow area's ties to its plan failed. An area of one bus does not care 
 way to follow: 575 s and a gap of 0.40% at full size. Now only its net export is followed, and it confirms once more at the end: 208 to 252 s and 0.01%.
 
 Its terms must hold the split between its ties stiffly. Ten studies, five of them with networks of 20 buses and one of 120, were refused four times with a weight of 0.2 of that on net export, twice with 1, and once with 5.
+
+## Other choices
+
+One sweep on separate machines compared these on 16 studies with networks, and the first row on six larger ones too.
+
+| Choice | Outcome |
+|---|---|
+| Fix units under five times the weights, with prices tempered at 30 usual prices instead of 4 | Adopted. `case793`, `case2383` and `case793` in eleven areas then confirmed, and without it none did in the time allowed. Small studies cost about the same. One day of RTS-GMLC came out 1.4% dearer and one 0.5%, before any further attempt. |
+| Settle for up to 30 rounds | Kept. Without it `case793` did not confirm. Elsewhere it gained nothing. |
+| Cuts in the pump | Kept, on weak evidence. The sweep showed no difference. An earlier run of `case2000` took 16 s to its eleventh round of confirming with them, and 59 s to its twelfth without. |
+| Coarser breakpoints in the penalty on market flows | No gain in `case2312`. Not adopted. |
+
+The sweep also found a mistake of ours. To make the bound exact where ties have no limit, we had flattened the curves for the proving prices from a thousandth to a ten-millionth. That lost so much accuracy that six of
+the studies with single-bus areas never passed the stopping test. Three clearings at a thousandth, each from the last one's split, serve both needs.
+
+## Where it stands
+
+An independent checker accepted every result below. RTS-GMLC ran on a replicated cluster with six workers an area, on eight cores of an overloaded machine. The others are rehearsals
+that publish their first agreement. The generated ones can be repeated with `python -m bench suite loops loops-networks loops-slow --size full --seeds reporting --count 3 --without further-attempts`, and likewise
+for `loops-small` and `loops-small-networks`.
+
+| Study | Seconds | Gap bound, % of the cost |
+|---|---|---|
+| RTS-GMLC: 27 January, 3 April, 6 July, 27 October | 68, 50, 45, 50 | 0.78, 0.44, 0.23, 0.44 |
+| Full size, single buses, three seeds | 6 to 9 | at most 0.021 |
+| Full size, 120 buses an area, three seeds | 25 to 33 | at most 0.035 |
+| Full size, single buses, one area of 40 s, three seeds | 198 to 204 | at most 0.049 |
+| Three to twelve small areas, four seeds: single buses; networks | 11 to 29; 29 to 46 | at most 1.9; 1.4 |
+| `case2000`, 40 ties, 48 hours | 30 | 0.013 |
+| `case2383`, 56 ties | 78 | 0.66 |
+| `case793`, 10 ties | 135 | 5.3 |
+
+Most of a small study's bound is the relaxation's own. In `case793` cut to 18 hours, a central search of 300 s ended 3.9% above the relaxation, and the method's first agreements were from 0.2% to 2.9% above that.
+
+## What is left
+
+- **`case2312`, with 64 ties and 48 hours, takes 12 s a round,** and had not finished pricing after 220 s. Each market flow is a dense row in every period.
+- **A slow area among small areas with networks may be refused.** Of two such studies one was agreed in 513 s, and the other was still confirming at 476 s, when the rehearsal was stopped.
+- An engine that only takes bids cannot steer its market flows, so its ties with a reactance must meet at one bus.
