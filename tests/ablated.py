@@ -1,6 +1,6 @@
 """The heuristics that `make ablations` has switched off. In any other run there are none.
 
-A test that is marked `heuristic` passes these to whatever it runs.
+A test in tests/area that is marked `heuristic` passes these to whatever it runs.
 """
 
 import os

@@ -27,11 +27,12 @@ var (
 	// The base version had a scarce period, which has since become an ordinary one.
 	reliefDay = day{areas: 4, units: 10, periods: 3, largestMW: 150, limitMW: 1500, spread: 0.05, load: 0.97, call: brisk, update: -0.3}
 
-	slowDay       = day{areas: 2, units: 10, periods: 3, largestMW: 150, limitMW: 400, spread: 0.05, load: 0.8, call: dearCall, slowCall: slowCall}
-	slowLumpyDay  = day{areas: 2, units: 10, periods: 3, largestMW: 1200, limitMW: 1500, spread: 0.4, load: 0.97, call: dearCall, slowCall: slowCall}
-	slowScarceDay = day{areas: 3, units: 10, periods: 3, largestMW: 400, limitMW: 1500, spread: 0.05, load: 0.97, call: dearCall, slowCall: slowCall}
-	slowLoopDay   = day{areas: 3, units: 10, periods: 3, largestMW: 400, limitMW: 400, spread: 0.4, load: 0.8, call: dearCall, slowCall: slowCall, reactance: 0.1}
-	allEnginesDay = day{areas: 2, units: 10, periods: 3, largestMW: 1200, limitMW: 100, spread: 1.5, load: 0.5, call: dearCall, engines: 2}
+	slowDay        = day{areas: 2, units: 10, periods: 3, largestMW: 150, limitMW: 400, spread: 0.05, load: 0.8, call: dearCall, slowCall: slowCall}
+	slowLumpyDay   = day{areas: 2, units: 10, periods: 3, largestMW: 1200, limitMW: 1500, spread: 0.4, load: 0.97, call: dearCall, slowCall: slowCall}
+	slowScarceDay  = day{areas: 3, units: 10, periods: 3, largestMW: 400, limitMW: 1500, spread: 0.05, load: 0.97, call: dearCall, slowCall: slowCall}
+	slowLoopDay    = day{areas: 3, units: 10, periods: 3, largestMW: 400, limitMW: 400, spread: 0.4, load: 0.8, call: dearCall, slowCall: slowCall, reactance: 0.1}
+	manyEnginesDay = day{areas: 4, units: 10, periods: 3, largestMW: 1200, limitMW: 400, spread: 0.4, load: 0.5, call: brisk, engines: 4}
+	allEnginesDay  = day{areas: 2, units: 10, periods: 3, largestMW: 1200, limitMW: 100, spread: 1.5, load: 0.5, call: dearCall, engines: 2}
 )
 
 type heuristic struct {
@@ -48,6 +49,7 @@ func TestHeuristicsThatMakeSchedulesCheaper(t *testing.T) {
 		{"rung-stiffening", rivalsDay, 150, func(s *Settings) { s.Fix.RungStiffening = 1 }},
 		{"settling-again", lumpyDay, 20, func(s *Settings) { s.Improve.SettleAgain = false }},
 		{"kept-stiffness", lumpyDay.withMoves(8), 80, func(s *Settings) { s.Improve.KeptStiffness = 1 }},
+		{"soft-premium", manyEnginesDay, 12, func(s *Settings) { s.IntegerOnly.SoftPremium = s.IntegerOnly.MostPremium }},
 	})
 }
 
@@ -66,6 +68,7 @@ func TestHeuristicsThatMakeRunsShorter(t *testing.T) {
 		{"held-flows", slowScarceDay, 24, func(s *Settings) { s.SlowAreas.HeldRounds = 0 }},
 		{"folded-weights", allEnginesDay, 12, func(s *Settings) { s.IntegerOnly.NetShare = 0 }},
 		{"engine-growth", allEnginesDay, 30, func(s *Settings) { s.IntegerOnly.Growth = 0 }},
+		{"engine-patience", manyEnginesDay, 12, func(s *Settings) { s.IntegerOnly.PatientCalls = math.Inf(1) }},
 		{"near-the-law", slowLoopDay, 16, func(s *Settings) { s.Kirchhoff.NearMW = 0 }},
 	})
 }

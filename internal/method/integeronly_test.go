@@ -118,3 +118,13 @@ func TestPlansThatNeverSettleAreNotPublished(t *testing.T) {
 		t.Errorf("it agreed after %d plans", hub.calls("plan"))
 	}
 }
+
+func TestAnEngineClosesTheLastMWOfALargeSystemInItsSecondCall(t *testing.T) {
+	m := engineTrial(t, slowCall, "east")
+	hub, east := m.traders["hub"], m.traders["east"]
+	hub.relaxedMW, hub.committedMW, east.committedMW = -190, -190, 189.5
+	east.finds = func(task *pb.ConfirmTask) bool { return slices.Max(task.GetPremiums()) > 1000*east.price }
+	if m.inLargeSystem().version(); !east.recommitted || east.calls("confirm") > 2 {
+		t.Errorf("it confirmed %d times, and recommitted: %v", east.calls("confirm"), east.recommitted)
+	}
+}

@@ -35,7 +35,7 @@ func (r *Run) toleratedLoss(m *market) float64 {
 		for t := range m.coupling.Periods {
 			scarcity := max(m.usualPrice(a, a.Terms.Multipliers, t)-2*m.TypicalPrice, 0)
 			if traded += scarcity * math.Abs(a.Terms.ExportsMW.Net(t)) / 2; a.IntegerOnly {
-				lumps += a.noiseMW() * (lumpShare*m.TypicalPrice + scarcity)
+				lumps += m.noiseMW(a) * (lumpShare*m.TypicalPrice + scarcity)
 			}
 		}
 	}

@@ -17,7 +17,7 @@ func (m *market) followPlan(a *area) {
 // meshedPlanTerms describes the rest of the market to a slow area. It cannot move one tie's flow alone, so it
 // is told how its own price would respond to its net export.
 func (m *market) meshedPlanTerms(a *area, weight func(slope float64, t int) float64) *pb.Terms {
-	stepMW := max(m.settings.SlowAreas.SteepestShare*a.CapacityMW, a.noiseMW())
+	stepMW := max(m.settings.SlowAreas.SteepestShare*a.CapacityMW, m.noiseMW(a))
 	pricesAt := func(sign float64) table.Table {
 		trial := m.copy()
 		moved := trial.Areas[a.Index]

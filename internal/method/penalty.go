@@ -48,9 +48,11 @@ func (m *market) stiffen(factor float64) {
 	}
 }
 
-// noiseMW is the size of a move that says more of the breakpoints in a solver's piecewise-linear
-// penalty than of the area's costs.
-func (a *area) noiseMW() float64 { return table.Clamp(a.CapacityMW/200, 0.05, 2) }
+// noiseMW is the size of a move that says nothing of the area's costs.
+func (m *market) noiseMW(a *area) float64 {
+	s := m.settings.Penalty
+	return table.Clamp(a.CapacityMW/s.NoiseDivisor, s.LeastNoiseMW, s.MostNoiseMW)
+}
 
 // stiffenWhereStuck raises a weight sharply where the area is off its targets the same way as in its
 // earlier answer, nearly as far, and has hardly moved. The price of such a period has far to go, as in
@@ -68,7 +70,7 @@ func (m *market) stiffenWhereStuck(a *area, earlier, asked point) {
 	}
 	factor := func(product func(x, y table.Table) float64) float64 {
 		now, before := product(a.OffMW, a.OffMW), product(was, was)
-		if min(now, before) > a.noiseMW()*a.noiseMW() && product(a.OffMW, was) > s.StuckShare*before && product(movedMW, movedMW) < now/4 {
+		if min(now, before) > m.noiseMW(a)*m.noiseMW(a) && product(a.OffMW, was) > s.StuckShare*before && product(movedMW, movedMW) < now/4 {
 			return s.StuckGrowth
 		}
 		return 1
@@ -92,7 +94,7 @@ func (m *market) followSecants(a *area, earlier point, answers uint32) {
 	if len(a.Ends) == 0 {
 		return
 	}
-	s, noiseMW := m.settings.Penalty, a.noiseMW()
+	s, noiseMW := m.settings.Penalty, m.noiseMW(a)
 	if m.steers(a) {
 		noiseMW *= m.settings.Kirchhoff.Noise
 	}

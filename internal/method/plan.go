@@ -112,7 +112,7 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		movedMW, stiffness := a.Latest.ExportsMW.Net(t)-asked.ExportsMW.Net(t), 1.0
 		if a.Plan != nil {
 			stiffness = a.Plan.Stiffness[t]
-			if was := a.Plan.MovedMW[t]; math.Abs(movedMW) > max(math.Abs(was)/2, a.noiseMW()) {
+			if was := a.Plan.MovedMW[t]; math.Abs(movedMW) > max(math.Abs(was)/2, m.noiseMW(a)) {
 				stiffness *= math.Pow(m.settings.SlowAreas.SwingGrowth, math.Copysign(1, -movedMW*was))
 			}
 		}

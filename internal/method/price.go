@@ -48,7 +48,7 @@ func (p *pricing) step(b *branch) event {
 		return needsPlans
 	case test != nil:
 		m.stiffen(m.settings.Price.Softening)
-		p.NextTest, p.FailedTests = p.Rounds+max(3, p.Rounds/5), p.FailedTests+1
+		p.NextTest, p.FailedTests = p.Rounds+max(m.settings.Price.TestPause, p.Rounds/m.settings.Price.TestPauseDivisor), p.FailedTests+1
 	case certificate.proves(b):
 		return infeasible
 	case p.misled(b):

@@ -82,15 +82,20 @@ func TestAnAreaIsAskedForDeeperSearchesUntilOneClosesTheGap(t *testing.T) {
 	}
 }
 
-func TestTheLastMWOfALargeSystemIsNotWorthSeveralRounds(t *testing.T) {
-	m := edgy(t)
-	m.traders["east"].committedMW = 189.5
+// inLargeSystem has the run believe that its ties are a small part of all the trade.
+func (m *trial) inLargeSystem() *trial {
 	m.watch = func() {
 		if e := m.run.Equilibrium; e != nil {
 			e.ValueTraded = 5e7 // That is 20,000 MW for two days.
 		}
 	}
-	if m.version(); m.traders["east"].calls("confirm") > 1 {
+	return m
+}
+
+func TestTheLastMWOfALargeSystemIsNotWorthSeveralRounds(t *testing.T) {
+	m := edgy(t)
+	m.traders["east"].committedMW = 189.5
+	if m.inLargeSystem().version(); m.traders["east"].calls("confirm") > 1 {
 		t.Errorf("east confirmed %d times", m.traders["east"].calls("confirm"))
 	}
 }

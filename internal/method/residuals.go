@@ -9,14 +9,13 @@ import (
 // These measure how far a market is from agreement. Those in money can be compared with the value
 // traded, so that no test depends on the currency or its scale.
 
-// valuation is the price at which the tests value a MW. It is kept within a factor of ten of the
-// typical price, so that neither a scarce period nor a free one decides alone.
+// valuation is the price at which the tests value a MW.
 func (m *market) valuation(multiplier float64) float64 {
-	return table.Clamp(math.Abs(multiplier), 0.1*m.TypicalPrice, 10*m.TypicalPrice)
+	factor := m.settings.Price.ValuationRange
+	return table.Clamp(math.Abs(multiplier), 1/factor*m.TypicalPrice, factor*m.TypicalPrice)
 }
 
-// valueTraded prices the areas' net exports, so flows round a loop do not count. Areas that hardly
-// trade are taken to use a twentieth of their ties, or no test could ever pass.
+// valueTraded prices the areas' net exports, so flows round a loop do not count.
 func (m *market) valueTraded() float64 {
 	value, capacityMW := 0.0, 1.0
 	for _, a := range m.Areas {
@@ -29,7 +28,7 @@ func (m *market) valueTraded() float64 {
 			value += m.valuation(price) * m.tradedMW(a, t)
 		}
 	}
-	return max(value, 0.05*capacityMW*float64(m.coupling.Periods)*m.TypicalPrice) / 2
+	return max(value, m.settings.Price.LeastTradedShare*capacityMW*float64(m.coupling.Periods)*m.TypicalPrice) / 2
 }
 
 // primalResidual is how far the areas are from their targets, in money.

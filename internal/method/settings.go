@@ -36,6 +36,9 @@ type PenaltySettings struct {
 	// An area is stuck where it is still this share as far off its targets as it was. The weight then
 	// grows by StuckGrowth, and no secant moves a weight by more than that either.
 	StuckShare, StuckGrowth float64
+	// A move of an area's tie capacity divided by this, within the two limits, says more of the breakpoints in
+	// a solver's piecewise-linear penalty than of the area's costs.
+	NoiseDivisor, LeastNoiseMW, MostNoiseMW float64
 }
 
 // PriceSettings are those of the price stage. The tolerances are shares of the value traded. See
@@ -54,6 +57,11 @@ type PriceSettings struct {
 	PatientRounds int
 	// After a failed test the flows agree on wrong prices, so the penalties are multiplied by this.
 	Softening float64
+	// The next test then waits for so many rounds, or for the rounds so far divided by the second number.
+	TestPause, TestPauseDivisor int
+	// The tests value a MW within this factor of the typical price, so that neither a scarce period nor a free one
+	// decides alone. Areas that hardly trade are taken to use this share of their ties, or no test could ever pass.
+	ValuationRange, LeastTradedShare float64
 	// When calls are dear or time is short, the tolerances widen by at most this factor.
 	MostLeniency float64
 	// An area's prices on two ties are the same if they differ by less than this share: see loops.go.
@@ -61,6 +69,8 @@ type PriceSettings struct {
 	// For a bound, ties that meet get one price if theirs differ by less than one of these shares: see zones.go.
 	// Prices that are close may still be truly different, so each failed test tries the next.
 	ZoneSpreads []float64
+	// A price at which a slow area has proven its bound gives way to the others only by this share.
+	TangentLeeway float64
 	// Multipliers of this many typical prices suggest that no price can bring agreement.
 	RunawayPrices float64
 	// The feasibility stage lasts at most so many rounds.
@@ -321,10 +331,12 @@ func DefaultSettings() *Settings {
 		Penalty: PenaltySettings{
 			OpeningSlope: 0.5, OpeningSplitShare: 0.3, LeastSplitShare: 0.01, Softest: 1e-3, Stiffest: 1e6,
 			Trust: 0.5, FadingAnswers: 20, StuckShare: 0.7, StuckGrowth: 4,
+			NoiseDivisor: 200, LeastNoiseMW: 0.05, MostNoiseMW: 2,
 		},
 		Price: PriceSettings{
 			Step: 0.75, MismatchTolerance: 2e-2, ResidualTolerance: 1e-3, EstimateTolerance: 1e-4,
 			PatientRounds: 20, Softening: 0.5, MostLeniency: 4, SamePrice: 1e-6, ZoneSpreads: []float64{0.01, 0}, RunawayPrices: 20, FeasibilityRounds: 40,
+			TestPause: 3, TestPauseDivisor: 5, ValuationRange: 10, LeastTradedShare: 0.05, TangentLeeway: 1e-3,
 		},
 		Fix: FixSettings{
 			RungsMW: []float64{1000, 600, 400, 250, 150, 100, 50, 25}, MostRepricing: 6, CalmTolerance: 1e-4, ClashTolerance: 0.01,

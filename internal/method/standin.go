@@ -83,7 +83,7 @@ func (m *market) borrowWeights(a *area, others []*area) {
 // steepest limits a slope by the price that it starts from. Weights that have grown while a price was
 // stuck are far above any true slope, and a slow area would then move only a few MW with each call.
 func (m *market) steepest(a *area, multipliers table.Table, t int) float64 {
-	return m.usualPrice(a, multipliers, t) / max(m.settings.SlowAreas.SteepestShare*a.CapacityMW, a.noiseMW())
+	return m.usualPrice(a, multipliers, t) / max(m.settings.SlowAreas.SteepestShare*a.CapacityMW, m.noiseMW(a))
 }
 
 // usualPrice adds the size of an area's mean price in a period to the typical one, so that it is never zero.

@@ -8,9 +8,6 @@ import (
 	"tieline/internal/method/table"
 )
 
-// tangentLeeway is how little a price at which a slow area has proven its bound gives way to the others.
-const tangentLeeway = 1e-3
-
 // provingPrices returns the multipliers at which the areas are to prove their bounds, one for each tie
 // and period. Any would give a true bound, and these give a tight one.
 //
@@ -40,7 +37,7 @@ func (m *market) provingPrices(spread float64, byTangent func(*area) bool) table
 	for _, a := range m.Areas {
 		for i, end := range a.Ends {
 			if byTangent(a) {
-				prices[end.Tie], leeway[end.Tie] = slices.Clone(a.BoundMultipliers[i]), tangentLeeway
+				prices[end.Tie], leeway[end.Tie] = slices.Clone(a.BoundMultipliers[i]), m.settings.Price.TangentLeeway
 			}
 		}
 	}

@@ -6,10 +6,11 @@ import numpy as np
 import pytest
 from tieline.area.engines.bidding import Bidding
 from tieline.area.engines.planner import WholePlan
-from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.plan import Plan
 from tieline.solvers.problem import TieEnd
 from tieline.solvers.relaxation import prices_only
+
+from tests.ablated import SEARCH_SETTINGS
 
 PRICE, WEIGHT, RAMP_MW = 40.0, 0.1, 100.0
 LIMIT_MW = np.full(3, 500.0)
@@ -23,7 +24,7 @@ TERMS = replace(
     targets_mw=TARGETS_MW,
     tie_weights=np.full((2, 3), WEIGHT),
 )
-BIDDING = Bidding(TIES, TERMS, PRICE, DEFAULT_SETTINGS)
+BIDDING = Bidding(TIES, TERMS, PRICE, SEARCH_SETTINGS)
 
 
 def best_exports_mw(own_price: np.ndarray) -> np.ndarray:
@@ -41,6 +42,7 @@ def test_ten_steps_fall_in_price_across_all_that_the_tie_can_reach() -> None:
     assert bids.edges_mw[..., -1].tolist() == [[500] * 3, [150, 250, 350]]
 
 
+@pytest.mark.heuristic
 def test_an_area_with_ordinary_costs_keeps_ramps_that_it_knows_nothing_of() -> None:
     for own_price in np.random.default_rng(0).uniform(0, 4 * PRICE, (200, 2, 3)):
         changes_mw = np.diff(best_exports_mw(own_price)[1], prepend=50)

@@ -1,5 +1,6 @@
 """Rounding a large fleet of real units, many of which are small."""
 
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -10,23 +11,25 @@ from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
 from tieline.generate import Fleet, Networks, Settings
 from tieline.solvers.columns import ColumnRelaxation
+from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import FREE
 from tieline.study import load_study
-from tieline.v1.border_pb2 import QuoteTask, Task
+from tieline.v1.border_pb2 import ConfirmTask, QuoteTask, Task
 
-from tests.ablated import SEARCH_SETTINGS
+from bench.ablations import settings_without
+from tests.ablated import WITHOUT
 from tests.catalogue import FEASIBLE
 
 
-@pytest.mark.heuristic
 def test_a_large_fleet_is_rounded_in_few_solves_and_at_little_cost(tmp_path: Path) -> None:
     settings = Settings(areas=2, generators=(400, 400), fleet=Fleet.CA, networks=Networks.NONE)
     FEASIBLE["plain"](settings).write(tmp_path / "study")
     study = load_study(tmp_path / "study")
     problem = build_problem(AreaInputs.from_study(study, next(iter(study.areas))))
     opening = Task(quote=QuoteTask(targets_mw=[0] * (len(problem.ties) * problem.periods)))
-    terms = TermsReader.of(problem).of_quote(opening)
-    diver = Diver(ColumnRelaxation(problem), problem, terms, seed=0, settings=SEARCH_SETTINGS)
+    diver = Diver(
+        ColumnRelaxation(problem), problem, TermsReader.of(problem).of_quote(opening), seed=0
+    )
 
     root = diver.solve(np.full((len(problem.units), problem.periods), FREE, np.int8))
     node = diver.advance(root)
@@ -35,3 +38,38 @@ def test_a_large_fleet_is_rounded_in_few_solves_and_at_little_cost(tmp_path: Pat
     assert node.integral
     assert diver.solves <= 15
     assert node.objective - root.objective <= root.share(1e-3)
+
+
+@pytest.fixture(scope="module")
+def areas(tmp_path_factory: pytest.TempPathFactory) -> list[AreaProblem]:
+    folder = tmp_path_factory.mktemp("areas") / "study"
+    settings = Settings(2, (200, 200), periods=12, seed=3, fleet=Fleet.CA, networks=Networks.NONE)
+    FEASIBLE["plain"](settings).write(folder)
+    study = load_study(folder)
+    return [build_problem(AreaInputs.from_study(study, name)) for name in study.areas]
+
+
+def solves_to_commit(problem: AreaProblem, buses: int, *without: str) -> int:
+    """Its exports are pinned, so nobody else makes up for a rounding."""
+    reader, ones = TermsReader.of(problem), np.ones(len(problem.ties) * problem.periods)
+    price = reader.own_price or 1
+    task = ConfirmTask(targets_mw=0 * ones, multipliers=-price * ones, premiums=30 * price * ones)
+    terms = reader.exact(Task(typical_price=price, confirm=task))
+    # Only the diver is told of the buses, since solving a network that large would take long.
+    seen = replace(problem, load_share=np.full(buses, 1 / buses))
+    settings = settings_without(WITHOUT + without)[1]
+    diver = Diver(ColumnRelaxation(problem), seen, terms, seed=0, settings=settings)
+    free = np.full((len(problem.units), problem.periods), FREE, np.int8)
+    assert diver.advance(diver.solve(free)).integral
+    return diver.solves
+
+
+@pytest.mark.heuristic
+@pytest.mark.parametrize(
+    ("name", "area", "buses"),
+    [("size-classes", 0, 1), ("rounding-up", 0, 1), ("impatient-dives", 1, 10_000)],
+)
+def test_a_heuristic_saves_a_quarter_of_a_dives_solves(
+    name: str, area: int, buses: int, areas: list[AreaProblem]
+) -> None:
+    assert solves_to_commit(areas[area], buses) < 0.75 * solves_to_commit(areas[area], buses, name)

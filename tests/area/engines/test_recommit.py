@@ -4,12 +4,14 @@ from dataclasses import replace
 from itertools import product
 
 import numpy as np
+import pytest
 from tieline.area.engines import recommit
 from tieline.area.engines.dive import Diver
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.relaxation import FREE
 
+from tests.ablated import SEARCH_SETTINGS
 from tests.solvers.columns.cases import random_area, random_terms
 
 
@@ -105,3 +107,20 @@ def test_a_stale_commitment_is_replaced_only_for_a_saving_that_is_worth_it() -> 
         assert after is before or before.objective - after.objective > after.share(0.01)
         gains.append(before.objective - after.objective)
     assert min(gains) == 0 < max(gains)
+
+
+@pytest.mark.heuristic
+def test_a_search_in_windows_finds_what_one_dive_misses() -> None:
+    rng = np.random.default_rng(16)  # In most such areas the dive misses nothing.
+    problem = random_area(rng)
+    solver, terms = ColumnRelaxation(problem), random_terms(rng, problem)
+    other = Diver(solver, problem, random_terms(rng, problem), seed=0)
+    free = np.full((len(problem.units), problem.periods), FREE, np.int8)
+    stale = other.advance(other.solve(free)).solution.on.round().astype(np.int8)
+    diver = Diver(solver, problem, terms, seed=0, settings=SEARCH_SETTINGS)
+
+    dived = diver.advance(diver.solve(free))
+    every_period = np.ones(problem.periods, bool)
+    searched = recommit.recommit(diver, diver.solve(stale), every_period, thorough=True)
+
+    assert searched.objective < dived.objective - 1e-3 * abs(dived.objective)
