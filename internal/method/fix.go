@@ -58,7 +58,7 @@ func (f *fixing) step(b *branch) event {
 	}
 	b.Market.stiffen(f.stiffness(s) / before)
 	b.Market.clear()
-	b.ask(ofCalled(func(a *area) *pb.Task { return f.task(b, a) }))
+	b.ask(func(a *area) *pb.Task { return f.task(b, a) })
 	return pending
 }
 
@@ -102,6 +102,11 @@ func (f *fixing) stiffness(s FixSettings) float64 {
 
 func (f *fixing) task(b *branch, a *area) *pb.Task {
 	s, deciding, move := b.run.Settings.Fix, f.Repriced == 0 && f.Polished == 0, b.Attempt.Move
+	if a.StandIn && b.StageRounds == 0 && move != nil {
+		return move.Plans[a.Index].task
+	} else if a.StandIn {
+		return nil
+	}
 	task := &pb.FixTask{Terms: a.terms(), Seed: uint32(b.Attempt.Number)}
 	task.Release = deciding && move == nil && f.RungBelow == 0 && f.Turns.Taken <= 1
 	switch {
@@ -133,6 +138,10 @@ func (m *market) unitScale() float64 {
 
 func (f *fixing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	m := b.Market
+	if task.GetPlan() != nil {
+		m.learnPlan(a, answer)
+		return
+	}
 	earlier, asked := a.Latest, m.asked(a, task.GetFix().GetTerms())
 	m.record(a, answer)
 	a.Latest.Multipliers = b.tempered(a)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
 )
 
@@ -16,6 +17,8 @@ type move struct {
 	// Reverser is an area that first reverses one of its larger decisions, or -1. This is a branch of
 	// branch and bound, and it is how large units in different areas come to change places.
 	Reverser int
+	// Plans has a task for each slow area that plans again, now that it can be told what its flows cost the others.
+	Plans map[int]storedTask
 }
 
 // canMove reports whether there is an agreement to depart from, in which the same areas were slow as are now.
@@ -30,10 +33,14 @@ func (r *Run) canMove() bool {
 func startMove(b *branch) {
 	r, s := b.run, b.run.Settings.Improve
 	random := rand.New(rand.NewPCG(uint64(b.Attempt.Number), 0))
-	from, until := r.drawWindow(random)
+	b.Market = b.Market.with(r.Best.Areas)
+	b.Attempt.Move = &move{Reverser: -1, Plans: plansAgain(b)}
+	from, until := 0, r.Coupling.Periods
+	if len(b.Attempt.Move.Plans) == 0 {
+		from, until = r.drawWindow(random)
+	}
 	inside := func(t int) bool { return from <= t && t < until }
-	b.Attempt.Move = &move{Reverser: -1}
-	if random.Float64() < s.ReverseShare {
+	if len(b.Attempt.Move.Plans) == 0 && random.Float64() < s.ReverseShare {
 		b.Attempt.Move.Reverser = random.IntN(len(r.Names))
 	}
 	for t := range r.Coupling.Periods {
@@ -42,7 +49,6 @@ func startMove(b *branch) {
 		}
 	}
 
-	b.Market = b.Market.with(r.Best.Areas)
 	for i, a := range b.Market.Areas {
 		relaxed := r.Equilibrium.Market.Areas[i]
 		a.Curve = point{
@@ -57,6 +63,26 @@ func startMove(b *branch) {
 			return s.KeptStiffness
 		})
 	}
+}
+
+// plansAgain leaves that to the main branch. The others meanwhile look for gains around the old plans.
+func plansAgain(b *branch) map[int]storedTask {
+	tasks := map[int]storedTask{}
+	for _, a := range b.Market.Areas {
+		if b.run.Settings.Improve.PlanAgain && b.isMain() && a.Pinned && !a.IntegerOnly && !b.Market.bordersOn(a, standIn) {
+			noPremiums := make([]float64, len(a.Ends)*b.run.Coupling.Periods)
+			plan := &pb.PlanTask{Terms: b.Market.planTerms(a), Premiums: noPremiums, SameBound: true}
+			tasks[a.Index] = storedTask{&pb.Task{Kind: &pb.Task_Plan{Plan: plan}}}
+		}
+	}
+	return tasks
+}
+
+// learnPlan pins the flows to a slow area's new plan.
+func (m *market) learnPlan(a *area, answer *pb.Answer) {
+	multipliers := a.Latest.Multipliers
+	m.record(a, answer)
+	a.Latest.Multipliers, a.Confirmed = multipliers, answer.GetStatus() == pb.Answer_STATUS_SOLVED
 }
 
 // drawWindow more often covers a period in which the best agreement is far from the relaxation.

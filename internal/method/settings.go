@@ -160,6 +160,8 @@ type ImproveSettings struct {
 	WholeShare, ShortestWindow, LongestWindow, Focus float64
 	// In this share of the moves an area reverses a decision.
 	ReverseShare float64
+	// In the main branch's moves a slow area plans again.
+	PlanAgain bool
 	// Outside the window the penalties are this many times stiffer, since no unit can respond there.
 	KeptStiffness float64
 	// A move may price again so often after each rung, and is given up at this multiple of the best gap.
@@ -243,6 +245,9 @@ type SlowAreaSettings struct {
 	// Neither its stand-in nor its terms let a price double within less than this share of its ties'
 	// capacity, and each tie has at least the second share of the weight on net export.
 	SteepestShare, SplitShare float64
+	// In its terms each tie also has at least this share of the opening weight. Its neighbours may not mind
+	// a small change in the split between its ties, but that does not hold for thousands of MW.
+	LeastTieWeight float64
 	// This many typical prices hold the flows between two slow areas while both plan. A neighbour's
 	// premium is this many times higher on a slow area's tie, and that area's own grows so with each call.
 	Premium float64
@@ -349,15 +354,15 @@ func DefaultSettings() *Settings {
 			ThoroughRound: 12, RoundsPerExactSearch: 12, ExactRounds: 5, StrictRounds: 12, Patience: 24,
 		},
 		Improve: ImproveSettings{
-			NarrowGap: 3e-3, SettleAgain: true, WideGap: 5e-3, OwnShare: 0.75, SideAttempts: 5, MostFailures: 150, Patience: 12, WorthwhileGain: 0.01,
+			NarrowGap: 3e-3, SettleAgain: true, WideGap: 5e-3, OwnShare: 0.75, SideAttempts: 5, MostFailures: 400, Patience: 12, WorthwhileGain: 0.01,
 			MostTime: -1, UsualTime: 2 * time.Minute, UsualRounds: 85, MostShare: 0.57,
-			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, KeptStiffness: 10,
+			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, PlanAgain: true, KeptStiffness: 10,
 			MostRepricing: 10, Cutoff: 1.05, TemperedPrices: 30, MismatchPrices: 100,
 		},
 		Warm: WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4, MostRounds: 30, Unevenness: 2.5},
 		Time: TimeSettings{Reserve: 0.1, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
-			Factor: 5, BriefCall: 3 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.1, MostStaleness: 20,
+			Factor: 5, BriefCall: 3 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, LeastTieWeight: 0, RestTolerance: 4e-4, RestShare: 0.1, MostStaleness: 20,
 			MostDistance: 2e-3, MostSetbacks: 4, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SwingGrowth: 1.6, SteepestShare: 0.02, SplitShare: 0.1,
 			Premium: 30, HeldRounds: 8, ManyTies: 9, LongCall: 20 * time.Second,
 		},

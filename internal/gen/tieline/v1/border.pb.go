@@ -1586,7 +1586,10 @@ type PlanTask struct {
 	// A table, as in ConfirmTask. It holds the flows on ties to other slow areas at their targets.
 	Premiums []float64 `protobuf:"fixed64,2,rep,packed,name=premiums,proto3" json:"premiums,omitempty"`
 	// The area will be called again, so this plan may break the ties' ramps.
-	Exploring     bool `protobuf:"varint,3,opt,name=exploring,proto3" json:"exploring,omitempty"`
+	Exploring bool `protobuf:"varint,3,opt,name=exploring,proto3" json:"exploring,omitempty"`
+	// Measure the residual against the bound that the area already has, so that it can be compared with
+	// that of its earlier plan.
+	SameBound     bool `protobuf:"varint,4,opt,name=same_bound,json=sameBound,proto3" json:"same_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1638,6 +1641,13 @@ func (x *PlanTask) GetPremiums() []float64 {
 func (x *PlanTask) GetExploring() bool {
 	if x != nil {
 		return x.Exploring
+	}
+	return false
+}
+
+func (x *PlanTask) GetSameBound() bool {
+	if x != nil {
+		return x.SameBound
 	}
 	return false
 }
@@ -3494,11 +3504,13 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
 	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\x12'\n" +
-	"\x05terms\x18\x03 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"m\n" +
+	"\x05terms\x18\x03 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\x8c\x01\n" +
 	"\bPlanTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x1a\n" +
 	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\x12\x1c\n" +
-	"\texploring\x18\x03 \x01(\bR\texploring\"\f\n" +
+	"\texploring\x18\x03 \x01(\bR\texploring\x12\x1d\n" +
+	"\n" +
+	"same_bound\x18\x04 \x01(\bR\tsameBound\"\f\n" +
 	"\n" +
 	"SurveyTask\"I\n" +
 	"\tCheckTask\x12\x1d\n" +

@@ -98,6 +98,8 @@ class Tasks:
         terms = replace(terms, pin_price=self._terms.table(task.plan.premiums))
         relaxed = self._engine.solve(terms, _nothing_fixed(state))
         multipliers, bound = self._engine.tangent() or (relaxed.multipliers, -np.inf)
+        if task.plan.same_bound:
+            multipliers, bound = state.bound_multipliers, state.bound
         search_s = task.search_seconds or np.inf
         # The area gets no other turn to polish, so it takes one now.
         fixings, optimum = self._engine.fix(
