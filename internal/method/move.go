@@ -34,7 +34,7 @@ func startMove(b *branch) {
 	r, s := b.run, b.run.Settings.Improve
 	random := rand.New(rand.NewPCG(uint64(b.Attempt.Number), 0))
 	b.Market = b.Market.with(r.Best.Areas)
-	b.Attempt.Move = &move{Reverser: -1, Plans: plansAgain(b)}
+	b.Attempt.Move = &move{Reverser: -1, Plans: slowAreasTasks(b)}
 	from, until := 0, r.Coupling.Periods
 	if len(b.Attempt.Move.Plans) == 0 {
 		from, until = r.drawWindow(random)
@@ -65,11 +65,13 @@ func startMove(b *branch) {
 	}
 }
 
-// plansAgain leaves that to the main branch. The others meanwhile look for gains around the old plans.
-func plansAgain(b *branch) map[int]storedTask {
+// slowAreasTasks has a lone slow area plan again in the main branch. The other branches meanwhile look for
+// gains around its old plan.
+func slowAreasTasks(b *branch) map[int]storedTask {
 	tasks := map[int]storedTask{}
 	for _, a := range b.Market.Areas {
-		if b.run.Settings.Improve.PlanAgain && b.isMain() && a.Pinned && !a.IntegerOnly && !b.Market.bordersOn(a, standIn) {
+		alone := b.Market.every(func(other *area) bool { return other == a || called(other) })
+		if b.run.Settings.Improve.PlanAgain && b.isMain() && alone && a.Pinned && !a.IntegerOnly && !a.meshed() {
 			noPremiums := make([]float64, len(a.Ends)*b.run.Coupling.Periods)
 			plan := &pb.PlanTask{Terms: b.Market.planTerms(a), Premiums: noPremiums, SameBound: true}
 			tasks[a.Index] = storedTask{&pb.Task{Kind: &pb.Task_Plan{Plan: plan}}}

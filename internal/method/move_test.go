@@ -72,3 +72,19 @@ func TestASolverThatFailsDuringAMoveDoesNotCostTheAgreement(t *testing.T) {
 		t.Errorf("it ended after %d attempts", m.run.Attempts)
 	}
 }
+
+func TestASlowAreaPlansAgainIfTheGapIsWideAndTheBetterPlanIsPublished(t *testing.T) {
+	m := slowTrial(t, "east")
+	east := m.traders["east"]
+	east.lumpLoss, m.traders["west"].lumpLoss = 200, 1e4
+	m.watch = func() {
+		if m.run.Best != nil {
+			east.lumpLoss = 0
+		}
+	}
+	m.run.Settings.Improve.WideGap = 1e-3
+	state := m.version().States["east"]
+	if last := east.tasks[state-1]; !last.GetPlan().GetSameBound() {
+		t.Errorf("the published plan answered %v", KindOf(last))
+	}
+}

@@ -111,5 +111,5 @@ func (p *pricing) misled(b *branch) bool {
 		return false
 	}
 	s, m := b.run.Settings.Warm, b.Market
-	return p.Rounds > s.MostRounds || math.Abs(math.Log(m.quotedPrice()/m.TypicalPrice)) > math.Log(s.MisleadingFactor)
+	return math.Abs(math.Log(m.quotedPrice()/m.TypicalPrice)) > math.Log(s.MisleadingFactor)
 }

@@ -192,12 +192,8 @@ type WarmSettings struct {
 	// carry them off, and an hour that was scarce does not stay stiff.
 	WeightRange float64
 	// A warm start is given up if the areas' prices are this many times higher or lower than its
-	// typical price, or if pricing takes longer than a cold start would.
+	// typical price.
 	MisleadingFactor float64
-	MostRounds       int
-	// An update often upsets only a few periods, and a sum over all would hide them. So no period may
-	// hold more than this many times its even share of the estimate's tolerance.
-	Unevenness float64
 }
 
 // TimeSettings divide the time until the deadline. See journal/deadline.md.
@@ -245,9 +241,6 @@ type SlowAreaSettings struct {
 	// Neither its stand-in nor its terms let a price double within less than this share of its ties'
 	// capacity, and each tie has at least the second share of the weight on net export.
 	SteepestShare, SplitShare float64
-	// In its terms each tie also has at least this share of the opening weight. Its neighbours may not mind
-	// a small change in the split between its ties, but that does not hold for thousands of MW.
-	LeastTieWeight float64
 	// This many typical prices hold the flows between two slow areas while both plan. A neighbour's
 	// premium is this many times higher on a slow area's tie, and that area's own grows so with each call.
 	Premium float64
@@ -359,10 +352,10 @@ func DefaultSettings() *Settings {
 			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, PlanAgain: true, KeptStiffness: 10,
 			MostRepricing: 10, Cutoff: 1.05, TemperedPrices: 30, MismatchPrices: 100,
 		},
-		Warm: WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4, MostRounds: 30, Unevenness: 2.5},
+		Warm: WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4},
 		Time: TimeSettings{Reserve: 0.1, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
-			Factor: 5, BriefCall: 3 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, LeastTieWeight: 0, RestTolerance: 4e-4, RestShare: 0.1, MostStaleness: 20,
+			Factor: 5, BriefCall: 3 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
 			MostDistance: 2e-3, MostSetbacks: 4, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SwingGrowth: 1.6, SteepestShare: 0.02, SplitShare: 0.1,
 			Premium: 30, HeldRounds: 8, ManyTies: 9, LongCall: 20 * time.Second,
 		},

@@ -57,18 +57,7 @@ func (p *pricing) worthTesting(b *branch) bool {
 		return false
 	}
 	tolerance := s.EstimateTolerance * leniency * leniency * m.valueTraded()
-	if p.Rounds >= s.PatientRounds {
-		return true
-	}
-	if b.run.Base.Warm && leniency == 1 {
-		gaps := m.sumByTie((*area).estimatedGap)
-		for t := range m.coupling.Periods {
-			if gaps.Net(t) > b.run.Settings.Warm.Unevenness*tolerance/float64(m.coupling.Periods) {
-				return false
-			}
-		}
-	}
-	return m.estimatedGap(called) <= tolerance
+	return p.Rounds >= s.PatientRounds || m.estimatedGap(called) <= tolerance
 }
 
 // leniency widens the tolerances when calls are dear, and more when time is short or ties are many. It also grows in a
