@@ -16,7 +16,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
 .PHONY: install wheel demo docs test simulate fuzz faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-slow \
-	planted ablations lint format bench bench-failover proto requirements page-libraries clean go
+	faults-hold faults-loops faults-bids planted ablations lint format bench bench-failover proto requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
@@ -80,6 +80,20 @@ faults-events: install ## A day with outages, plain runs and deleted scenarios t
 faults-slow: install ## The first kind, with an area whose solver is much slower than the others
 	rm -rf build/faults-slow
 	go run ./tests/faults run build/faults-slow --slow-area 400ms --faults 200 --versions 30 $(ARGS)
+
+faults-hold: install ## The first kind, with runs that may hold an area whose workers are gone
+	rm -rf build/faults-hold
+	go run ./tests/faults run build/faults-hold --hold --workers 1 --faults 250 --versions 100 $(ARGS)
+
+faults-loops: install ## The first kind, with reactances, and the default search for a cheaper agreement
+	rm -rf build/faults-loops
+	go run ./tests/faults run build/faults-loops --reactances --patient --workers 6 --faults 80 --versions 20 \
+		--stories every-leader,no-workers,bad-blackout,lost-majority $(ARGS)
+
+faults-bids: install ## The first kind, with an area whose solver returns only complete plans
+	rm -rf build/faults-bids
+	go run ./tests/faults run build/faults-bids --bids-only --faults 80 --versions 20 \
+		--stories every-leader,no-workers,bad-blackout,lost-majority $(ARGS)
 
 planted: install ## Show that the fault harness catches bugs planted in the daemon
 	tests/faults/planted/catch build/planted

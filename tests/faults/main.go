@@ -28,12 +28,15 @@ func (f folder) cluster() string { return filepath.Join(string(f), "cluster") }
 func (f folder) record() string  { return filepath.Join(string(f), "record.jsonl") }
 func (f folder) results() string { return filepath.Join(string(f), "results") }
 
+// defaultImproving is how long the documents let a run look for a cheaper agreement.
+const defaultImproving = 2 * time.Minute
+
 // trial is a fault run on this machine.
 type trial struct {
 	nemesis.Plan
-	areas, workers int
-	daemon         string
-	events         bool
+	areas, workers                        int
+	daemon                                string
+	events, reactances, patient, bidsOnly bool
 	// slowSolves is the least time that each solver call of the first area takes.
 	slowSolves time.Duration
 }
@@ -42,9 +45,14 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	if err := errors.Join(os.MkdirAll(filepath.Dir(string(f)), 0o755), os.Mkdir(string(f), 0o755)); err != nil {
 		return err
 	}
-	if err := testbed.Tieline("generate", f.study(), "--generators=6:10", "--periods=8",
+	generate := []string{
+		"generate", f.study(), "--generators=6:10", "--periods=8",
 		fmt.Sprint("--areas=", t.areas), fmt.Sprint("--ties=", t.areas+1), fmt.Sprint("--seed=", t.Seed),
-	); err != nil {
+	}
+	if t.reactances {
+		generate = append(generate, "--reactances")
+	}
+	if err := testbed.Tieline(generate...); err != nil {
 		return err
 	}
 	if t.Day {
@@ -63,7 +71,7 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
 	options := testbed.Options{
-		Study: f.study(), Dir: f.cluster(), Daemon: t.daemon,
+		Study: f.study(), Dir: f.cluster(), Daemon: t.daemon, Patient: t.patient,
 		Up:     []string{fmt.Sprint("--workers=", t.workers)},
 		Exited: func(exit record.Exit) { log.Add(record.Entry{Exit: &exit}) },
 	}
@@ -75,12 +83,19 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	if t.slowSolves > 0 {
 		options.Up = append(options.Up, fmt.Sprint("--solve-floor=northmarch=", t.slowSolves.Seconds()))
 	}
+	if t.bidsOnly {
+		options.Up = append(options.Up, "--bids-only=northmarch")
+	}
+	workload := load.Options{Seed: t.Seed, Day: day, Pool: t.Pool, Hold: t.Hold}
+	if t.patient {
+		workload.Improving = defaultImproving
+	}
 	cluster, err := testbed.Start(options)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	clients, err := load.Start(ctx, cluster.Layout, f.study(), load.Options{Seed: t.Seed, Day: day, Pool: t.Pool}, log)
+	clients, err := load.Start(ctx, cluster.Layout, f.study(), workload, log)
 	if err != nil {
 		return err
 	}
@@ -143,7 +158,11 @@ func runCommand() *cobra.Command {
 	flags.BoolVar(&t.Day, "day", false, "add a timetable, revisions, an archive, limits and revocations")
 	flags.BoolVar(&t.Pool, "pool", false, "make most runs what-ifs, and injure the workers' solvers too")
 	flags.BoolVar(&t.events, "events", false, "a day that also has outages, plain runs, and scenarios that are deleted")
-	command.MarkFlagsMutuallyExclusive("day", "events", "pool")
+	flags.BoolVar(&t.Hold, "hold", false, "let most runs hold an area, and take areas' workers away more often")
+	command.MarkFlagsMutuallyExclusive("day", "events", "pool", "hold")
+	flags.BoolVar(&t.reactances, "reactances", false, "give the AC ties reactances")
+	flags.BoolVar(&t.patient, "patient", false, "let runs look for a cheaper agreement for the default time")
+	flags.BoolVar(&t.bidsOnly, "bids-only", false, "let one area's solver return only complete plans")
 	flags.DurationVar(&t.slowSolves, "slow-area", 0, "make every solver call of one area take this long")
 	flags.IntVar(&t.areas, "areas", 3, "areas in the study")
 	flags.IntVar(&t.workers, "workers", 2, "workers in each area")

@@ -63,7 +63,9 @@ def violations(folder: Path, read: Read, before: Read | None) -> Iterator[tuple[
     if (cost := verdict.cost) is None:
         return
 
-    if bound < 0:
+    if read["held"]:
+        pass  # It has no bound.
+    elif bound < 0:
         yield "bounded", "its gap_bound is negative or not finite"
     elif timed:
         return  # The central solve takes no past, and the files never stay the same.

@@ -14,9 +14,9 @@ import (
 
 // promise is a row of PROMISES.md.
 type promise struct {
-	name                string
-	check               func(*history, complain)
-	dayOnly, eventsOnly bool
+	name                          string
+	check                         func(*history, complain)
+	dayOnly, eventsOnly, holdOnly bool
 }
 
 func always(name string, check func(*history, complain)) promise {
@@ -26,7 +26,7 @@ func always(name string, check func(*history, complain)) promise {
 // promises lists those that the record puts to the test.
 func (h *history) promises() []promise {
 	return slices.DeleteFunc(slices.Clone(promises), func(p promise) bool {
-		return p.dayOnly && (h.Setup.Day == nil || p.eventsOnly && !h.Setup.Day.Events)
+		return p.holdOnly && !h.Setup.Hold || p.dayOnly && (h.Setup.Day == nil || p.eventsOnly && !h.Setup.Day.Events)
 	})
 }
 
@@ -56,6 +56,7 @@ var promises = []promise{
 	always("honest errors", honestErrors),
 	always("stays up", staysUp),
 	always(Prompt, prompt),
+	{name: "held", check: held, holdOnly: true},
 	inADay("once a slot", onceASlot),
 	inADay("rolling", rolling),
 	inADay("revisions", revisions),
@@ -117,6 +118,8 @@ func (h *history) summarise(text *strings.Builder) {
 	for _, r := range h.runs {
 		if r.turnedAway() {
 			outcomes["turned away"]++
+		} else if r.Held != "" {
+			outcomes[r.Outcome+", with a held area"]++
 		} else {
 			outcomes[strings.TrimSuffix(r.Outcome+": "+r.Refusal, ": ")]++
 		}

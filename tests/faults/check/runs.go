@@ -63,7 +63,7 @@ func deadline(h *history, complain complain) {
 		}
 		life := record.Span{Start: r.Submitted, End: r.Deadline}
 		if r.request.Deadline <= hopeless || slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
-			return len(f.Disables) > 0 && f.Contains(life)
+			return h.stops(f, r) && f.Contains(life)
 		}) {
 			complain("%s committed, but cannot have been prepared by %s", r, clock(r.Deadline))
 		}
@@ -107,7 +107,7 @@ func noQuorumNoWord(h *history, complain complain) {
 			}
 		}
 		for _, r := range h.runs {
-			if len(fault.Disables) == 0 || !r.known.Start.After(fault.Start) {
+			if !h.stops(fault, r) || !r.known.Start.After(fault.Start) {
 				continue
 			}
 			for _, call := range r.calls {
@@ -175,7 +175,7 @@ func resumes(h *history, complain complain) {
 			}
 			before, after := furthest.Run.Progress, call.Run.Progress
 			countsBack := after.Round < before.Round || after.Solves < before.Solves
-			lostWork := startedOver(before, after) && (!hasPast || !h.overtaken(r, call.End))
+			lostWork := startedOver(before, after) && (!hasPast || !h.overtaken(r, call.End)) && !h.mayHaveHeld(r, call.End)
 			if call.Start.After(furthest.End) && (countsBack || lostWork) {
 				complain("%s shows %+v, after %s showed %+v", describe(call), after, describe(furthest), before)
 				break

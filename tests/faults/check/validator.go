@@ -22,6 +22,8 @@ type Result struct {
 	Flows      record.Flows               `json:"flows"`
 	Plans      map[string]json.RawMessage `json:"plans"`
 	GapBound   float64                    `json:"gap_bound"`
+	// Held says that an area was held, so that there is no bound.
+	Held bool `json:"held"`
 	// Follows says that the run was submitted after the version before its own was committed.
 	Follows bool `json:"follows"`
 	// Base is the version that it continues.
@@ -75,7 +77,7 @@ func (h *history) results() []Result {
 		result := Result{
 			Name: r.request.Key, Version: r.Version, Scenario: r.request.Scenario,
 			FromPeriod: r.request.FromPeriod, Flows: h.flows(r.Flows), Plans: map[string]json.RawMessage{},
-			GapBound: r.GapBound, Start: r.Start, Files: map[string]json.RawMessage{},
+			GapBound: r.GapBound, Held: r.request.AllowHold && r.Held != "", Start: r.Start, Files: map[string]json.RawMessage{},
 		}
 		if strings.HasPrefix(result.Scenario, record.Fleeting) {
 			result.Scenario = ""

@@ -60,6 +60,7 @@ func (l *Load) aboutRun(op record.Op, node *testbed.Node, r record.Request, id s
 			reply, err = node.Coordinator.SubmitRun(ctx, &pb.SubmitRunRequest{
 				Key: r.Key, Deadline: durationpb.New(r.Deadline),
 				Scenario: r.Scenario, FromPeriod: r.FromPeriod, RewritePast: !r.Plain, WhatIf: r.WhatIf,
+				AllowHold: r.AllowHold,
 			})
 		case record.Follow:
 			reply, err = node.Coordinator.GetRun(ctx,
@@ -86,6 +87,7 @@ func (l *Load) readSchedule(node *testbed.Node, version uint64) record.Call {
 		if err == nil {
 			schedule := reply.GetSchedule()
 			call.Version, call.Body = schedule.GetVersion(), l.keepFlows(schedule.GetFlows())
+			call.Held = strings.Join(schedule.GetHeld(), " ")
 		}
 		return err
 	})
@@ -123,16 +125,20 @@ func (l *Load) command(r record.Request) {
 		if r.Scenario != "" {
 			args = append(args, "--scenario", r.Scenario)
 		}
+		if r.AllowHold {
+			args = append(args, "--allow-hold")
+		}
 		output, err := exec.CommandContext(ctx, "tieline", args...).Output()
 		var printed struct {
 			Run, Outcome, Refusal string
 			Version               uint64
 			Latest                uint64 `json:"latest_version"`
+			Held                  []string
 		}
 		if json.Unmarshal(output, &printed) == nil {
 			call.Run = record.Run{ID: printed.Run, Decision: record.Decision{
 				Outcome: printed.Outcome, Refusal: word(printed.Refusal, ""),
-				Version: printed.Version, Latest: printed.Latest,
+				Version: printed.Version, Latest: printed.Latest, Held: strings.Join(printed.Held, " "),
 			}}
 		}
 		return err
@@ -156,7 +162,7 @@ func (l *Load) describe(run *pb.Run) record.Run {
 		described.Decision = record.Decision{
 			Outcome: word(run.Outcome.String(), "OUTCOME_"),
 			Refusal: word(run.Refusal.String(), "REFUSAL_"),
-			Version: run.Version, Latest: run.LatestVersion,
+			Version: run.Version, Latest: run.LatestVersion, Held: strings.Join(run.Held, " "),
 		}
 	}
 	return described

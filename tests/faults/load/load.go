@@ -33,7 +33,8 @@ type Load struct {
 	// day is nil unless this is a day of operation.
 	day        *record.Day
 	guestbooks map[string]*guestbook
-	pool       bool
+	pool, hold bool
+	patience   time.Duration
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -60,14 +61,19 @@ type Options struct {
 	Day *record.Day
 	// Pool makes most runs what-ifs.
 	Pool bool
+	// Hold makes most runs allow an area to be held.
+	Hold bool
+	// Improving is how long a run may look for a cheaper agreement, beyond the usual few seconds.
+	// Every duty is given that much more time.
+	Improving time.Duration
 }
 
 // Start sets the clients to work on a cluster that has the study loaded.
 func Start(ctx context.Context, cluster *testbed.Layout, study string, o Options, log *record.Writer) (*Load, error) {
 	l := &Load{
 		cluster: cluster, log: log, seed: o.Seed, day: o.Day, pool: o.Pool, guestbooks: map[string]*guestbook{},
-		scenarios: []string{""},
-		owed:      map[*record.Window]chan struct{}{}, accepted: map[record.Request]record.Run{},
+		scenarios: []string{""}, hold: o.Hold, patience: patience + o.Improving,
+		owed: map[*record.Window]chan struct{}{}, accepted: map[record.Request]record.Run{},
 	}
 	if err := l.readStudy(study); err != nil {
 		return nil, err
@@ -105,7 +111,7 @@ func (l *Load) readStudy(study string) error {
 		l.scenarios = append(l.scenarios, scenario.Name())
 	}
 	l.ties, l.periods = slices.Sorted(maps.Keys(grid.Ties)), grid.Periods
-	setup := record.Setup{Seed: l.seed, Ties: grid.Ties, Periods: l.periods, Day: l.day, Pool: l.pool, Groups: map[string]string{}}
+	setup := record.Setup{Seed: l.seed, Ties: grid.Ties, Periods: l.periods, Day: l.day, Pool: l.pool, Hold: l.hold, Groups: map[string]string{}}
 	for _, node := range l.cluster.Replicas() {
 		setup.Groups[node.Name] = node.Group()
 	}
@@ -170,7 +176,7 @@ func (l *Load) notice(call record.Call) {
 
 // AwaitPricing waits until some run has been seen beyond the price stage.
 func (l *Load) AwaitPricing() error {
-	ctx, cancel := context.WithTimeout(l.ctx, patience)
+	ctx, cancel := context.WithTimeout(l.ctx, l.patience)
 	defer cancel()
 	for !l.priced.Load() && ctx.Err() == nil {
 		Sleep(ctx, 10*time.Millisecond)
@@ -204,8 +210,8 @@ func (l *Load) awaitAfter(begin func(), duty record.Duty, node string) (err erro
 	begin()
 	select {
 	case <-done:
-	case <-time.After(patience):
-		err = fmt.Errorf("%s did not %s within %s", cmp.Or(node, "the cluster"), duty, patience)
+	case <-time.After(l.patience):
+		err = fmt.Errorf("%s did not %s within %s", cmp.Or(node, "the cluster"), duty, l.patience)
 	case <-l.ctx.Done():
 		return l.ctx.Err()
 	}
@@ -233,7 +239,7 @@ func (l *Load) Finish() error {
 		return err
 	}
 	l.finishing.Store(true)
-	defer time.AfterFunc(2*patience, l.cancel).Stop()
+	defer time.AfterFunc(2*l.patience, l.cancel).Stop()
 	if l.dispatches.Wait(); l.day != nil {
 		l.endDay()
 	}

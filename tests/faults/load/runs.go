@@ -61,6 +61,9 @@ func (l *Load) keepDispatching(d dispatcher, random *rand.Rand) {
 			// Generated scenarios leave the first quarter alone, so the whole result can be judged.
 			r.FromPeriod = uint32(1 + random.IntN(l.periods/4))
 		}
+		if l.hold {
+			l.allowHold(&r, random)
+		}
 		l.busy.RLock()
 		d.dispatch(l, random, r)
 		l.busy.RUnlock()

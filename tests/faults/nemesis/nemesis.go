@@ -44,6 +44,8 @@ type Plan struct {
 	Day bool
 	// Pool says that it is mostly what-ifs, and that solvers are injured too.
 	Pool bool
+	// Hold says that most runs allow an area to be held.
+	Hold bool
 }
 
 // Run carries out the plan. It stops early, with an error, if the cluster fails to recover.

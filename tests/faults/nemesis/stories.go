@@ -41,6 +41,9 @@ func choose(plan Plan) (chosen []story, err error) {
 	if plan.Pool {
 		known = slices.Concat(poolStories, stories)
 	}
+	if plan.Hold {
+		known = slices.Concat(holdStories, stories, holdStories)
+	}
 	if len(plan.Stories) == 0 {
 		return known, nil
 	}

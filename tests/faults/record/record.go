@@ -33,6 +33,8 @@ type Setup struct {
 	Day     *Day `json:",omitempty"`
 	// Pool says that the load is mostly what-ifs.
 	Pool bool `json:",omitempty"`
+	// Hold says that most runs allow an area to be held.
+	Hold bool `json:",omitempty"`
 }
 
 // Tie names the areas at the two ends of a tie.
@@ -94,6 +96,8 @@ type Call struct {
 	// Version and Body are what a read returned. Body is a digest.
 	Version uint64 `json:",omitempty"`
 	Body    string `json:",omitempty"`
+	// Held names the areas that a schedule says were held, as Decision.Held does.
+	Held string `json:",omitempty"`
 	// Detail is a digest of all that the control room shows of a version.
 	Detail string `json:",omitempty"`
 	// Revision numbers an area's file. Base is the version that a plan was made from.
@@ -129,6 +133,7 @@ type Request struct {
 	Scenario   string `json:",omitempty"`
 	FromPeriod uint32 `json:",omitempty"`
 	WhatIf     bool   `json:",omitempty"`
+	AllowHold  bool   `json:",omitempty"`
 	// Plain leaves it to the service to keep the periods that have begun.
 	Plain bool `json:",omitempty"`
 	// Slot is set if the timetable started the run, and the client only follows it.
@@ -176,6 +181,8 @@ type Decision struct {
 	Refusal string `json:",omitempty"`
 	Version uint64 `json:",omitempty"`
 	Latest  uint64 `json:",omitempty"`
+	// Held names the areas that were held, with spaces between them.
+	Held string `json:",omitempty"`
 }
 
 // The outcomes of a run.

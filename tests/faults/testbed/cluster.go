@@ -33,6 +33,8 @@ type Options struct {
 	Study, Dir string
 	// Up holds further arguments for `tieline up`.
 	Up []string
+	// Patient leaves runs the default time to look for a cheaper agreement. Otherwise they have 3 s.
+	Patient bool
 	// Daemon is the tielined to run, which may be one with a planted bug.
 	Daemon string
 	// Configure, unless nil, may change the file of each replica.
@@ -43,7 +45,11 @@ type Options struct {
 
 // Start has `tieline up` found a cluster, stops it, and starts it again behind proxies.
 func Start(o Options) (*Cluster, error) {
-	up := Tieline(append([]string{"up", o.Study, "--dir", o.Dir, "--improve-for=3s"}, o.Up...)...)
+	args := append([]string{"up", o.Study, "--dir", o.Dir}, o.Up...)
+	if !o.Patient {
+		args = append(args, "--improve-for=3s")
+	}
+	up := Tieline(args...)
 	if err := errors.Join(up, Tieline("down", "--dir", o.Dir)); err != nil {
 		return nil, err
 	}
