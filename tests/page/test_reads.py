@@ -64,8 +64,10 @@ def test_a_run_keeps_its_convergence(room: Room) -> None:
     first, *_, last = progress["history"]
     assert (first["round"], first["stage"], last["round"]) == (1, "STAGE_PRICE", progress["round"])
     # The last round may belong to a search for a cheaper agreement, which was cut short.
-    mismatches_mw = [sample.get("mismatchMw", 0) for sample in progress["history"]]
-    assert max(mismatches_mw) > 0.5 >= max(min(mismatches_mw), progress.get("mismatchMw", 0))
+    assert max(sample.get("mismatchMw", 0) for sample in progress["history"]) > 0.5
+    confirmed = [s for s in progress["history"] if s["stage"] == "STAGE_CONFIRM"]
+    assert min(s.get("mismatchMw", 0) for s in confirmed) <= 0.5
+    assert progress.get("mismatchMw", 0) <= 0.5
 
 
 def test_physical_flows_divide_by_reactance_and_an_area_gets_its_own_only(room: Room) -> None:

@@ -156,8 +156,9 @@ def test_an_area_is_sent_terms_for_its_own_ties_only(recording: Recording) -> No
                 rows += 1 if task.HasField("check") else 3  # a tie, and two market flows
             size = rows * (PERIODS - brief.from_period)
             kind = getattr(task, task.WhichOneof("kind") or "")
-            fields = getattr(kind, "terms", kind).ListFields()
-            series = "net_weights", "margins_mw"
+            fields = [*kind.ListFields(), *getattr(kind, "terms", kind).ListFields()]
+            series = "net_weights", "margins_mw", "kept_periods"
+            assert all(len(values) <= PERIODS for f, values in fields if f.name in series)
             tables = [values for f, values in fields if f.is_repeated and f.name not in series]
             assert {len(values) for values in tables} <= {size}
 

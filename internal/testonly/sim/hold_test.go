@@ -49,6 +49,21 @@ func (p *promises) auditHeld(g *group, version uint64, plan *toy.Plan) {
 	}
 }
 
+// auditPermissionToHold: only a run that allows it holds an area, and it never holds them all.
+func (p *promises) auditPermissionToHold(version uint64, held []string) {
+	if len(held) == len(p.world.areas) {
+		p.broken(heldAsItWas, "version %d holds every area", version)
+	}
+	for _, run := range p.outcomes {
+		if run.Version == version && run.GetRequest().GetAllowHold() {
+			return
+		}
+	}
+	if !amnesia(p.world.coordinator) {
+		p.broken(heldAsItWas, "version %d holds %q, which its run did not allow", version, held)
+	}
+}
+
 func mayHold(request *pb.SubmitRunRequest) *pb.SubmitRunRequest {
 	request.AllowHold = true
 	return request

@@ -274,6 +274,7 @@ func (p *promises) auditVersion(version uint64, members map[string]bool) {
 		}
 		if slices.Contains(whole.Held, g.area) {
 			p.auditHeld(g, version, plan)
+			p.auditPermissionToHold(version, whole.Held)
 			continue
 		}
 		run := p.outcomes[plan.Run]
