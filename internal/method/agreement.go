@@ -36,7 +36,9 @@ func (r *Run) consider(b *branch, m *market) bool {
 		// The base's flows yield only for a saving that is worth it, whatever the rounding of the residuals.
 		found.Score = min(found.GapBound/roundingFactor, found.GapBound-r.worthwhileSaving()/2)
 		baseMW := r.Base.FlowsMW[:len(r.Coupling.RealTies())]
-		if b.Stage.name() == keepStage || baseMW.Map(func(k, t int) float64 { return found.FlowsMW[k][t] - baseMW[k][t] }).Largest() <= exactMW {
+		// They stay if no plan is further from them than it may be from the mean.
+		driftMW := baseMW.Map(func(k, t int) float64 { return found.FlowsMW[k][t] - baseMW[k][t] }).Largest()
+		if b.Stage.name() == keepStage || driftMW <= max(exactMW, (toleratedMW-found.MismatchMW)/2) {
 			found.FlowsMW = slices.Concat(baseMW, found.FlowsMW[len(baseMW):])
 		}
 	}

@@ -75,6 +75,17 @@ func TestASmallUpdateIsAbsorbedAtTheSameFlows(t *testing.T) {
 	}
 }
 
+func TestANewPlanThatMissesTheOldFlowsByKilowattsDoesNotMoveThem(t *testing.T) {
+	base := newTrial(t, 1).version()
+	m := newTrial(t, 1).withStandingPlans().follow(base)
+	east := m.traders["east"]
+	east.stands, east.stubborn = false, true
+	east.committedMW = slices.Max(m.run.Coupling.Exports(slices.Index(m.run.Names, "east"), m.run.Base.FlowsMW).Flatten()) - 0.01
+	if again := m.version(); !sameFlows(base, again) {
+		t.Errorf("flows %v became %v", base.Flows, again.Flows)
+	}
+}
+
 func TestNoNewPlansAreTriedAtTheOldFlowsAfterALargeUpdate(t *testing.T) {
 	m := newTrial(t, 1).withStandingPlans().follow(newTrial(t, 1).version())
 	east := m.traders["east"]
