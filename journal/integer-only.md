@@ -12,7 +12,49 @@ An integer-only area is a [slow area](plan-first.md) whatever its pace, and uses
 [docs/method.md](../docs/method.md#integer-only-areas) describes what differs. All figures on this page are rehearsals with the built-in dive
 behind the bids, unless they say otherwise. *Excess* is over the cost that the ordinary method reaches on the same study.
 
-RESULTS
+## Results
+
+These are full-size studies on the reporting seeds, with engines at 40 s a call and other areas at 2 s. The validator accepted every schedule.
+Seconds and excess are the median and the worst.
+
+| Integer-only areas | Run | Studies | Seconds | Excess in % | Target |
+|---|---|---|---|---|---|
+| 1 | cold | 19 | 126, 224 | 0.019, 0.090 | 180 s |
+| 1 | intraday | 19 | 68, 110 | 0.007, 0.023 | 130 s |
+| 4 | cold | 20 | 328, 472 | 0.021, 0.052 | 390 s |
+| 4 | intraday | 20 | 148, 192 | 0.010, 0.032 | 210 s |
+| 12 | cold | 20 | 420, 481 | 0.015, 0.036 | 480 s |
+| 12 | intraday | 20 | 160, 360 | 0.015, 0.109 | 320 s |
+
+The twentieth study with one engine had an agreement, and was still looking for a cheaper one when we stopped it at 120 s of processor time.
+
+**The row for twelve areas, cold, is a second measurement.** In the first, five runs were over 0.1% and seven took 640 s or more. Those that we looked into had
+declared a typical price of 1,000 where the market's was 50, and their first plans ran to the ties' limits. The first terms are now fifteen times as stiff.
+We had tried that on tuning seeds and seen no gain. The intraday row is from before that change. Its three dearest runs, at 0.08 to 0.11%, took at most 200 s and 0.045% after it.
+
+Hard days, cold, eight studies each. They too are from before that change. Up to two studies in a row have no excess, because we gave up their reference runs.
+
+| Integer-only areas | Day | Committed | Seconds | Excess in % |
+|---|---|---|---|---|
+| 1 | scarce | 6, and 2 given up | 134, 156 | 0.010, 0.051 |
+| 1 | solar | 8 | 97, 154 | 0.029, 0.145 |
+| 4 | scarce | 8 | 444, 524 | 0.038, 0.098 |
+| 4 | solar | 8 | 365, 476 | 0.015, 0.116 |
+| 12 | scarce | 8 | 660, 760 | 0.033, 0.209 |
+| 12 | solar | 7, and 1 given up | 600, 720 | 0.051, 0.126 |
+
+*Given up* means after 190 s of processor time. Seconds are of the runs that have an excess. On five tuning seeds that we chose for being hard, scarce days went worse:
+two runs with four engines and one with twelve were refused at the deadline, and others were up to 0.5% dear.
+
+- **Without prices from the engine**, on six studies, one engine cost up to 0.15% and four up to 0.07%, in about the same time. Twelve cost up to 0.05%.
+- **Small areas** with quick engines: of 20 studies with every area integer-only, 14 finished within 120 s of processor time, and one of those was over 0.5%, at 0.84%.
+  With one engine 11 finished, all within 0.5%. Before runs searched so long for a cheaper agreement, all 40 on tuning seeds finished, and one was over 0.5%.
+- **One of three RTS-GMLC areas**, each in turn on four days: 2 to 8 calls, and a median excess of 0.49%, but 1.9% at worst. With HiGHS's branch and bound as the engine it was
+  3 to 10 calls, 0.43% and 1.5%, and one run was given up. The aim of four calls and 0.5% is met in only a few of them.
+- **A true mixed-integer engine at full size.** HiGHS started from a dive and had 65 s a call, in the smallest area of three studies (308 to 445 units). Each run took one plan and one bound,
+  in 112 to 158 s, at an excess of 0.009 to 0.029%. The proven gaps were 0.02%, 0.04% and a useless 160%, which delayed nothing. In the area with the most
+  tie capacity of one study, HiGHS proved no bound in 85 s.
+
 ## What we tried, on tuning seeds
 
 *Quick* studies have six areas of 100 to 140 units, which is lumpier than full size.
@@ -28,7 +70,7 @@ curve in the clearing then overshoots. A stiff one converges too slowly, and the
 | **The net weight, in the congested periods only** | 10.0, 0.046% | 1 |
 
 With the second row as the base, weights that do not grow took 11.0 calls, and up to 20 on quick studies. Weights that do not follow secants took 12.9, and a step
-of 0.9 took 12.3. A step of 0.6 took 9.6 and cost half as much again. Stiffer terms in the first call gained nothing.
+of 0.9 took 12.3. A step of 0.6 took 9.6 and cost half as much again. Stiffer terms in the first call gained nothing here.
 
 **Keeping the ramps in every call**, so that any plan could be the last, was our first design. An area that is confined quotes the price of the confinement, and
 those spikes upset the rounds. Five quick studies took 13.4 calls with it and 12.0 without, and the worst excess fell from 0.23 to 0.10%. Now only a plan that may be published is confined.
