@@ -87,7 +87,10 @@ for `loops-small` and `loops-small-networks`.
 | `case2383`, 56 ties | 78 | 0.66 |
 | `case793`, 10 ties | 135 | 5.3 |
 
-Most of a small study's bound is the relaxation's own. In `case793` cut to 18 hours, a central search of 300 s ended 3.9% above the relaxation, and the method's first agreements were from 0.2% to 2.9% above that.
+With three and six small areas, the first agreements were within 0.04% of the best schedule that a central search of 70 s found, and within 0.26% of its bound. With nine and twelve, a search of
+60 s on the same overloaded machine found nothing cheaper, but its bounds were 1.3% to 1.9% lower, so that says little.
+
+In `case793` cut to 18 hours, a central search of 300 s ended 3.9% above the relaxation, and the method's first agreements were from 0.2% to 2.9% above that.
 
 ## What is left
 
