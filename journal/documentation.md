@@ -27,3 +27,26 @@ The pages must also work where the repository is read as files, and they link to
 
 The theme, Material for MkDocs, announces that its maintenance ends in May 2027. Its version is pinned. We have not
 tried its successor, Zensical, with our two hooks.
+
+## What a new reader stumbled over
+
+After the rewrite, the pages were read once more in the site's order, without the source code or the journal, and
+compared with the commands' help. About 95 places were mended, and [the method](../docs/method.md) was rewritten.
+
+| Kind of difficulty | Examples | What we did |
+|---|---|---|
+| A term came before its explanation, or had none. | Residual and central optimum in the README's first paragraph; coordinator and solve in the tutorial; premium, clearing, relaxation, holder and witness. | We explained each where it first appears, and added 26 entries to the glossary. |
+| A word meant something else to a power engineer. | A *closed* tie carries no power, which is the opposite of a closed breaker. | We kept the word and defined it, except on the page about outages, which no longer relies on it. |
+| One word had two meanings. | In the method, a *gap* was both money and MW, and *hold* had nothing to do with a held area. | A gap is now always money, a mismatch is MW, and only areas are held. |
+| Similar words had different meanings. | A run can be refused, declined or rejected. | The glossary now has all three. |
+| The method spoke in metaphors, and had no example. | Prices "regret" decisions, multipliers "run away", and a version cannot be kept "unheard". | The page now begins with one round in numbers, and has a table of the stages. |
+| Pages disagreed with the help. | Exit status 3 was described only as a refusal, and `check --base` was missing. | We corrected the page on the command line. |
+
+The rewrite of the method kept the old page's figures, and did not check them against the code. These points could not
+be settled from the pages:
+
+- The method does not say what the 0.03% in a rung is a share of, how short a slow area's calls may be, or when rounds
+  count as slow. Nor does it say whether the 85 slow rounds may go beyond an explicit `--improve-for`.
+- Its diagram has no node for the survey that [the loop law](../docs/loop-law.md) describes.
+- `tieline timetable --help` gives both 20 and 0 as the default of `--limit`, and the last line of `tieline --help`
+  leaves out exit status 1.
