@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tieline/internal/gen/tieline/v1"
 )
 
@@ -25,8 +27,10 @@ type day struct {
 	call, slowCall time.Duration
 	// quoteError is the share by which the areas' solvers may misstate a price.
 	quoteError float64
-	// reactance is that of every tie. An area's ties meet at one bus.
-	reactance float64
+	// spikes is as in fleet.
+	spikes bool
+	// lineMW, if set, gives the ties reactances, and each area a network whose lines have about this limit.
+	lineMW float64
 	// engines counts the areas that are integer-only.
 	engines int
 	// update, if set, has the run follow a version. One period's demand has since risen by this share.
@@ -41,7 +45,7 @@ func (d day) withMoves(moves int) day {
 }
 
 func (d day) fleet(random *rand.Rand) *fleet {
-	f := &fleet{limitsMW: []float64{d.limitMW, d.limitMW}, quoteError: d.quoteError, meshed: d.reactance != 0, states: make([]fleetState, 1)}
+	f := &fleet{limitsMW: []float64{d.limitMW, d.limitMW}, quoteError: d.quoteError, spikes: d.spikes, states: make([]fleetState, 1)}
 	level, capacityMW := 20+25*random.Float64(), 0.0
 	for range d.units {
 		mw, price := d.largestMW*math.Pow(0.05, random.Float64()), level*math.Exp(d.spread*random.NormFloat64())
@@ -66,7 +70,11 @@ func (d day) play(t *testing.T, seed uint64, settings Settings) outcome {
 	for i := range d.areas {
 		name, next := fmt.Sprint(i), fmt.Sprint((i+1)%d.areas)
 		grid.Areas, fleets[name] = append(grid.Areas, name), d.fleet(random)
-		grid.Ties = append(grid.Ties, &pb.Tie{Name: name + "-" + next, FromArea: name, ToArea: next, LimitMw: limitsMW, ReverseLimitMw: limitsMW, Reactance: &d.reactance})
+		grid.Ties = append(grid.Ties, &pb.Tie{Name: name + "-" + next, FromArea: name, ToArea: next, LimitMw: limitsMW, ReverseLimitMw: limitsMW})
+		if d.lineMW > 0 {
+			grid.Ties[i].Reactance, fleets[name].network = proto.Float64(0.1), newNetwork(random, d.lineMW)
+			fleets[name].limitsMW[0] = min(d.limitMW, fleets[name].network.lineMW)
+		}
 		fleets[name].integerOnly = i < d.engines
 	}
 	problem := Problem{Grid: grid, Settings: &settings}

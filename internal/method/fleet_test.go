@@ -14,12 +14,14 @@ import (
 type fleet struct {
 	units    []unit
 	demandMW []float64
-	limitsMW []float64 // of its ties, either way
+	limitsMW []float64 // of its exports, either way
 	// integerOnly says that it gives only whole plans, and proves no bound.
 	integerOnly bool
 	quoteError  float64
-	// meshed says that its tables have a row of market flows for each tie. Those are zero.
-	meshed bool
+	// spikes says that some of its whole commitments quote the price of a shortfall in one period.
+	spikes bool
+	// network is nil unless its ties have reactances.
+	network *network
 
 	// states has one for each answer, after the empty one.
 	states []fleetState
@@ -52,6 +54,7 @@ type fleetState struct {
 type dispatch struct {
 	fixings                []decision
 	outputsMW, exportsMW   []float64
+	multipliers            []float64
 	price, cost, objective float64
 	shortfallMW            float64
 }
@@ -62,18 +65,23 @@ type periodTerms struct {
 	netWeight                                 float64
 }
 
-// exportMW is the best export on a tie if a MW costs the given price.
-func (p periodTerms) exportMW(i int, price, limitMW float64) float64 {
-	gain := -price - p.multipliers[i]
+func (p periodTerms) charge(i int, mw float64) float64 {
+	offMW := mw - p.targetsMW[i]
+	return p.multipliers[i]*mw + p.weights[i]*offMW*offMW/2 + p.premiums[i]*math.Abs(offMW)
+}
+
+// bestMW is the best value of a row whose marginal cost has the given price at zero, and the given slope.
+func (p periodTerms) bestMW(i int, price, slope, limitMW float64) float64 {
+	gain := -price - slope*p.targetsMW[i] - p.multipliers[i]
 	beyond := math.Copysign(max(math.Abs(gain)-p.premiums[i], 0), gain)
-	return table.Clamp(p.targetsMW[i]+beyond/max(p.weights[i], 1e-300), -limitMW, limitMW)
+	return table.Clamp(p.targetsMW[i]+beyond/max(slope+p.weights[i], 1e-300), -limitMW, limitMW)
 }
 
 // respond sets the quantities that are best where the ties see the given price, and returns what is left over.
 func (f *fleet) respond(d *dispatch, t int, terms periodTerms, atTies float64) (surplusMW float64) {
 	d.price, d.shortfallMW, surplusMW = atTies, 0, -f.demandMW[t]
 	for i, limitMW := range f.limitsMW {
-		d.exportsMW[i] = terms.exportMW(i, atTies, limitMW)
+		d.exportsMW[i] = terms.bestMW(i, atTies, 0, limitMW)
 		d.price -= terms.netWeight * (d.exportsMW[i] - terms.targetsMW[i])
 		surplusMW -= d.exportsMW[i]
 	}
@@ -128,9 +136,12 @@ func (f *fleet) solve(t int, terms periodTerms, fixings []decision) dispatch {
 	netOffMW := 0.0
 	for i := range d.exportsMW {
 		d.exportsMW[i] += share * (above.exportsMW[i] - d.exportsMW[i])
-		offMW := d.exportsMW[i] - terms.targetsMW[i]
-		d.objective += terms.multipliers[i]*d.exportsMW[i] + terms.weights[i]*offMW*offMW/2 + terms.premiums[i]*math.Abs(offMW)
-		netOffMW += offMW
+		d.objective += terms.charge(i, d.exportsMW[i])
+		netOffMW += d.exportsMW[i] - terms.targetsMW[i]
+	}
+	d.multipliers = slices.Repeat([]float64{-d.price}, len(d.exportsMW))
+	if f.network != nil {
+		f.network.extend(&d, terms, netOffMW)
 	}
 	d.objective += d.cost + terms.netWeight*netOffMW*netOffMW/2
 	return d
@@ -219,12 +230,20 @@ func (f *fleet) confirmed(t int, terms periodTerms, was dispatch, task *pb.Confi
 	return d
 }
 
+// rows counts its ties and its market flows.
+func (f *fleet) rows() int {
+	if f.network != nil {
+		return 2 * len(f.limitsMW)
+	}
+	return len(f.limitsMW)
+}
+
 // each solves every period under the given terms and premiums. Whatever those leave out is zero.
 func (f *fleet) each(terms *pb.Terms, premiums []float64, solve func(int, periodTerms) dispatch) (periods []dispatch) {
 	for t := range f.demandMW {
 		column := func(flat []float64) []float64 {
-			values := make([]float64, len(f.limitsMW))
-			for i := range min(len(values), len(flat)/len(f.demandMW)) {
+			values := make([]float64, f.rows())
+			for i := range len(flat) / len(f.demandMW) {
 				values[i] = flat[i*len(f.demandMW)+t]
 			}
 			return values
@@ -238,9 +257,9 @@ func (f *fleet) each(terms *pb.Terms, premiums []float64, solve func(int, period
 
 // tables returns the exports and the multipliers of some periods.
 func (f *fleet) tables(periods []dispatch) (exportsMW, multipliers table.Table) {
-	exportsMW = table.Of(len(f.limitsMW), len(periods), func(i, t int) float64 { return periods[t].exportsMW[i] })
+	exportsMW = table.Of(f.rows(), len(periods), func(i, t int) float64 { return periods[t].exportsMW[i] })
 	return exportsMW, exportsMW.Map(func(i, t int) float64 {
-		return -periods[t].price * (1 + f.quoteError*math.Sin(float64(len(f.states)*(i+1)+t)))
+		return periods[t].multipliers[i] * (1 + f.quoteError*math.Sin(float64(len(f.states)*(i+1)+t)))
 	})
 }
 
@@ -257,7 +276,7 @@ func (f *fleet) value(s fleetState) float64 {
 }
 
 func (f *fleet) prove(s *fleetState, multipliers []float64) {
-	s.multipliers = table.Unflatten(multipliers[:len(f.limitsMW)*len(f.demandMW)], len(f.limitsMW), len(f.demandMW))
+	s.multipliers = table.Unflatten(multipliers, f.rows(), len(f.demandMW))
 	best := fleetState{periods: s.periods, multipliers: s.multipliers}
 	if !f.integerOnly {
 		best.periods = f.each(&pb.Terms{Multipliers: multipliers}, nil, f.relaxed)
@@ -269,7 +288,8 @@ func (f *fleet) answer(task *pb.Task) *pb.Answer {
 	s, kind := f.states[task.GetFromState()], KindOf(task)
 	answer := &pb.Answer{Status: pb.Answer_STATUS_SOLVED, State: uint64(len(f.states)), PlansOnly: f.integerOnly}
 	defer func() { f.states = append(f.states, s) }()
-	if kind == "survey" {
+	if kind == "survey" || kind == "check" {
+		f.network.answer(task, answer)
 		return answer
 	}
 	if f.integerOnly && !slices.Contains([]string{"plan", "confirm", "bound", "certify"}, kind) {
@@ -293,9 +313,9 @@ func (f *fleet) answer(task *pb.Task) *pb.Answer {
 	if (kind == "confirm" || kind == "plan") && slices.Contains(answer.Shortfall, true) {
 		answer.Status = pb.Answer_STATUS_NOT_CONFIRMED
 	}
-	for _, rows := range []*[]float64{&answer.ExportsMw, &answer.RelaxedExportsMw, &answer.Multipliers} {
-		if f.meshed {
-			*rows = slices.Concat(*rows, make([]float64, len(*rows)))
+	if f.spikes && (task.GetFix().GetShare() > 0 || kind == "plan") && answer.State%3 == 0 {
+		for n := 0; n < len(answer.Multipliers); n += len(f.demandMW) {
+			answer.Multipliers[n] = -shortfallPrice
 		}
 	}
 	return answer

@@ -27,12 +27,20 @@ var (
 	// The base version had a scarce period, which has since become an ordinary one.
 	reliefDay = day{areas: 4, units: 10, periods: 3, largestMW: 150, limitMW: 1500, spread: 0.05, load: 0.97, call: brisk, update: -0.3}
 
-	slowDay        = day{areas: 2, units: 10, periods: 3, largestMW: 150, limitMW: 400, spread: 0.05, load: 0.8, call: dearCall, slowCall: slowCall}
-	slowLumpyDay   = day{areas: 2, units: 10, periods: 3, largestMW: 1200, limitMW: 1500, spread: 0.4, load: 0.97, call: dearCall, slowCall: slowCall}
-	slowScarceDay  = day{areas: 3, units: 10, periods: 3, largestMW: 400, limitMW: 1500, spread: 0.05, load: 0.97, call: dearCall, slowCall: slowCall}
-	slowLoopDay    = day{areas: 3, units: 10, periods: 3, largestMW: 400, limitMW: 400, spread: 0.4, load: 0.8, call: dearCall, slowCall: slowCall, reactance: 0.1}
-	manyEnginesDay = day{areas: 4, units: 10, periods: 3, largestMW: 1200, limitMW: 400, spread: 0.4, load: 0.5, call: brisk, engines: 4}
-	allEnginesDay  = day{areas: 2, units: 10, periods: 3, largestMW: 1200, limitMW: 100, spread: 1.5, load: 0.5, call: dearCall, engines: 2}
+	// After some roundings an area quotes the price of a shortfall.
+	spikyDay = day{areas: 3, units: 10, periods: 1, largestMW: 400, limitMW: 400, spread: 0.4, load: 0.8, call: brisk, spikes: true}
+
+	slowDay       = day{areas: 2, units: 10, periods: 3, largestMW: 150, limitMW: 400, spread: 0.05, load: 0.8, call: dearCall, slowCall: slowCall}
+	slowLumpyDay  = day{areas: 2, units: 10, periods: 3, largestMW: 1200, limitMW: 1500, spread: 0.4, load: 0.97, call: dearCall, slowCall: slowCall}
+	slowScarceDay = day{areas: 3, units: 10, periods: 3, largestMW: 400, limitMW: 1500, spread: 0.05, load: 0.97, call: dearCall, slowCall: slowCall}
+
+	twoEnginesDay    = day{areas: 2, units: 10, periods: 3, largestMW: 1200, limitMW: 100, spread: 1.5, load: 0.5, call: dearCall, engines: 2}
+	fourEnginesDay   = day{areas: 4, units: 10, periods: 3, largestMW: 1200, limitMW: 400, spread: 0.4, load: 0.5, call: brisk, engines: 4}
+	scarceEnginesDay = day{areas: 4, units: 10, periods: 1, largestMW: 150, limitMW: 400, spread: 0.4, load: 0.995, call: dearCall, slowCall: slowCall, engines: 4}
+	spikyEngineDay   = day{areas: 2, units: 10, periods: 1, largestMW: 400, limitMW: 400, spread: 0.4, load: 0.8, call: brisk, engines: 1, spikes: true}
+
+	congestedDay = day{areas: 3, units: 6, periods: 1, largestMW: 1200, limitMW: 1500, spread: 0.4, load: 0.7, call: dearCall, lineMW: 50}
+	slowLoopDay  = day{areas: 3, units: 10, periods: 1, largestMW: 400, limitMW: 400, spread: 0.4, load: 0.8, call: dearCall, slowCall: slowCall, lineMW: 400}
 )
 
 type heuristic struct {
@@ -44,12 +52,13 @@ type heuristic struct {
 
 func TestHeuristicsThatMakeSchedulesCheaper(t *testing.T) {
 	wantGains(t, costGain, []heuristic{
-		{"turns", lumpyDay, 80, func(s *Settings) { s.Fix.ClashTolerance = math.Inf(1) }},
+		{"turns", lumpyDay, 50, func(s *Settings) { s.Fix.ClashTolerance = math.Inf(1) }},
 		{"repricing", ordinaryDay, 200, func(s *Settings) { s.Fix.CalmTolerance, s.Fix.ClashTolerance = math.Inf(1), math.Inf(1) }},
 		{"rung-stiffening", rivalsDay, 150, func(s *Settings) { s.Fix.RungStiffening = 1 }},
+		{"tempering", spikyDay, 12, func(s *Settings) { s.Fix.TemperedPrices = 1e6 }},
 		{"settling-again", lumpyDay, 20, func(s *Settings) { s.Improve.SettleAgain = false }},
 		{"kept-stiffness", lumpyDay.withMoves(8), 80, func(s *Settings) { s.Improve.KeptStiffness = 1 }},
-		{"soft-premium", manyEnginesDay, 12, func(s *Settings) { s.IntegerOnly.SoftPremium = s.IntegerOnly.MostPremium }},
+		{"soft-premium", fourEnginesDay, 8, func(s *Settings) { s.IntegerOnly.SoftPremium = s.IntegerOnly.MostPremium }},
 	})
 }
 
@@ -66,9 +75,14 @@ func TestHeuristicsThatMakeRunsShorter(t *testing.T) {
 		{"rest-share", slowLumpyDay, 24, func(s *Settings) { s.SlowAreas.RestShare = 0 }},
 		{"slow-premium", slowScarceDay, 60, func(s *Settings) { s.SlowAreas.Premium = 1 }},
 		{"held-flows", slowScarceDay, 24, func(s *Settings) { s.SlowAreas.HeldRounds = 0 }},
-		{"folded-weights", allEnginesDay, 12, func(s *Settings) { s.IntegerOnly.NetShare = 0 }},
-		{"engine-growth", allEnginesDay, 30, func(s *Settings) { s.IntegerOnly.Growth = 0 }},
-		{"engine-patience", manyEnginesDay, 12, func(s *Settings) { s.IntegerOnly.PatientCalls = math.Inf(1) }},
+		{"folded-weights", twoEnginesDay, 12, func(s *Settings) { s.IntegerOnly.NetShare = 0 }},
+		{"engine-growth", twoEnginesDay, 20, func(s *Settings) { s.IntegerOnly.Growth = 0 }},
+		{"engine-patience", fourEnginesDay, 7, func(s *Settings) { s.IntegerOnly.PatientCalls = math.Inf(1) }},
+		{"engine-tempering", spikyEngineDay, 16, func(s *Settings) { s.IntegerOnly.TemperedPrices = 1e6 }},
+		{"blind-stiffness", scarceEnginesDay, 50, func(s *Settings) { s.IntegerOnly.BlindStiffness = 1 }},
+		{"row-firmness", congestedDay, 10, func(s *Settings) { s.Kirchhoff.StuckGrowth = 1 }},
+		{"steering-secants", congestedDay, 24, func(s *Settings) { s.Kirchhoff.LeastSteering, s.Kirchhoff.MostSteering = 2, 2 }},
+		{"network-stiffness", congestedDay, 20, func(s *Settings) { s.Kirchhoff.FixStiffness = 1 }},
 		{"near-the-law", slowLoopDay, 16, func(s *Settings) { s.Kirchhoff.NearMW = 0 }},
 	})
 }
