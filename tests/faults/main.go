@@ -86,7 +86,7 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	if t.bidsOnly {
 		options.Up = append(options.Up, "--bids-only=northmarch")
 	}
-	workload := load.Options{Seed: t.Seed, Day: day, Pool: t.Pool, Hold: t.Hold}
+	workload := load.Options{Seed: t.Seed, Day: day, Pool: t.Pool, Hold: t.Hold, BidsOnly: t.bidsOnly}
 	if t.patient {
 		workload.Improving = defaultImproving
 	}

@@ -63,8 +63,8 @@ def violations(folder: Path, read: Read, before: Read | None) -> Iterator[tuple[
     if (cost := verdict.cost) is None:
         return
 
-    if read["held"]:
-        pass  # It has no bound.
+    if read["unbounded"]:
+        pass  # It must still be steady.
     elif bound < 0:
         yield "bounded", "its gap_bound is negative or not finite"
     elif timed:

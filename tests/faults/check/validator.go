@@ -22,8 +22,8 @@ type Result struct {
 	Flows      record.Flows               `json:"flows"`
 	Plans      map[string]json.RawMessage `json:"plans"`
 	GapBound   float64                    `json:"gap_bound"`
-	// Held says that an area was held, so that there is no bound.
-	Held bool `json:"held"`
+	// Unbounded says that it has no bound, says why, and had an area that was held or is integer-only.
+	Unbounded bool `json:"unbounded"`
 	// Follows says that the run was submitted after the version before its own was committed.
 	Follows bool `json:"follows"`
 	// Base is the version that it continues.
@@ -77,8 +77,9 @@ func (h *history) results() []Result {
 		result := Result{
 			Name: r.request.Key, Version: r.Version, Scenario: r.request.Scenario,
 			FromPeriod: r.request.FromPeriod, Flows: h.flows(r.Flows), Plans: map[string]json.RawMessage{},
-			GapBound: r.GapBound, Held: r.request.AllowHold && r.Held != "", Start: r.Start, Files: map[string]json.RawMessage{},
+			GapBound: r.GapBound, Start: r.Start, Files: map[string]json.RawMessage{},
 		}
+		result.Unbounded = r.NoGapBound != "" && (h.Setup.BidsOnly || r.request.AllowHold && r.Held != "")
 		if strings.HasPrefix(result.Scenario, record.Fleeting) {
 			result.Scenario = ""
 		}

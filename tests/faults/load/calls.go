@@ -157,7 +157,7 @@ func (l *Load) describe(run *pb.Run) record.Run {
 		described.Decided, described.Reason = run.Decided.AsTime(), run.Reason
 		described.Flows, described.GapBound = l.keepFlows(run.Flows), run.GapBound
 		if math.IsNaN(run.GapBound) || math.IsInf(run.GapBound, 0) {
-			described.GapBound = -1 // JSON has no such numbers.
+			described.GapBound, described.NoGapBound = -1, run.NoGapBound // JSON has no such numbers.
 		}
 		described.Decision = record.Decision{
 			Outcome: word(run.Outcome.String(), "OUTCOME_"),

@@ -31,10 +31,10 @@ type Load struct {
 	ties      []string
 	periods   int
 	// day is nil unless this is a day of operation.
-	day        *record.Day
-	guestbooks map[string]*guestbook
-	pool, hold bool
-	patience   time.Duration
+	day                  *record.Day
+	guestbooks           map[string]*guestbook
+	pool, hold, bidsOnly bool
+	patience             time.Duration
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -63,6 +63,8 @@ type Options struct {
 	Pool bool
 	// Hold makes most runs allow an area to be held.
 	Hold bool
+	// BidsOnly is only recorded, for the checker.
+	BidsOnly bool
 	// Improving is how long a run may look for a cheaper agreement, beyond the usual few seconds.
 	// Every duty is given that much more time.
 	Improving time.Duration
@@ -72,7 +74,7 @@ type Options struct {
 func Start(ctx context.Context, cluster *testbed.Layout, study string, o Options, log *record.Writer) (*Load, error) {
 	l := &Load{
 		cluster: cluster, log: log, seed: o.Seed, day: o.Day, pool: o.Pool, guestbooks: map[string]*guestbook{},
-		scenarios: []string{""}, hold: o.Hold, patience: patience + o.Improving,
+		scenarios: []string{""}, hold: o.Hold, bidsOnly: o.BidsOnly, patience: patience + o.Improving,
 		owed: map[*record.Window]chan struct{}{}, accepted: map[record.Request]record.Run{},
 	}
 	if err := l.readStudy(study); err != nil {
@@ -111,7 +113,7 @@ func (l *Load) readStudy(study string) error {
 		l.scenarios = append(l.scenarios, scenario.Name())
 	}
 	l.ties, l.periods = slices.Sorted(maps.Keys(grid.Ties)), grid.Periods
-	setup := record.Setup{Seed: l.seed, Ties: grid.Ties, Periods: l.periods, Day: l.day, Pool: l.pool, Hold: l.hold, Groups: map[string]string{}}
+	setup := record.Setup{Seed: l.seed, Ties: grid.Ties, Periods: l.periods, Day: l.day, Pool: l.pool, Hold: l.hold, BidsOnly: l.bidsOnly, Groups: map[string]string{}}
 	for _, node := range l.cluster.Replicas() {
 		setup.Groups[node.Name] = node.Group()
 	}

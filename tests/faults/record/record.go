@@ -35,6 +35,8 @@ type Setup struct {
 	Pool bool `json:",omitempty"`
 	// Hold says that most runs allow an area to be held.
 	Hold bool `json:",omitempty"`
+	// BidsOnly says that an area returns only complete plans, and need not prove a bound.
+	BidsOnly bool `json:",omitempty"`
 }
 
 // Tie names the areas at the two ends of a tie.
@@ -157,6 +159,8 @@ type Run struct {
 	Flows string `json:",omitempty"`
 	// GapBound is negative if the service gave no finite number.
 	GapBound float64 `json:",omitempty"`
+	// NoGapBound says why there is none.
+	NoGapBound string `json:",omitempty"`
 	Progress
 	Decision
 }
