@@ -90,3 +90,59 @@ So the single trials misled us about some of the 15, and we kept five of them wi
 - The feasibility stage, which proves that a study with a lack of a few MW has no schedule. The suite's shortages are larger.
 - The exact search, the thorough search and the search in windows. They are the last resort on studies in which few commitments fit, and the second row above was the worst.
 - Giving up a slow warm start, and testing anyway after 20 rounds. Each limits the damage in a case that the suite rarely meets.
+
+## Repeated once moves had been added
+
+The same measurement, on 62ef48a with a few later commits, at quick size, on tuning seeds that nothing had used. A run made three further attempts at most and no side attempts,
+since patient improving would hide what a heuristic does for the first agreement. The heuristics of the moves themselves are measured in [improving.md](improving.md).
+Those for integer-only areas and for ties with a reactance were not part of it. Again a positive figure is what the heuristic gains.
+
+| Switched off | Runs | Misses | Refused | Cost, % | Rounds, % | Processor time, % |
+|---|---|---|---|---|---|---|
+| `repricing` | 78 | +12 | +2 | +0.127 ± 0.035 | -36 | -1 |
+| `stuck-stiffening` | 78 | +9 | +4 | +0.070 ± 0.036 | +9 | +12 |
+| `turns` | 78 | +2 | +4 | +0.032 ± 0.026 | -2 | +6 |
+| `over-relaxation` | 78 | +2 | +0 | +0.030 ± 0.018 | +8 | +2 |
+| `growing-margins` | 78 | +2 | +0 | +0.021 ± 0.016 | +3 | +3 |
+| `size-classes` | 78 | +2 | +0 | +0.020 ± 0.019 | -3 | +35 |
+| `patient-rounds` | 78 | +2 | +0 | +0.008 ± 0.014 | +1 | -0 |
+| `held-flows` | 57 | +1 | +1 | +0.071 ± 0.032 | -1 | -0 |
+| `own-price-premium` | 78 | +1 | +0 | +0.024 ± 0.015 | +3 | +2 |
+| `fading` | 78 | +1 | +0 | +0.022 ± 0.007 | +1 | -0 |
+| `tilt` | 78 | +1 | +0 | +0.015 ± 0.012 | +0 | +2 |
+| `window-search` | 78 | +1 | +0 | +0.011 ± 0.013 | +4 | -5 |
+| `halving` | 78 | +1 | +0 | +0.010 ± 0.021 | +0 | -1 |
+| `negligible-premium` | 78 | +1 | +0 | +0.009 ± 0.010 | +1 | +0 |
+| `soft-rungs` | 78 | +1 | +0 | +0.007 ± 0.014 | +5 | +3 |
+| `settling-again` | 78 | +1 | +0 | +0.006 ± 0.004 | -4 | -7 |
+| `varied-attempts` | 78 | +1 | +0 | +0.004 ± 0.005 | +3 | -1 |
+| `secants` | 78 | +1 | +0 | -0.001 ± 0.019 | +4 | +1 |
+| `slow-premium` | 60 | +0 | +0 | +0.029 ± 0.021 | +4 | +6 |
+| `polishing` | 77 | +0 | +0 | +0.023 ± 0.015 | +0 | -13 |
+| `rung-stiffening` | 78 | +0 | +0 | +0.018 ± 0.013 | +1 | -2 |
+| `planning-again` | 60 | +0 | +0 | +0.009 ± 0.008 | +12 | +9 |
+| `tempering` | 77 | +0 | +0 | +0.001 ± 0.013 | -1 | -1 |
+| `repair` | 65 | +0 | +0 | +0.000 ± 0.000 | -0 | -2 |
+| `warm-round-limit` | 65 | +0 | +0 | +0.000 ± 0.000 | -1 | +2 |
+| `plans-by-rounds` | 60 | +0 | +0 | +0.000 ± 0.000 | +0 | +2 |
+| `jumps` | 77 | +0 | +0 | +0.000 ± 0.000 | -0 | -1 |
+| `exact-search` | 77 | +0 | +0 | +0.000 ± 0.000 | -0 | -2 |
+| `zones` | 77 | +0 | +0 | -0.000 ± 0.000 | -0 | -1 |
+| `unevenness` | 65 | +0 | +0 | -0.000 ± 0.001 | -3 | -2 |
+| `late-quotes` | 60 | +0 | +0 | -0.000 ± 0.000 | -0 | +5 |
+| `thorough-search` | 78 | +0 | +0 | -0.001 ± 0.001 | +1 | -0 |
+| `feasibility-stage` | 78 | +0 | +0 | -0.001 ± 0.001 | -0 | -3 |
+| `rounding-up` | 78 | +0 | +0 | -0.001 ± 0.002 | -1 | -1 |
+| `weight-range` | 55 | +0 | +0 | -0.002 ± 0.002 | +2 | -3 |
+| `trial-premium` | 65 | +0 | +0 | -0.003 ± 0.002 | +6 | +5 |
+| `keeping` | 65 | +0 | +0 | -0.006 ± 0.002 | +63 | -0 |
+| `holding` | 60 | +0 | +0 | -0.006 ± 0.002 | +65 | +2 |
+| `swing-growth` | 60 | -2 | +0 | -0.005 ± 0.003 | +1 | +3 |
+| `rest-share` | 60 | -5 | +0 | -0.004 ± 0.019 | +5 | +4 |
+| `first-softening` | 60 | -5 | +0 | -0.008 ± 0.010 | -10 | -5 |
+
+We deleted `unevenness` and `warm-round-limit`, which had now gained nothing twice, and for which we could not build a case in which they help.
+
+The evidence for several others is weak. `swing-growth`, `rest-share` and `first-softening` lose here, but gained in the first table, which had full-size runs. At quick size a slow area seldom swings,
+so `plans-by-rounds` shows nothing either, although at full size it is what [ended the refusals](improving.md#a-slow-area-on-hard-days). `tempering`, `thorough-search` and `rounding-up` gained next to nothing in both tables.
+They stay only because deleting several such at once did harm the first time, and we have not repeated that trial.

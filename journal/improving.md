@@ -62,6 +62,14 @@ These are the 42 tuning studies, of 80, whose gap was over 0.14% of the cost. Ea
 One more run was given up for processor time in the first and in the last row. The refusals came from plans that swung from call to call. After four such calls the run
 fell back to waiting for the slow area in every round, and the deadline came after nine more. The rounds that integer-only areas use do not swing, and the others still price between them.
 
+Three more changes were tried on the same studies, and on 20 ordinary days:
+
+- **The slow area plans again in a move.** Without other moves, that cut the misses from 13 to 10 in 82 runs. In one intraday run it took the gap from 0.19% to 0.11%. We kept it.
+- **The others price while its first call is open.** They used to wait nine seconds to learn that it was slow. Together with the changes to intraday runs and to the clearing, ordinary days went from 133 s to 125 s in the median.
+- **A floor under its ties' weights,** because its plan was often thousands of MW from its stand-in on single ties. At 0.15 and 0.6 of the opening weight there were 15 and 13 misses in 124 runs, against 13. Commit df970e1 has it, and the next removes it.
+
+Calling it before the others are quite at rest, at 0.3 of its distance and not 0.1, took ordinary days from 125 s (worst 167) to 121 s (worst 141). We did not try that on hard days, and chose 0.2.
+
 ## Wrong guesses
 
 - We guessed that settings for the dive would cure the small studies. None did, since the dive's mistakes are not random.
