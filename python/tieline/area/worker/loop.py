@@ -116,7 +116,8 @@ class Worker:
                 self._foreground.look_after(idle_limit_s)
                 self._background.look_after(idle_limit_s)
                 next_look = time.monotonic() + LOOK_S
-            self._job_began.wait(WATCH_S)
+            solving = self._foreground.busy() or self._background.busy()
+            self._job_began.wait(WATCH_S if solving else LOOK_S)
             self._job_began.clear()
 
     def _share_machine(self) -> None:
