@@ -146,3 +146,32 @@ We deleted `unevenness` and `warm-round-limit`, which had now gained nothing twi
 The evidence for several others is weak. `swing-growth`, `rest-share` and `first-softening` lose here, but gained in the first table, which had full-size runs. At quick size a slow area seldom swings,
 so `plans-by-rounds` shows nothing either, although at full size it is what [ended the refusals](improving.md#a-slow-area-on-hard-days). `tempering`, `thorough-search` and `rounding-up` gained next to nothing in both tables.
 They stay only because deleting several such at once did harm the first time, and we have not repeated that trial.
+
+## A test for each heuristic
+
+A heuristic that no test needs can break without anyone noticing. `make ablations` runs the method's tests once for each switch in
+`bench/ablations.py`, and lists those that fail. It took under eight minutes on five busy cores, so it is not part of `make test`.
+At first the tests noticed 21 switches of 73. At cf4cf46, with one later test, they notice **61 of 77**.
+
+The tests' areas had smooth costs and no units, so most heuristics had nothing to do. We added a modelled area with whole units, which answers in microseconds.
+`internal/method/heuristics_test.go` plays many seeded days with and without a heuristic, and demands cheaper schedules or shorter runs on average.
+A single rehearsal with the real solvers was the alternative, but it takes one to four seconds, and one study's result is mostly luck.
+
+We searched for each kind of day, so such a test shows that a heuristic *can* help. Whether it is worth having is for the tables above to say.
+On four sets of seeds that the search had not used, 107 of 108 such comparisons came out the same way. Still, the smaller gains can vanish when another part of the
+method changes. If that happens, try ten times as many seeds. If the gain is really gone, measure the heuristic with the suite, and delete it or find the day that it is for.
+
+The model can mislead. Nothing links its periods, and in it `polishing` made schedules up to 0.7% dearer, and `stuck-stiffening` and `fading` cost rounds. With the real solvers all three gain.
+
+**No test notices these 16 switches,** so `make ablations` still ends with an error. We found no case in which they reliably help.
+
+| Switches | What we tried |
+|---|---|
+| `varied-attempts`, `move-tempering`, `swing-growth` | At least 20 kinds of modelled day each. |
+| `congested-split`, `engine-rest` | 24 kinds of day with integer-only areas. Those had no networks, which the first is meant for. |
+| `network-noise`, `straining`, `proving-split`, `market-premium`, `firming`, `cuts`, `plan-firmness` | 45 kinds of day with a crude model of a network. They were made for large congested grids, which neither that nor a small study imitates. |
+| `easing`, `longer-settling`, `network-tempering` | The same. Here the first two made runs longer, and the last made schedules dearer, on at least 13 kinds each. They should be measured on large grids first. |
+| `strained-search` | 18 generated areas with pinned exports. It changed one plan, by 0.003%. |
+
+`fading`, `soft-rungs` and `engine-over-relaxation` are noticed only by accident, by tests of something else. The tests of `polishing`, `jumps`, `windows`, `reversals`
+and `focus` show that they happen, and not what they gain. No setting turns off the removal of loops or the ramps in the clearing. Those have tests of their own in `internal/method/coupling`.

@@ -17,7 +17,8 @@ type fleet struct {
 	limitsMW []float64 // of its exports, either way
 	// integerOnly says that it gives only whole plans, and proves no bound.
 	integerOnly bool
-	quoteError  float64
+	// quoteError is the share by which it may misstate a price.
+	quoteError float64
 	// spikes says that some of its whole commitments quote the price of a shortfall in one period.
 	spikes bool
 	// network is nil unless its ties have reactances.
