@@ -30,8 +30,7 @@ def found_locally(folder: Path, seed: int) -> None:
     shape = ["--areas=3", "--ties=4", "--generators=6:10", "--periods=8", f"--seed={seed}"]
     subprocess.run(["tieline", "generate", study, *shape], check=True)
     try:
-        options = ["--workers=2", "--improve-for=3s"]
-        subprocess.run(["tieline", "up", study, "--dir", cluster, *options], check=True)
+        subprocess.run(["tieline", "up", study, "--dir", cluster, "--workers=2"], check=True)
     finally:
         subprocess.run(["tieline", "down", "--dir", cluster], check=True)
 
@@ -60,7 +59,11 @@ def spread(cluster: Path, hosts: list[str], data_root: Path) -> None:
         send_card(parties[None], parties[area])
     for node in nodes:
         shutil.rmtree(folder := Path(node["config"]).parent)
-        settings = {"data_dir": str(data_root / node["name"])} if node["address"] else {}
+        settings: dict[str, Any] = {}
+        if node["address"]:
+            settings["data_dir"] = str(data_root / node["name"])
+        if node["role"] == "coordinator":
+            settings["limits"] = {"improve_for_s": 3}  # As on one machine.
         parties[node["area"]].enrol(folder, node["role"], node["name"], **settings)
     write(cluster / "cluster.json", {"nodes": nodes})
 
