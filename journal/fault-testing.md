@@ -471,6 +471,99 @@ So the aim of 5 s is usually met under loss, but not always.
 | The trials in `internal/method` remember what each state holds | Stricter. No assertion was removed, and an answer without a cost or a bound is now infinite, as a real area's is. |
 | Unchanged data need not end in one round if only the last period is open (e1686b6) | No. That case took 12 rounds and had no limit left. The search is intended, so the test now requires that a second such run takes one round. This reader wrote that, and the author of the first change reviewed it. |
 
+## The check of held areas, reactances and engines
+
+A reader who had written none of the system or the harness listed the promises of these additions in
+[PROMISES.md](../tests/faults/PROMISES.md), and added three kinds of run: `make faults-hold`, `make faults-loops` and
+`make faults-bids`. The older kinds kept their workloads and seeds.
+
+These are all the runs at b0c2792. Each ran to its end, including the final reads. The first seven each had a virtual
+machine of eight cores to themselves, with the harness built beforehand and given the options of the `make` target.
+
+| Run | Seed | Faults | Versions | What-ifs | Calls | Verdict |
+|---|---|---|---|---|---|---|
+| first kind | 1 | 550 | 366 | 29 | 108,523 | **All kept.** |
+| slow | 1 | 284 | 127 | 13 | 113,025 | **All kept.** |
+| events | 1 | 335 | 193 | 13 | 122,227 | **All kept.** |
+| partitions | 1 | 55 | 239 | 18 | 58,705 | **All kept.** |
+| hold | 1 | 352 | 236 | 15 | 66,685 | **All kept.** Ten versions held an area. |
+| loops | 1 | 91 | 28 | 3 | 37,104 | **All kept.** |
+| bids | 1 | 91 | 64 | 7 | 19,084 | **All kept.** |
+| separate machines, default improving | 8 | 20 | 69 | 5 | 75,630 | **All kept.** |
+| separate machines, 3 s of improving | 8 | 8 | 118 | 12 | 26,567 | **All kept.** |
+
+The second validator passed all 1,349 results of the eight runs without times. It applies the loop law too.
+
+The separate machines were six servers of two cores and a client. The first run had four power cuts of every server, one
+of them 7 s after a restart, and four of one replica in every group, after one of which a machine came back with empty
+disks. It also had six partitions, one machine that lost 25% of its packets, and one that delayed them by 200 ms. Beside
+the usual clients, a script loaded and deleted scenarios 1,338 times, and had to repeat 331 calls. Every replica's audit
+log then had each change exactly once, in order and without a gap, and no entry had changed since it was first read.
+
+That run was meant to limit improving to 3 s, but `spread.py` lost the setting when it enrolled the nodes again. So it
+had the default, and ten of its versions took the full two minutes, and 900 to 1,200 rounds, on three areas of ten units
+at most. `spread.py` is mended. The second run had the limit, three power cuts of every server, one of a replica in every
+group, and three partitions. A new run committed during each of those partitions.
+
+Under 25% loss, the coordinator's leader handed over after 6.1, 6.9 and 9.1 s, and a gateway's after 3.2 to 4.5 s. With
+200 ms of delay it took 2.2 to 3.9 s. So **the aim of 5 s was missed** in all three trials of the coordinator under
+loss, on a machine that ran nothing else. No check holds the system to that aim.
+
+The kinds `day`, `pool` and `clocks` were not run. The 17 planted bugs compile, but were not run either, and no bug was
+planted in the daemon for the new check *held*, which has only doctored records. The study of `make faults-loops` has one
+loop, of two parallel ties.
+
+### The trials before that
+
+These ran at 14fd319 or shortly after it. The first five shared eight cores, which was a mistake: the load average
+reached 300. Two earlier starts of the first two were lost after three minutes, when the machine's disk filled up.
+
+| Run | Faults | Verdict |
+|---|---|---|
+| first kind, stopped | 102 | *Prompt* broken 3 times. Nothing was read back. |
+| slow, stopped | 70 | *Steady* broken once, and *prompt* 5 times. Nothing was read back. |
+| loops, stopped | 72 | *Prompt* broken 73 times. *Honest errors* once: `tieline run` gave up with status 4 while a restarted replica checked its disk and the other two did not hear each other in time. Nothing was read back. |
+| hold | 1 | *Available* broken, and *prompt* 5 times. No new run committed for two minutes after the first fault. |
+| hold, and again on a machine of its own | 34 each | *Survives* and *available* broken, by a mistake in the new story. |
+| bids, on a machine of its own | 91 | *Bounded* broken 60 times, by a mistake in the new kind. |
+| loops, events, slow and the mended hold, each on a machine of its own | 91, 335, 284, 352 | All kept. |
+
+We put *prompt*, *honest errors* and the first *available* down to the overload, because none of them recurred on
+machines of their own. That is not a proof, and these runs count as failed.
+
+***Steady* was a bug.** A hurried run on unchanged data made new plans at the old flows. One plan missed a flow by
+0.01 MW, and the run published the mean of the tie's two ends, which was 0.005 MW from the old flow. The old flows now
+stay if every plan is within 0.125 MW of them (4f2a789).
+`TestANewPlanThatMissesTheOldFlowsByKilowattsDoesNotMoveThem` fails without that.
+
+**Two of the new tests asked for more than is promised,** and were corrected in 70464a4. The story `held-between-runs`
+demanded a hold from period 0 after an intraday version, whose earlier periods had been confirmed under another
+scenario. The system rightly refused, and the story now repeats that version's first open period. And `make faults-bids`
+demanded a bound, which `--bids-only` need not prove. It now accepts a result without one only if the result says why.
+The author of these tests made both corrections, and **nobody else has reviewed them yet.**
+
+### Changes to the tests since f168e35
+
+| Change | As strict? |
+|---|---|
+| The harness, `tests/cluster` and `tests/privacy` limit improving to 3 s | Yes. No check changed, and it keeps their runs about as long as they were. But only `make faults-loops` now has the default. In `spread.py` the limit had no effect, and now has. |
+| *Resumes* treats a run whose outcome nobody heard as still open | Yes. Such a run breaks *one outcome* anyway, and one that nothing overtook still breaks both. |
+| The simulator audits a held area by other rules | **No.** It excused any version that named an area as held, even if no run had allowed that. It now requires the permission, and that one area takes part (ea5451d). |
+| The simulator lets a version leave out an area that has left, and waits for that area's faults to end before its audit | Yes. Only two tests can mark an area so, and it must still say that it is absent. No run waits for such an area, so the audit has to. |
+| The simulator's workers, storms and inquiries follow the new protocol | Yes. No assertion changed. |
+| The planted bugs `deleted-scenario-runs` and `late-commit` were ported | Yes, by reading. |
+| An area is sent terms for its own ties only | **No.** Once the task *keep* had terms, the test looked at those alone, and no longer at its other two tables. It now looks at all of them, and bounds the series too (ea5451d). |
+| The privacy tests know new fields, calls, metrics, loops and an integer-only worker | Yes. The lists are still exact, and the new strings are names of areas. |
+| The rogue area's forged answer has relaxed exports | Yes. The test still requires that the same answer is accepted for the rogue's own area. |
+| A run's history need not end with the round that agreed | **No.** Any sample without a mismatch passed. The test now requires a round of the confirm stage within 0.5 MW (ea5451d). A first attempt required the last round to agree under `--improve-for 0`, and failed, because that round was in the fix stage. |
+| `test_a_login_only_reads` is gone | Yes, for the new promise. `tests/page/test_rights.py` tries every other kind of login, and that no login makes another. |
+| A background solver is confined to a few processors, where it had been paused | The design changed, and the test is exact about the new share. |
+| The page's tests moved their fixtures and follow new wording; a missing `gap_bound` counts as 0 in one comparison | Yes. |
+
+The five promises in `docs/guarantees.md` mean what they did at db0f4dc, apart from the stated exceptions for
+reactances and for engines without a bound. One sentence had become false: areas that are not slow now send
+`relaxed_exports_mw` too. It is corrected.
+
 ## Planted bugs
 
 `make planted` builds each of the first six into the daemon, and caught them all again at efa45fd, 5a286fb and 3f80413. The
