@@ -501,7 +501,7 @@ the usual clients, a script loaded and deleted scenarios 1,338 times, and had to
 log then had each change exactly once, in order and without a gap, and no entry had changed since it was first read.
 
 That run was meant to limit improving to 3 s, but `spread.py` lost the setting when it enrolled the nodes again. So it
-had the default, and ten of its versions took the full two minutes, and 900 to 1,200 rounds, on three areas of ten units
+had the default, and 11 of its versions took the full two minutes, and 900 to 1,200 rounds, on three areas of ten units
 at most. `spread.py` is mended. The second run had the limit, three power cuts of every server, one of a replica in every
 group, and three partitions. A new run committed during each of those partitions.
 
