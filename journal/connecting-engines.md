@@ -74,7 +74,7 @@ These are single rehearsals, whose number of rounds varies by a factor of two be
 | Presolve on the first solve, rows of one variable as bounds, and a basis of its own for bounds | 4.7 s | 0.3 s | 0.3 s | 70 s, 186 rounds |
 
 The guess that the warm start was lost after each bound was right, but that was only a fifth of the time. The first solve ran without presolve, and five sixths of PyPSA's rows are bounds on
-one variable. Devex pricing then took a replay of 45 calls from 12.1 to 9.1 s. [The figures on a cluster](../docs/performance.md#own-solvers-and-pypsa) are 6.0 and 6.5 times PyPSA's solve.
+one variable. Devex pricing then took a replay of 45 calls from 12.1 to 9.1 s. [The figures on a cluster](earlier-figures.md#own-solvers-and-pypsa) are 6.0 and 6.5 times PyPSA's solve.
 
 What gained nothing:
 

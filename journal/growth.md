@@ -52,7 +52,7 @@ A multigrid solver would, but it would be inexact and many times as long, to sav
 ## Whole runs at earlier commits
 
 On a quiet 32-core machine. On eight busy cores, before the clearing was rewritten, the first study was refused at 300 s.
-[Performance](../docs/performance.md#growth) has the final system's.
+[Performance](earlier-figures.md#growth) has the final system's.
 
 | Options | Commit | Seconds | Rounds | `gap_bound` | Coordinator: ms a round, MB |
 |---|---|---|---|---|---|

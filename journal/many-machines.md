@@ -3,7 +3,7 @@
 **Problem.** The target is 1,000 nodes, and a run of that size can be had once at most. So each step
 was scripted (`bench/spread.py`, `bench/at_scale.py`) and tried on loopback, on 25 machines and on 50.
 Then 1,000 machines could not be started, so the 999 nodes ran on 232.
-The figures are in [docs/performance.md](../docs/performance.md#at-scale).
+The figures are in [docs/performance.md](earlier-figures.md#at-scale).
 
 ## A rehearsal with the real traffic
 
@@ -76,4 +76,4 @@ For the release we asked for 50 machines, and later for 40. Neither could be sta
 loopback, with 99 nodes and only three what-ifs (`--fleet pglib --seed 9312`, dunmere at 40 s, both leaders killed at round 10).
 The run committed after 350 s, with 72 rounds and 7 solves in the slow area, and both checkers accepted all four results.
 One gateway follower was also stopped, by a SIGTERM that we sent to a stale process id by mistake.
-Twenty-five machines could be had later, and [the final system ran on those](../docs/performance.md#many-machines).
+Twenty-five machines could be had later, and [the final system ran on those](earlier-figures.md#many-machines).

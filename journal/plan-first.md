@@ -20,7 +20,7 @@ These are eight tuning seeds at full size, with one area at 40 s and the others 
 | Solar | 466, 833 | 162, 319 |
 
 It costs a little money. The slow area decides at prices that have not fully converged, and intraday runs were about 0.01 to 0.03% dearer than before.
-[docs/performance.md](../docs/performance.md#the-suite) has the figures on other seeds.
+[docs/performance.md](earlier-figures.md#the-suite) has the figures on other seeds.
 
 ## What failed
 

@@ -6,7 +6,7 @@ Twelve virtual machines of one core each, with the units under a real systemd. F
 service and one area with three replicas each, and two areas with one. Requests, grants and cards went between
 machines as files, and a search at the end found every private key only where it was made. One stream of
 publishing runs and one of what-ifs ran throughout, on a forecast that changed every few seconds.
-[docs/performance.md](../docs/performance.md#operations-under-load) has the figures.
+[docs/performance.md](earlier-figures.md#operations-under-load) has the figures.
 
 Stand-ins: a script typed the commands. The machines reach no package registry, so an unpacked build took the
 place of `make install`. They boot without systemd, so it ran as the first process of a container. The "next

@@ -42,7 +42,7 @@ These were up to 26% too dear, for a reason that had nothing to do with integers
 which was 1e9 MW, and the bound exploited the smallest difference between two ties' prices. The capacity that scales the weights
 is now capped, and ties at nearly one price get one price for the bound. None of eight tuning studies misses at either size, where all did.
 
-One reporting study, with a network in every area, [never passes the stopping test](../docs/performance.md#the-suite). Wider zones did not cure it, and neither did
+One reporting study, with a network in every area, [never passes the stopping test](earlier-figures.md#the-suite). Wider zones did not cure it, and neither did
 joining the ties on which an area itself quotes one price. We kept neither change.
 
 ## What is left

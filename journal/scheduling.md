@@ -94,7 +94,7 @@ equal scenarios from a cache would flatter the benchmark, whose scenarios repeat
 ## The trials of earlier commits
 
 Twelve FERC areas without networks, unless it says otherwise. The times are of a cold run and two intraday runs.
-[Performance](../docs/performance.md#beside-what-ifs) has the final system's.
+[Performance](earlier-figures.md#beside-what-ifs) has the final system's.
 
 | Workers, cores | Commit | Seed | Alone, s | Beside, s | Ratio of the sums |
 |---|---|---|---|---|---|

@@ -117,7 +117,7 @@ which now found a gain.
 
 ## The full-size studies at 6e61d77
 
-[Performance](../docs/performance.md#full-size) has the same at 3f80413, where the share is mostly a few points higher and pglib-all-105's
+[Performance](earlier-figures.md#full-size) has the same at 3f80413, where the share is mostly a few points higher and pglib-all-105's
 intraday runs are slower. The two commits were not timed in turn, but the baseline took about as long beside each.
 
 | Study | Seconds | Rounds | `gap_bound` | Above the bound | Against central | Central: seconds, proven gap | Service's share, % |

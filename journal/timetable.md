@@ -80,7 +80,7 @@ over the whole horizon warm after an intraday one. Commitments are not carried, 
 ## What 300 runs showed
 
 Eight series of 300 slots found no fault in the timetable, the carrying or the archive. Every miss was the negotiation's, on
-small areas. The last three are [the final system's](../docs/performance.md#300-consecutive-runs), and these came before:
+small areas. The last three are [the final system's](earlier-figures.md#300-consecutive-runs), and these came before:
 
 | Commit | Seed, slot | Refused | Median, worst wait | Over 0.5% dearer than central |
 |---|---|---|---|---|

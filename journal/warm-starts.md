@@ -127,4 +127,4 @@ gap was within the old one. An area now also checks whether its same units could
 **The reference was too kind.** The suite's fresh solve had the base version's flows, so it could hold them too. It now runs without keeping.
 
 **A chain does not drift**, because a run that keeps the flows hands on the gap of the last search and not its own. Holding lets the gap grow, until one run searches again and
-brings it back. [The figures](../docs/performance.md#intraday-runs-that-keep-the-flows) are for twenty chains.
+brings it back. [The figures](earlier-figures.md#intraday-runs-that-keep-the-flows) are for twenty chains.

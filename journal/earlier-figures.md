@@ -1,13 +1,13 @@
-# Performance
+# Earlier figures
+
+This was the page on performance until the method was rebuilt. Each section names the commit that it measured, and none is for the present code.
+[docs/performance.md](../docs/performance.md) has the current figures.
 
 What was measured, the misses included. Unless it says otherwise, a figure is from the replicated
 cluster with TLS and one worker an area, on one 32-core machine, and a second checker that shares no
 code with Tieline accepted the result. Nothing was tuned on the six full-size studies,
 though earlier runs of five helped to show two bugs, since fixed.
 Costs and gaps are per cent of the schedule's cost.
-
-The method has since changed. [The suite](#the-suite) has the figures for the present one. The other sections name the
-commit at which they were measured, and those on slow areas, intraday runs and small areas are for the earlier method.
 
 ## The suite
 
@@ -57,7 +57,7 @@ At quick size, where a run is given up after 200 s of processor time:
 - Small areas take up to twice the rounds, and their worst results are worse: two of 60 were 8% too dear. Their `gap_bound` showed it.
 
 A few changes of the method came after fba68d1. They concern areas whose pace varies, warm runs with a wide gap, and
-[rungs that clash](../journal/rungs.md#when-taking-turns-does-no-better).
+[rungs that clash](rungs.md#when-taking-turns-does-no-better).
 
 ### On a real cluster
 
@@ -146,10 +146,10 @@ The last study had never been run before, and was not solved centrally.
 | pglib-none-7417 | 4.1, 3.7, 4.2 | 39 | 0.019 | 0.019 | | | **23, 22, 21** |
 
 The service's share is all of a run but the solves on its critical path. It comes to 0.6 to 0.9 s, and
-`waiting_seconds` was 0 in every run. The share was 5 to 6% on the FERC studies until [the solver](../journal/simplex.md) and
-the negotiation became faster; [the journal](../journal/service-share.md) says where the time goes.
+`waiting_seconds` was 0 in every run. The share was 5 to 6% on the FERC studies until [the solver](simplex.md) and
+the negotiation became faster; [the journal](service-share.md) says where the time goes.
 
-![The mismatch in each round of a full-size run](images/convergence.png)
+![The mismatch in each round of a full-size run](../docs/images/convergence.png)
 
 ### Against the baseline
 
@@ -180,7 +180,7 @@ cost from that period on.
 
 A warm start saves few rounds: these took 18 to 33, except for one round where ferc-all-103 lost its unit, and 45 to 56 in
 pglib-all-105. **There a new forecast takes longer than a cold run**, and all three updates are slower than
-[at an earlier commit](../journal/service-share.md#the-full-size-studies-at-6e61d77). A rehearsal of the new forecast points to [the softer dive](../journal/polishing.md):
+[at an earlier commit](service-share.md#the-full-size-studies-at-6e61d77). A rehearsal of the new forecast points to [the softer dive](polishing.md):
 the run settles and confirms twice, in 24 rounds where it took 10. It did not show the slowing after the lost tie.
 
 ### Larger networks
@@ -211,7 +211,7 @@ a time on a busy machine. All but the last column are for the cold run.
 
 So with a slow area a warm start saves little or nothing.
 
-![The mismatch over time with a slow area](images/convergence-slow-area.png)
+![The mismatch over time with a slow area](../docs/images/convergence-slow-area.png)
 
 Smaller systems do worse with a slow area. In rehearsals at f256b31, 34 studies of 20 to 150 units an area all agreed within
 624 s, but two cost 0.9% and 2.0% more than the best known. Of 61 random toys with up to 14 units an area,
@@ -220,7 +220,7 @@ Smaller systems do worse with a slow area. In rehearsals at f256b31, 34 studies 
 ## Integer-only areas
 
 In rehearsal at full size, with engines at 40 s a call, the median cold run takes 126 s with one integer-only area, 328 s with four and 420 s with all twelve.
-Intraday runs take 68, 148 and 160 s. [The journal](../journal/integer-only.md#results) has the worst cases, the costs, hard days and small areas.
+Intraday runs take 68, 148 and 160 s. [The journal](integer-only.md#results) has the worst cases, the costs, hard days and small areas.
 
 ## Small areas
 
@@ -239,7 +239,7 @@ The command was `python -m bench.sweep 5000 100 --central 300s`. Today `python -
 | Over 0.5% dearer | **3 of 92**: 0.67% (seed 5069), 0.85% (5048) and **2.25%** (5084), all with 20 to 30 units an area |
 | `gap_bound`: median, worst | 0.31%, 7.6%; never below the excess over the central schedule |
 
-Before [the polishing changed](../journal/polishing.md) the mean was the same, but only two missed, by 1.03% and 0.81%.
+Before [the polishing changed](polishing.md) the mean was the same, but only two missed, by 1.03% and 0.81%.
 
 **Toys** of 2 to 12 units an area are outside the targets, and are done worse. At f256b31, all 160 that we tuned on agree in
 rehearsal, but 26 cost over 0.5% more than the best known, and the worst 17%. Their gap bounds held.
@@ -266,7 +266,7 @@ Our limit of ten minutes on the whole command ended it in the eighth row, so the
 | Killed, with a spare | 0.9, 1.3 | 5.3, 5.5 |
 
 The pause is the longest time after the fault without a new round, as a client sees it. Each version was read from the
-survivors and checked. [The journal](../journal/service-share.md) has earlier runs, in which a 40 s solve survived a leader's death.
+survivors and checked. [The journal](service-share.md) has earlier runs, in which a 40 s solve survived a leader's death.
 
 | Peak memory at 3f80413, MB | Worker | Gateway | Coordinator |
 |---|---|---|---|
@@ -305,7 +305,7 @@ number of rounds alone and beside.
 
 The targets are 1.1 with a core for each worker and 1.25 on a saturated machine. The worst single runs are **1.11** and 1.24.
 The ratios under 1 show that a trial's noise is about 7%, so the first target has little margin: an earlier commit
-[just missed it twice](../journal/scheduling.md#the-trials-of-earlier-commits). The what-ifs pay for it: during the runs they made 348 to 438
+[just missed it twice](scheduling.md#the-trials-of-earlier-commits). The what-ifs pay for it: during the runs they made 348 to 438
 solves on 32 cores, and none on 8, where the clients had other cores.
 
 Forty what-ifs submitted at once to 24 workers, a core each (`throughput --workers 2 --batches 2 --fleet ferc --networks none --seed 7434`):
@@ -324,7 +324,7 @@ times as long as alone.
 
 ## 300 consecutive runs
 
-Six days of the [timetable](timetable.md), with seconds standing in for half hours and small areas for real ones:
+Six days of the [timetable](../docs/timetable.md), with seconds standing in for half hours and small areas for real ones:
 three replicas a group, two workers an area, 450 to 500 forecasts, 15 to 23 outages and about 75 faults each time.
 These are all the series of the final system (3f80413). They ran side by side, on one 32-core machine that other work kept at a load of 10 to 83.
 
@@ -348,11 +348,11 @@ python -m bench days --seed 37 --areas 4 --generators 20:50 --central 12
 | The coordinator's archive, at the end | 3.0 MB | 6.4 MB | 6.7 MB |
 
 **None was refused, but at least three of the 900 were costly.** With seed 2, 95 more versions are neither proven within 0.5% nor
-compared, and we had tuned on that world. Seed 37 was unseen. Earlier systems refused some slots: see [the journal](../journal/timetable.md#what-300-runs-showed).
+compared, and we had tuned on that world. Seed 37 was unseen. Earlier systems refused some slots: see [the journal](timetable.md#what-300-runs-showed).
 
 The slack is not endless. Eight series of 40 slots (seeds 2 to 9, 10 to 30 units), each **confined to two cores**, ran three times in turn on a quiet
-machine. Before [runs were planned from their deadline](../journal/deadline.md) (6b0a33f), 26, 29 and 10 of the 320 slots were refused; after it (daa00a3), **1**, 0 and 0.
-The hardest of them, seed 3, then ran ten times at e9cf076, on two cores each of a busy machine, and **7 of 480 were refused**. [The cause](../journal/deadline.md#what-remains) is not mended.
+machine. Before [runs were planned from their deadline](deadline.md) (6b0a33f), 26, 29 and 10 of the 320 slots were refused; after it (daa00a3), **1**, 0 and 0.
+The hardest of them, seed 3, then ran ten times at e9cf076, on two cores each of a busy machine, and **7 of 480 were refused**. [The cause](deadline.md#what-remains) is not mended.
 
 Memory was read every 25 slots, of nodes that were paused but never killed. A worker gained 7 to 10 MB, nearly all in the first 150 slots. A daemon's
 readings vary by 20 to 30 MB, and a gateway's last are its highest. The archive grows in step with the versions. What a gateway's store holds
@@ -401,11 +401,11 @@ round trip between the coordinator and all areas was made 80 ms, with 1% of pack
 | Commit | Rounds | Near, s | Far, s | More a round (target 0.3 s) |
 |---|---|---|---|---|
 | 6b0a33f | 34 | 2.3-2.6 (4 runs) | 9.8-13.2 (10 runs) | 0.21-**0.32** s, median 0.26 s |
-| 2a426c6 with 3ab86ca, which [compresses orders](../journal/many-machines.md#orders-that-fit-the-window) | 33 | 2.5-2.6 (3 runs) | 8.3-10.3 (8 runs) | 0.17-0.23 s, median 0.20 s |
+| 2a426c6 with 3ab86ca, which [compresses orders](many-machines.md#orders-that-fit-the-window) | 33 | 2.5-2.6 (3 runs) | 8.3-10.3 (8 runs) | 0.17-0.23 s, median 0.20 s |
 
 Compressing costs the coordinator about 11 ms of processor time a round, with twelve areas.
 All 25 runs committed. Both checkers accepted 23; the benchmark's own time limit ended two far runs at 6b0a33f before it had
-saved their results. In an earlier series three runs never ended, through [a fault in how the benchmark was restarted](../journal/many-machines.md#three-runs-that-hung).
+saved their results. In an earlier series three runs never ended, through [a fault in how the benchmark was restarted](many-machines.md#three-runs-that-hung).
 
 ### Growth
 
@@ -430,7 +430,7 @@ The coordinator's mathematics alone, from `go test ./internal/admm -run '^$' -be
 | ns for each tie and period | 220 | 210 | 270 | 330 | 460 |
 
 It is linear in the periods, and not quite in the ties: ten times the size costs 15 times as much, and twenty times 42 times.
-[The journal](../journal/growth.md#why-it-is-not-quite-linear) says why.
+[The journal](growth.md#why-it-is-not-quite-linear) says why.
 The whole process, with its checkpoints and messages, used 22 ms a round at 30 × 48 and 31 ms at 30 × 96 (single runs on four
 cores, at fbec9ac). Against the 159 to 193 ms above, that too is about in proportion, but the machines and commits differ.
 
@@ -452,7 +452,7 @@ runs on this page, with some slack; we did not run exactly these layouts.
 ## Open pages
 
 `python -m bench load pages --pages 500`: a cold full-size run beside 500
-[control-room pages](control-room.md), all at the coordinator's leader. The pages were stand-ins that
+[control-room pages](../docs/control-room.md), all at the coordinator's leader. The pages were stand-ins that
 make a browser's calls. All ran on one 32-core machine that was busy with other work, three times each
 in turn.
 
@@ -506,8 +506,8 @@ runs with three replicas on a busy machine. PyPSA's own solve of the whole, meas
 
 ## Operations under load
 
-The [runbook](runbook.md), followed twice on twelve one-core virtual machines, with three areas of 10 to 20 units and
-12 periods. [The journal](../journal/runbook.md) lists the stand-ins and what tripped. Two areas' solves were padded
+The [runbook](../docs/runbook.md), followed twice on twelve one-core virtual machines, with three areas of 10 to 20 units and
+12 periods. [The journal](runbook.md) lists the stand-ins and what tripped. Two areas' solves were padded
 to 0.3 s, so a run on a changed forecast took about that long a round. `pytest tests/deploy` does most of the same on one machine.
 
 | | |
@@ -609,7 +609,7 @@ this table.
 
 ## The client
 
-On a shared 32-core machine under a load of about 20. [The journal](../journal/client.md) has each series.
+On a shared 32-core machine under a load of about 20. [The journal](client.md) has each series.
 
 | | Measured | To repeat it |
 |---|---|---|
