@@ -601,3 +601,9 @@ clients of run 4. The target is under 3 s. The first row is how coarsely a clien
 
 On the overloaded machine, at 5b7dd87 with five runs a row, the worst was 2.81 s, for a frozen
 gateway. That leaves little slack.
+
+### A second reader of those changes to the tests
+
+Commits 8bdde90, 70464a4, ea5451d and 930fec0 were reviewed by someone who had not written them, and were found as strict as before for the older kinds of run. Two gaps
+in the new checks remain open. `mayHaveHeld` excuses lost progress in any run that allows a hold once any worker was hurt, even if nothing was held. And a missing
+gap bound is accepted with any reason, where it should have to name the held area or the engine.

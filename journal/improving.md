@@ -70,6 +70,11 @@ Three more changes were tried on the same studies, and on 20 ordinary days:
 
 Calling it before the others are quite at rest, at 0.3 of its distance and not 0.1, took ordinary days from 125 s (worst 167) to 121 s (worst 141). We did not try that on hard days, and chose 0.2.
 
+## On unseen studies
+
+[The result](../docs/performance.md) is short of the target. Of 100 small studies 11 were over 0.5% too dear, where about 28 would have been after the first agreement, to judge by the tuning seeds.
+With a slow area, none of 80 runs on hard days was refused, but 8 were too dear. Two of those were far off, by 2.4% and 4.5%, and we have not yet looked into them.
+
 ## Wrong guesses
 
 - We guessed that settings for the dive would cure the small studies. None did, since the dive's mistakes are not random.

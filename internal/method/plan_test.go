@@ -1,7 +1,6 @@
 package method
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -173,7 +172,6 @@ func TestASlowAreaChangesItsPlanWhenItsNeighbourCannotGiveWay(t *testing.T) {
 	m := slowTrial(t, "east")
 	hub, east := m.traders["hub"], m.traders["east"]
 	hub.relaxedMW, hub.committedMW, east.committedMW = -190, -190, 180
-	m.run.Settings.SlowAreas.WideGap = math.Inf(1) // Its plans would all be the same.
 	if m.agree(200, 190, nearMW); !east.recommitted {
 		t.Error("east never changed its unit commitment")
 	}
