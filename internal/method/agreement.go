@@ -48,10 +48,11 @@ func (r *Run) consider(b *branch, m *market) bool {
 	if !holding(b) {
 		r.Budget.noteAgreement()
 	}
-	found.Areas = m.withCurvesOf(r.Equilibrium.Market.Areas).Areas
-	if b.Attempt.Fixed != nil {
-		found.Areas = m.withCurvesOf(b.Attempt.Fixed).Areas
+	beforeSettling := b.Attempt.Fixed
+	if beforeSettling == nil {
+		beforeSettling = r.Equilibrium.Market.Areas
 	}
+	found.Areas = m.withCurvesOf(beforeSettling).Areas
 	if r.Best == nil || found.Score < (1-r.Settings.Improve.WorthwhileGain)*r.Best.Score {
 		r.LastGainAt = r.Attempts
 	}
@@ -62,6 +63,11 @@ func (r *Run) consider(b *branch, m *market) bool {
 		r.Best = found
 	}
 	return true
+}
+
+// canPublish reports whether the run has an agreement, and prices that have passed the stopping test.
+func (r *Run) canPublish() bool {
+	return r.Best != nil && r.Equilibrium != nil && r.Equilibrium.Converged
 }
 
 // publishable extends the best agreement over the past, and adds what later runs and readers need.

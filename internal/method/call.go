@@ -95,7 +95,7 @@ func (r *Run) find(name CallName) (*branch, *area) {
 // retry asks for the same task again, in a round of its own.
 func (b *branch) retry(a *area, failed *call) {
 	if name := b.run.Names[a.Index]; failed.Failures+1 >= mostFailures {
-		if b.run.Best != nil && pricesHaveConverged(b) { // The area's gateway has the plan that it confirmed.
+		if b.run.canPublish() { // The area's gateway has the plan that it confirmed.
 			endRun(b)
 			return
 		}

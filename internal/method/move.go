@@ -38,11 +38,11 @@ func startMove(b *branch) {
 	from, until := 0, r.Coupling.Periods
 	if len(b.Attempt.Move.Plans) == 0 {
 		from, until = r.drawWindow(random)
+		if random.Float64() < s.ReverseShare {
+			b.Attempt.Move.Reverser = random.IntN(len(r.Names))
+		}
 	}
 	inside := func(t int) bool { return from <= t && t < until }
-	if len(b.Attempt.Move.Plans) == 0 && random.Float64() < s.ReverseShare {
-		b.Attempt.Move.Reverser = random.IntN(len(r.Names))
-	}
 	for t := range r.Coupling.Periods {
 		if !inside(t) {
 			b.Attempt.Move.KeptPeriods = append(b.Attempt.Move.KeptPeriods, uint32(t))

@@ -111,7 +111,7 @@ func (r *Run) advance() {
 // mustEnd reports whether the run has failed, or must make do with the agreement that it has. The base
 // version's flows do not count as one that it has found.
 func (r *Run) mustEnd(b *branch) bool {
-	return r.Failure != nil || r.Best != nil && b.Stage != nil && pricesHaveConverged(b) &&
+	return r.Failure != nil || b.Stage != nil && r.canPublish() &&
 		(r.Budget.mustPublish() || !r.Best.Held && r.Budget.improvedLongEnough())
 }
 
