@@ -29,7 +29,8 @@ from tieline.client.protocol import PROTOCOL
 app = typer.Typer(
     help="Tieline finds the cheapest tie-line schedule for several grid operators, "
     "without collecting their data. Try `tieline demo`.",
-    epilog="Exit status: 0 done, 2 bad input, 3 refused, 4 unavailable or outcome unknown.",
+    epilog="Exit status: 0 done, 1 invalid result, 2 bad input, 3 refused, "
+    "4 unavailable or outcome unknown.",
     add_completion=False,
     no_args_is_help=True,
     pretty_exceptions_enable=False,

@@ -37,7 +37,13 @@ def timetable(
     stop: Annotated[bool, Option("--stop", help="Stop the timetable.")] = False,
     date: Annotated[str, Option(metavar="YYYY-MM-DD", help="List the runs of this day.")] = "",
     limit: Annotated[
-        int, Option(min=0, max=10_000, help="The number of runs to list. The default is 20.")
+        int,
+        Option(
+            min=0,
+            max=10_000,
+            show_default=False,
+            help="The number of runs to list. The default is 20.",
+        ),
     ] = 0,
     as_json: options.Json = False,
 ) -> None:
