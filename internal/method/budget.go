@@ -76,7 +76,7 @@ func (b *budget) dearToCall(area int) bool {
 
 // overdue reports whether a call has been open for too long to be waited for.
 func (b *budget) overdue(taken time.Duration) bool {
-	return !b.ManyTies && taken >= 2*b.settings.SlowAreas.BriefCall && b.holdsOthersUp(taken)
+	return !b.ManyTies && taken >= b.settings.SlowAreas.OverdueCall && b.holdsOthersUp(taken)
 }
 
 // lagging reports whether a call has been open for clearly longer than most areas' took.
@@ -141,9 +141,10 @@ func (b *budget) haste() float64 {
 
 func (b *budget) elapsed() time.Duration { return b.Span - b.Left }
 
-func (b *budget) reserve() time.Duration {
-	return time.Duration(b.settings.Time.Reserve * float64(b.Span))
-}
+// part is a share of the run's time.
+func (b *budget) part(share float64) time.Duration { return time.Duration(share * float64(b.Span)) }
+
+func (b *budget) reserve() time.Duration { return b.part(b.settings.Time.Reserve) }
 
 // spare is the time left, less the reserve.
 func (b *budget) spare() time.Duration { return b.Left - b.reserve() }
@@ -153,21 +154,21 @@ func (b *budget) affords(rounds int) bool { return b.rounds() >= rounds }
 
 func (b *budget) rounds() int { return int(b.spare() / b.roundTime()) }
 
-// late reports whether the run must now do without what it can, because half of its time has gone.
-func (b *budget) late() bool { return b.elapsed() > b.Span/2 }
+// late reports whether the run must now do without what it can, because much of its time has gone.
+func (b *budget) late() bool { return b.Left < b.part(b.settings.Time.LateShare) }
 
 // hurried reports whether pricing must end now, for the later stages to fit before the deadline.
 func (b *budget) hurried() bool {
 	s := b.settings.Time
 	slowest := slices.MaxFunc(b.Paces, func(p, q pace) int { return cmp.Compare(p.usual(), q.usual()) }).usual()
-	return b.spare() < time.Duration(s.LaterCalls)*slowest+min(time.Duration(s.LaterRounds)*b.roundTime(), b.Span/2)
+	return b.spare() < time.Duration(s.LaterCalls)*slowest+min(time.Duration(s.LaterRounds)*b.roundTime(), b.part(s.LateShare))
 }
 
 // searchSeconds limits a search so that an orderly end still fits after it. It is 0 if any would do.
 func (b *budget) searchSeconds(area int) float64 {
 	s := b.settings.Time
 	if b.Paces[area].IntegerOnly { // Its engine may use all the time that it is given.
-		return (max(b.spare(), b.Span/2) / time.Duration(s.SearchesToEnd)).Seconds()
+		return (max(b.spare(), b.part(s.LateShare)) / time.Duration(s.SearchesToEnd)).Seconds()
 	}
 	allowed := max(b.spare()/time.Duration(s.SearchesToEnd), b.Paces[area].usual(), time.Millisecond)
 	if allowed >= s.AmpleSearch {
@@ -187,8 +188,8 @@ func (b *budget) improvingEnds() time.Duration {
 	if loops := b.settings.Kirchhoff; b.Meshed {
 		s.UsualTime = max(loops.ImprovingTime, time.Duration(loops.ImprovingFactor*float64(b.FirstAgreement)))
 	}
-	usual := max(min(s.UsualTime, b.Span/4), cmp.Or(b.FirstAgreement, b.elapsed())+time.Duration(s.UsualRounds)*b.roundTime())
-	return max(min(usual, time.Duration(s.MostShare*float64(b.Span))), b.Allowed)
+	usual := max(min(s.UsualTime, b.part(s.UsualShare)), cmp.Or(b.FirstAgreement, b.elapsed())+time.Duration(s.UsualRounds)*b.roundTime())
+	return max(min(usual, b.part(s.MostShare)), b.Allowed)
 }
 
 // allowCalls gives the search for a better agreement the time for so many more calls to an area.
@@ -202,7 +203,9 @@ func (b *budget) mayImprove() bool {
 }
 
 // mayPlanAgain reports whether it may spend a slow call on a narrower gap before it has any agreement.
-func (b *budget) mayPlanAgain() bool { return b.elapsed() < b.Span/4 && !b.improvedLongEnough() }
+func (b *budget) mayPlanAgain() bool {
+	return b.elapsed() < b.part(b.settings.Improve.UsualShare) && !b.improvedLongEnough()
+}
 
 func (b *budget) improvedLongEnough() bool { return b.elapsed() >= b.improvingEnds() }
 

@@ -32,10 +32,10 @@ func (m *market) mayBeInfeasible() bool {
 // grow along one that separates the areas' feasible sets (Banjac et al. 2019). The ordinary prices
 // beside them would only blur it.
 func askForCertificate(b *branch) *certificate {
-	m := b.Market
+	m, s := b.Market, b.run.Settings.Price
 	prices := m.meanMultipliers()
 	size := prices.Largest()
-	ordinary := max(0.05*size, 0.25*m.settings.Price.RunawayPrices*m.TypicalPrice)
+	ordinary := max(s.OrdinaryShare*size, s.OrdinaryPrices*m.TypicalPrice)
 	c := &certificate{Direction: prices.Map(func(k, t int) float64 {
 		if math.Abs(prices[k][t]) <= ordinary {
 			return 0

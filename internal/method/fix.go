@@ -81,8 +81,9 @@ func (f *fixing) climb(b *branch) {
 	if f.Stride++; f.Repriced > 0 || f.Turns.Taken > 0 || b.Attempt.Number > 0 && b.Attempt.Move == nil {
 		f.Stride = 1
 	}
-	remaining := len(b.run.Settings.Fix.RungsMW) + 1 - f.Rung
-	stride := max(f.Stride, remaining/max(b.run.Budget.rounds()/4, 1))
+	s := b.run.Settings.Fix
+	remaining := len(s.RungsMW) + 1 - f.Rung
+	stride := max(f.Stride, remaining/max(b.run.Budget.rounds()/s.RoundsPerRung, 1))
 	f.Below, f.RungBelow = b.Market.copy().Areas, f.Rung
 	f.Rung, f.Repriced, f.Turns.Taken = f.Rung+min(stride, remaining), 0, 0
 }
@@ -90,7 +91,7 @@ func (f *fixing) climb(b *branch) {
 // worthPolishing is false for an attempt that makes a move, since more moves gain more in the same time.
 func (f *fixing) worthPolishing(b *branch) bool {
 	r, s := b.run, b.run.Settings.Fix
-	return b.Attempt.Move == nil && f.Polished < s.PolishRounds && !r.Budget.late() && r.Budget.affords(3*s.PolishRounds) &&
+	return b.Attempt.Move == nil && f.Polished < s.PolishRounds && !r.Budget.late() && r.Budget.affords(s.RoundsForPolishing) &&
 		!r.within(b.Market.optimalityResidual(), r.Settings.Improve.NarrowGap)
 }
 

@@ -27,7 +27,7 @@ func startPricing(*branch) stage { return &pricing{} }
 func (*pricing) name() stageName { return priceStage }
 
 func (p *pricing) step(b *branch) event {
-	m, test, certificate := b.Market, p.Test, p.Certificate
+	m, s, test, certificate := b.Market, b.run.Settings.Price, p.Test, p.Certificate
 	p.Test, p.Certificate = nil, nil
 	switch {
 	case test != nil && p.converged(b):
@@ -47,8 +47,8 @@ func (p *pricing) step(b *branch) event {
 	case test != nil && m.distance() > m.estimatedGap(called):
 		return needsPlans
 	case test != nil:
-		m.stiffen(m.settings.Price.Softening)
-		p.NextTest, p.FailedTests = p.Rounds+max(m.settings.Price.TestPause, p.Rounds/m.settings.Price.TestPauseDivisor), p.FailedTests+1
+		m.stiffen(s.Softening)
+		p.NextTest, p.FailedTests = p.Rounds+max(s.TestPause, p.Rounds/s.TestPauseDivisor), p.FailedTests+1
 	case certificate.proves(b):
 		return infeasible
 	case p.misled(b):
@@ -63,7 +63,7 @@ func (p *pricing) step(b *branch) event {
 	suspect := testable && m.anywhere((*area).shortIn) || !testable && m.every(called) && m.mayBeInfeasible()
 	switch {
 	case priced && suspect && p.Rounds >= p.NextCertificate:
-		p.Certificate, p.NextCertificate = askForCertificate(b), 3*p.Rounds/2+2
+		p.Certificate, p.NextCertificate = askForCertificate(b), p.Rounds+s.CertificatePause+p.Rounds/s.CertificatePauseDivisor
 	case testable:
 		p.Test = askForBounds(b, p.FailedTests, nil)
 	case priced && p.readyForPlans(b):
@@ -71,8 +71,8 @@ func (p *pricing) step(b *branch) event {
 			return needsPlans
 		}
 	default:
-		if p.Rounds++; p.Rounds%m.settings.Price.PatientRounds == 0 && !p.flowsMeet(b) {
-			m.stiffen(2) // The answers move too little for a secant to be read from them.
+		if p.Rounds++; p.Rounds%s.PatientRounds == 0 && !p.flowsMeet(b) {
+			m.stiffen(s.Stiffening) // The answers move too little for a secant to be read from them.
 			m.clear()
 		}
 		p.Heard = map[int]bool{}

@@ -53,8 +53,9 @@ type PriceSettings struct {
 	// small.
 	EstimateTolerance float64
 	// After so many rounds the estimate no longer holds up the test. In every so many in which the flows
-	// have not met, the penalties double.
+	// have not met, the penalties are multiplied by Stiffening.
 	PatientRounds int
+	Stiffening    float64
 	// After a failed test the flows agree on wrong prices, so the penalties are multiplied by this.
 	Softening float64
 	// The next test then waits for so many rounds, or for the rounds so far divided by the second number.
@@ -73,6 +74,10 @@ type PriceSettings struct {
 	TangentLeeway float64
 	// Multipliers of this many typical prices suggest that no price can bring agreement.
 	RunawayPrices float64
+	// A certificate of that leaves out the multipliers within so many typical prices, or this share of the largest.
+	OrdinaryPrices, OrdinaryShare float64
+	// After one that proved nothing, the next waits for so many rounds plus the rounds so far divided by the second number.
+	CertificatePause, CertificatePauseDivisor int
 	// The feasibility stage lasts at most so many rounds.
 	FeasibilityRounds int
 }
@@ -85,10 +90,11 @@ type FixSettings struct {
 	// first share of the value traded. If it is still over the second, their roundings clash.
 	MostRepricing                 int
 	CalmTolerance, ClashTolerance float64
-	// Each of those rounds needs time for so many more.
-	RoundsPerRepricing int
-	// Then, unless their residuals are small, the areas take turns to reconsider their decisions.
-	PolishRounds int
+	// Each of those rounds needs time for so many more. Rungs are taken together unless each has time for the second number.
+	RoundsPerRepricing, RoundsPerRung int
+	// Then, unless their residuals are small, the areas take turns to reconsider their decisions. That needs
+	// time for the second number of rounds.
+	PolishRounds, RoundsForPolishing int
 	// Successive attempts start from these multiples of pricing's penalties, so that they end in
 	// different unit commitments.
 	Stiffness []float64
@@ -150,11 +156,11 @@ type ImproveSettings struct {
 	SideAttempts, MostFailures int
 	Patience, WorthwhileGain   float64
 	// A run that has an agreement publishes it once it has taken so long. If this is negative, it may take
-	// the UsualTime, or a quarter of its own if that is less. Where rounds are slow it gets UsualRounds
+	// the UsualTime, or the UsualShare of its own if that is less. Where rounds are slow it gets UsualRounds
 	// after its first agreement, within MostShare of its time.
-	MostTime, UsualTime time.Duration
-	UsualRounds         int
-	MostShare           float64
+	MostTime, UsualTime   time.Duration
+	UsualRounds           int
+	UsualShare, MostShare float64
 	// WholeShare of the moves decide all periods afresh. The others have a window of between these shares of
 	// them, about a period that is drawn in proportion to this power of its departure from the relaxation.
 	WholeShare, ShortestWindow, LongestWindow, Focus float64
@@ -200,6 +206,8 @@ type WarmSettings struct {
 type TimeSettings struct {
 	// This share of a run's time is kept for publication and for a failover.
 	Reserve float64
+	// With less than this share left the run is late. The stages after pricing never claim more than that for their rounds.
+	LateShare float64
 	// A round that takes so long is dear: a user cares how many there are.
 	DearRound time.Duration
 	// Pricing ends in time for so many calls to the slowest area, and so many rounds of the others.
@@ -214,10 +222,10 @@ type TimeSettings struct {
 // journal/plan-first.md.
 type SlowAreaSettings struct {
 	// An area is slow if it takes this many times as long as the median one, unless a call is brief
-	// both by the clock and as a share of the run's time. After twice the first, it is not waited for.
-	Factor          int
-	BriefCall       time.Duration
-	BriefCallsInRun int
+	// both by the clock and as a share of the run's time. After OverdueCall it is not waited for.
+	Factor                 int
+	BriefCall, OverdueCall time.Duration
+	BriefCallsInRun        int
 	// The others begin to price once its quote has taken this many times as long as the median one's.
 	LagFactor float64
 	// Once any area has ManyTies, no area is slow unless its calls take longer than LongCall.
@@ -333,12 +341,14 @@ func DefaultSettings() *Settings {
 		},
 		Price: PriceSettings{
 			Step: 0.75, MismatchTolerance: 2e-2, ResidualTolerance: 1e-3, EstimateTolerance: 1e-4,
-			PatientRounds: 20, Softening: 0.5, MostLeniency: 4, SamePrice: 1e-6, ZoneSpreads: []float64{0.01, 0}, RunawayPrices: 20, FeasibilityRounds: 40,
+			PatientRounds: 20, Stiffening: 2, Softening: 0.5, MostLeniency: 4, SamePrice: 1e-6, ZoneSpreads: []float64{0.01, 0},
+			RunawayPrices: 20, OrdinaryPrices: 5, OrdinaryShare: 0.05, CertificatePause: 2, CertificatePauseDivisor: 2, FeasibilityRounds: 40,
 			TestPause: 3, TestPauseDivisor: 5, ValuationRange: 10, LeastTradedShare: 0.05, TangentLeeway: 1e-3,
 		},
 		Fix: FixSettings{
 			RungsMW: []float64{1000, 600, 400, 250, 150, 100, 50, 25}, MostRepricing: 6, CalmTolerance: 1e-4, ClashTolerance: 0.01,
-			RoundsPerRepricing: 20, PolishRounds: 8, Stiffness: []float64{0.6, 4, 1, 0.2}, RungStiffening: 3, TemperedPrices: 4,
+			RoundsPerRepricing: 20, RoundsPerRung: 4, PolishRounds: 8, RoundsForPolishing: 24,
+			Stiffness: []float64{0.6, 4, 1, 0.2}, RungStiffening: 3, TemperedPrices: 4,
 		},
 		Settle: SettleSettings{Tolerance: 1e-5, StalledShare: 0.8, MostRounds: 10},
 		Confirm: ConfirmSettings{
@@ -348,14 +358,14 @@ func DefaultSettings() *Settings {
 		},
 		Improve: ImproveSettings{
 			NarrowGap: 3e-3, SettleAgain: true, WideGap: 5e-3, OwnShare: 0.75, SideAttempts: 5, MostFailures: 400, Patience: 12, WorthwhileGain: 0.01,
-			MostTime: -1, UsualTime: 2 * time.Minute, UsualRounds: 85, MostShare: 0.57,
+			MostTime: -1, UsualTime: 2 * time.Minute, UsualRounds: 85, UsualShare: 0.25, MostShare: 0.57,
 			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, PlanAgain: true, KeptStiffness: 10,
 			MostRepricing: 10, Cutoff: 1.05, TemperedPrices: 30, MismatchPrices: 100,
 		},
 		Warm: WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4},
-		Time: TimeSettings{Reserve: 0.1, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
+		Time: TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
-			Factor: 5, BriefCall: 3 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
+			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
 			MostDistance: 2e-3, MostSetbacks: 4, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SwingGrowth: 1.6, SteepestShare: 0.02, SplitShare: 0.1,
 			Premium: 30, HeldRounds: 8, ManyTies: 9, LongCall: 20 * time.Second,
 		},
