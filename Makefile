@@ -35,9 +35,8 @@ docs: .venv/docs ## Build the documentation into build/site, and fail on a broke
 	NO_MKDOCS_2_WARNING=1 mkdocs build --config-file docs/site/mkdocs.yml
 	@echo 'To read and search it, run: python3 -m http.server --bind 127.0.0.1 --directory build/site'
 
-test: lint .venv/pypsa .venv/egret ## Run every linter, type check and test
-	go test ./...
-	OPENBLAS_NUM_THREADS=1 pytest --numprocesses $(JOBS) --dist loadgroup
+test: install .venv/pypsa .venv/egret ## Run every linter, type check and test; a failure leaves a report in build/test-reports
+	tests/run $(JOBS)
 
 simulate: go ## Simulate a million schedules of faults
 	go test ./internal/testonly/sim -run '^TestSchedules' -timeout 0 -v -schedules 1000000
