@@ -75,3 +75,24 @@ ended processes: a damaged page made etcd's compaction fault, in a goroutine tha
 panics there it still happened once in 200 flips, within a second of a start, where etcd resumes a compaction before we can guard it. Such a compaction is now left to the
 next one, and 200 more flips (`-flips 200`) then gave no wrong answer and no exit, in 20,402 writes with 120 restarts in place.
 
+
+## An exit without a reason
+
+In one [fault run](fault-testing.md), a leader exited with status 1 and logged nothing, just after a record was misfiled by a flipped bit. The
+suspect was that etcd's fatal messages were sampled: the logging library passed on two of each, and ended the process at the third. That was
+corrected in 441d85b, but nobody had shown that a real replica could exit in this way.
+
+`TestAMemberWhoseReadersAllMeetDamageAtOnceRepairsItself` now misfiles a record under a real leader, and sends it 50 reads of that record at once.
+With the old logger, the process exited with status 1 in 2 of 30 trials. With the present one it repaired itself in all 30. In both of those exits
+the first two readers had logged their messages, so we have reproduced the exit but not the complete silence. For that, the third reader must also
+overtake the other two.
+
+We also searched every package that is linked into the daemon for other calls that end the process.
+
+| Way to exit | Finding |
+|---|---|
+| A fatal message to a logger that discards everything | We give such a logger only to etcd's reader and writer of the log. Their one fatal message is for a file name that cannot be parsed, and arises only while writing, in a folder that we have just created. |
+| bbolt's fatal messages | bbolt defines them, but never uses them. |
+| Those of gRPC, Raft and Go's `log` | They reach standard error or our own logger first. |
+| SIGTERM or SIGINT | **The replica stopped with status 0 and logged nothing.** It now logs `stopping`, with the cause. |
+| Any other signal, including the kernel's when memory runs out | Only the parent process, such as systemd, can report it. |

@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import re
 import shutil
 import subprocess
 import threading
@@ -31,6 +32,8 @@ def test_down_leaves_no_process_and_up_brings_back_the_versions(tmp_path: Path) 
         assert rig("down").status == 0
         assert not any(map(processes.is_alive, everyone))
         assert rig("status").status == 4
+        log = Path(rig.nodes()["coordinator-1"]["log"]).read_text()
+        assert re.search(r'"msg":"stopping".*"cause":"terminated', log)
 
         # The cluster holds all that it needs.
         shutil.rmtree(rig.study)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -75,6 +76,20 @@ func TestDamageToAComparedRecordNeverChangesWhatIsApplied(t *testing.T) {
 			})
 		}
 	}
+}
+
+// etcd reports a misfiled record as a fatal error, once for each reader. Many readers at once must
+// not make the process exit, which kill would notice.
+func TestAMemberWhoseReadersAllMeetDamageAtOnceRepairsItself(t *testing.T) {
+	leader := damageable(t, "popular")[0]
+	leader.flip("popular", disktest.Filing)
+	var readers sync.WaitGroup
+	for range 50 {
+		readers.Go(func() { _, _ = leader.call("/get/popular", "") })
+	}
+	readers.Wait()
+	leader.awaitRestart()
+	leader.expect("popular", "1")
 }
 
 // A member that has fallen far behind is sent the leader's whole database, and takes its keys from it.

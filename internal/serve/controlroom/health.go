@@ -15,7 +15,7 @@ import (
 // peerPatience is how long another replica may take before it counts as unreachable.
 const peerPatience = time.Second
 
-// GetHealth asks every replica for its own view, and takes the areas from the leader'g. It reads
+// GetHealth asks every replica for its own view, and takes the areas from the leader's. It reads
 // nothing from the store, so it still answers when the group has lost its majority.
 func (g *Group) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.GetHealthResponse, error) {
 	own := g.ownView()

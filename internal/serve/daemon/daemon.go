@@ -65,15 +65,17 @@ func Serve(ctx context.Context, node *config.Node, method coordinator.Method, lo
 // serveAPI runs the service, and takes its calls, until the context ends or the listener fails.
 func serveAPI(ctx context.Context, listener net.Listener, node *config.Node, r *replica.Replica, s service, log *slog.Logger) error {
 	server := rpc.NewServer(node.Credentials.Self, trustService{node, r}.before(s.Handler()), log)
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithCancelCause(ctx)
 	served := make(chan error, 1)
 	go func() {
-		defer stop()
-		served <- server.Serve(node.Credentials.Listener(listener))
+		err := server.Serve(node.Credentials.Listener(listener))
+		served <- err
+		stop(err)
 	}()
 	go notify(ctx, r.Ready)
 	log.Info("serving", "api", node.Listen.API)
 	s.Run(ctx)
+	log.Info("stopping", "cause", context.Cause(ctx))
 
 	// Nothing is drained: every call is safe to repeat at another replica.
 	_ = server.Close()
