@@ -8,7 +8,7 @@ Every version must stay readable, and a group's store holds 8 GiB. Measured on `
 | The largest area: plan 38 KB, flows 2 KB | 41 KB | 35 KB | 6 years |
 
 We had guessed that the plans would fill first. They are mostly zeros. The quota is not the first limit either: a replica
-copies the whole store whenever it restarts, and the census reads every key up to ten times a second. So the *number* of
+copies the whole store whenever it restarts, and the manifest reads every key up to ten times a second. So the *number* of
 keys has to be bounded too.
 
 | Option | |

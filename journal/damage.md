@@ -39,8 +39,8 @@ value with its checksum. Conditions now use only those three fields.
 The other rows are about files that an index is built from, so each is checked before that happens:
 
 - A database that etcd sends to a follower now goes through the same inspection as one copied at a start.
-- Each commit seals etcd's bookkeeping, and the records since the last census, with a checksum. That is kept inside
-  the census record. With a key of its own, going back to an earlier release and forward again would have left it
+- Each commit seals etcd's bookkeeping, and the records since the last manifest, with a checksum. That is kept inside
+  the manifest record. With a key of its own, going back to an earlier release and forward again would have left it
   stale on every member at once, and the whole group would have looked damaged.
 - So does a backup.
 - A replica that waits to join inspects its disk again every ten seconds.

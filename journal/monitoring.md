@@ -12,6 +12,6 @@ memory follow the size of its model. Nothing here was measured; the options diff
 
 We took the last, off unless configured. `tests/privacy/test_monitoring.py` tries every token on every node.
 
-Gauges are read from the state machine at each scrape (`Census`), so the machines stay free of metrics
+Gauges are read from the state machine at each scrape (`Stats`), so the machines stay free of metrics
 code and a run pays nothing between scrapes. That gave `/healthz` its meaning too: it takes the same
 turn at the machine, so it fails when a leader is stuck while raft's heartbeats still keep it in office.

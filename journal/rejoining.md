@@ -98,7 +98,7 @@ with its database. The price grows with the store: by arithmetic, 8 s a gigabyte
 1 Gbit/s.
 
 What remains: a member keeps its own database when its log is the latest and there
-is no leader. A census now guards that case: see [the review](review.md).
+is no leader. A manifest now guards that case: see [the review](review.md).
 
 ## Damage
 
@@ -107,7 +107,7 @@ is no leader. A census now guards that case: see [the review](review.md).
   damage sent bbolt round a cycle of pages until memory ran out, and its checker runs
   in goroutines whose panics cannot be caught. The check now runs in a child process.
 - Of 2,000 randomly damaged databases, 1,537 were refused, 462 passed with every record
-  intact, and **one passed with records missing**. The census of
+  intact, and **one passed with records missing**. The manifest of
   [the review](review.md) closed that gap.
 - A leader whose database is damaged where nothing reads it sends copies that are
   refused, so another member cannot rejoin until that leader restarts. It now

@@ -17,12 +17,12 @@ database and answered without the write: `TestAColdGroupKeepsEveryWrite/record_l
 | A running digest, updated in each transaction | Exact. But etcd cannot add, so every write would read and compare one key, and writes would conflict with each other. A deletion would need a put, which a full store refuses. |
 | Compare with the peers | After a crash their databases stand at different entries. They can be compared only once etcd has replayed the log, and by then a member that was behind has copied the bad one. |
 | Recognise a copied file by its inode | Says nothing of damage in place, and makes a folder that was honestly moved count as lost. |
-| **A census: each second, a digest of the keys and their revisions, written with the database** | Chosen. Local, so it needs no log entry and no leader. Revisions after it must follow without a gap. |
+| **A manifest: each second, a digest of the keys and their revisions, written with the database** | Chosen. Local, so it needs no log entry and no leader. Revisions after it must follow without a gap. |
 
-The census is now what makes etcd write its database, so that nearly every state of the file ends in one.
-Compaction stays a second behind, since a census can be checked only while its revision is kept.
+The manifest is now what makes etcd write its database, so that nearly every state of the file ends in one.
+Compaction stays a second behind, since a manifest can be checked only while its revision is kept.
 
-| | Before | With the census |
+| | Before | With the manifest |
 |---|---|---|
 | Copies of a database in use, each paused for 1 to 4 s halfway, that passed with the wrong records | 8 of 600 | 0 of 600 |
 | Randomly damaged databases that passed with records missing | 1 of 2,000 | 0 of 4,000 |
@@ -30,8 +30,8 @@ Compaction stays a second behind, since a census can be checked only while its r
 The danger of such a check is that it condemns good disks, since that could stop a whole group. In the
 trials below and in `TestNoAcknowledgedWriteIsLostUnderFaults`, it condemned none.
 
-What remains: records after the last census, if the very last are lost; and the second in which a member
-that is catching up has compacted past its census.
+What remains: records after the last manifest, if the very last are lost; and the second in which a member
+that is catching up has compacted past its manifest.
 
 ### 2. A second restore could void a version that an area was serving (fixed in 72ff2ad)
 

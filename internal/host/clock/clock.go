@@ -1,11 +1,11 @@
 // Package clock tells the time of day in a group of replicas, a minority of whose clocks may be
 // wrong by any amount, and may jump at any moment.
 //
-// No earlier check vouches for a reading, since a clock can jump between the check and the use.
-// Instead a replica asks the others each time, and keeps the earliest and the latest of the readings
-// of a majority. A majority includes a clock that is right, so the right time lies between the two
-// (Marzullo and Owicki, "Maintaining the Time in a Distributed System", PODC 1983). Whoever uses
-// such an interval takes the end that is safe for its purpose.
+// An earlier check cannot show that a reading is right, since a clock can jump between the check and the
+// use. Instead a replica asks the others each time, and keeps the earliest and the latest of the readings of
+// a majority. A majority includes a clock that is right, so the right time lies between the two (Marzullo
+// and Owicki, "Maintaining the Time in a Distributed System", PODC 1983). Whoever uses such an interval
+// takes the end that is safe for its purpose.
 package clock
 
 import (

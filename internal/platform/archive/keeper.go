@@ -13,8 +13,8 @@ import (
 const (
 	interval      = 5 * time.Second
 	afterAFailure = time.Minute
-	// breath keeps a long backlog from crowding out a run's writes.
-	breath = 50 * time.Millisecond
+	// pauseBetweenMoves keeps a long backlog from crowding out a run's writes.
+	pauseBetweenMoves = 50 * time.Millisecond
 )
 
 // Behind puts a node's archive, if it has one, behind a store.
@@ -31,7 +31,7 @@ func Keep(ctx context.Context, s store.Store, node *config.Node, log *slog.Logge
 	for node.Archive != nil && ctx.Err() == nil {
 		wait := interval
 		if moved, err := Behind(s, node).MoveOne(ctx, node.Archive.Kept()); moved {
-			wait = breath
+			wait = pauseBetweenMoves
 		} else if err != nil && ctx.Err() == nil {
 			log.Error("cannot archive a version, which stays in the store", "dir", node.Archive.Dir, "error", err)
 			wait = afterAFailure

@@ -7,7 +7,8 @@ import (
 	"syscall"
 )
 
-// silenceSeconds is how long the kernel keeps a connection that has sent nothing to itself.
+// silenceSeconds is how long the kernel holds back a connection that has sent nothing, before the server
+// sees it.
 const silenceSeconds = 3
 
 // Bind opens a TCP port whose callers speak first. A silent caller that connects again whenever it

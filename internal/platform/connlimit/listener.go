@@ -1,10 +1,10 @@
 // Package connlimit bounds the connections of a port, so that no caller can use up a replica's
 // files, memory or processors, or keep the others out. docs/limits.md has the figures.
 //
-// A connection passes through three stages: it has yet to say anything whole, it is shaking hands,
-// and it is open. Each stage has a fixed number of places. When one is full, whoever holds the most
-// places there loses one. The listener never stops accepting, because then idle connections would
-// keep everybody else waiting in the kernel's queue.
+// A connection passes through three stages: waiting for its first complete message, the handshake, and open.
+// Each stage has a fixed number of places. When one is full, whoever holds the most places there loses one.
+// The listener never stops accepting, because then idle connections would keep everybody else waiting in the
+// kernel's queue.
 package connlimit
 
 import (
@@ -136,8 +136,8 @@ func (l *listener) open(c *conn) {
 }
 
 func (l *listener) place(c *conn, caller Caller) {
-	// A caller with a name keeps the connections that it is using. Strangers may share an address,
-	// and there the newcomer has the better claim.
+	// A caller with a name keeps the connections that it is using. Anonymous callers may share an address,
+	// so there the oldest connection is dropped instead.
 	name, drop := caller.Name, dropNewest
 	if name == "" {
 		name, drop = c.source, dropOldest

@@ -66,8 +66,8 @@ func (p *pool) add(holder string, c *conn) (leave func(), loser *conn) {
 	}, loser
 }
 
-// loser picks a place of whoever holds the most. A tie goes as the rule does: against the newcomer's
-// holder if the newest is dropped, and otherwise against another.
+// loser picks a place of whoever holds the most. If several hold equally many, the newcomer's holder loses
+// under the rule that drops the newest, and another holder loses otherwise.
 func (p *pool) loser(newcomers *list.List) *place {
 	largest := newcomers
 	for _, held := range p.holders {

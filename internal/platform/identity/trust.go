@@ -123,7 +123,7 @@ func (t *Trust) Allows(next *Trust) error {
 	if next.Own.Area != t.Own.Area || !t.Own.hasSigned(next.signed, next.signature) {
 		return ErrNotSigned
 	}
-	// Both come of a party's folder that has been put back from an old copy.
+	// Both faults arise when a party's folder has been restored from an old copy.
 	if next.Own.Serial == t.Own.Serial && !bytes.Equal(next.signed, t.signed) {
 		return fmt.Errorf("another file already has serial %d", t.Own.Serial)
 	}

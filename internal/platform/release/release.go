@@ -7,7 +7,7 @@ import (
 	"strconv"
 )
 
-// These are variables so that the linker can make a test a build from the future.
+// These are variables so that a test can have the linker build a later release.
 var (
 	// Name is the release, as pyproject.toml has it.
 	Name = "0.1.0"

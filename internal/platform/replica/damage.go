@@ -34,9 +34,9 @@ func (r *Replica) noteDamage(cause error) {
 	}
 }
 
-// giveWay makes a damaged replica unfit to lead, since other members copy from the leader. If no
+// checkUndamaged makes a damaged replica unfit to lead, since other members copy from the leader. If no
 // other can lead, it still does.
-func (r *Replica) giveWay() error {
+func (r *Replica) checkUndamaged() error {
 	damage := r.Damage()
 	if damage == nil {
 		return nil

@@ -52,7 +52,7 @@ func (r *Replica) startEtcd(databaseBytes int64) (*etcd, error) {
 		raft:   etcdhttp.NewPeerHandler(server.Logger(), server),
 		stop: func() {
 			_ = client.Close()
-			// A leader's handover takes milliseconds, unless its heir is stopping too.
+			// A leader's handover takes milliseconds, unless its successor is stopping too.
 			defer time.AfterFunc(3*heartbeat, server.HardStop).Stop()
 			server.Stop()
 		},
@@ -83,7 +83,7 @@ func (r *Replica) etcdConfig(databaseBytes int64) etcdconfig.ServerConfig {
 	// Entries here are kilobytes to megabytes, so far fewer than etcd's
 	// thousands may stay in memory and in the log files.
 	c.SnapshotCount, c.SnapshotCatchUpEntries, c.MaxWALFiles = 512, 256, 2
-	// The log is what makes a write durable. The database is written by keepUp, with a census.
+	// The log is what makes a write durable. The database is written by keepUp, with a manifest.
 	c.BackendBatchInterval = time.Minute
 	return c
 }

@@ -38,7 +38,7 @@ func (r *Replica) fail(cause error) {
 	r.settings.abort(cause)
 }
 
-// etcdLogger passes etcd's warnings to log, and its last words to fail.
+// etcdLogger passes etcd's warnings to log, and its fatal errors to fail.
 func etcdLogger(log *slog.Logger, fail func(error)) *zap.Logger {
 	warnings := zap.LevelEnablerFunc(func(level zapcore.Level) bool { return zap.WarnLevel <= level && level < zap.PanicLevel })
 	// An absent peer causes the same warning many times a second, so those are

@@ -158,8 +158,8 @@ func (r *Replica) installAndStart(image disk.Image) (*etcd, error) {
 	} else if err != nil {
 		return nil, r.wait(fmt.Errorf("writing to the data directory: %w", err))
 	}
-	// From here etcd may change the disk at any time, so the held image would be
-	// a false report. The replica is silent until etcd can speak for it.
+	// From here etcd may change the disk at any time, so the held image would be a false report. The replica
+	// gives no reports until etcd is running.
 	r.held.Store(nil)
 	e, err := r.startEtcd(database.Size())
 	if err != nil {

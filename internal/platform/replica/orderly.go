@@ -16,7 +16,8 @@ type witness struct {
 	stops rejoin.Witness
 }
 
-// signed adds to a path of the peer port which life of this replica is calling.
+// signed adds to a path of the peer port the name and the life of this replica. A life lasts from one start
+// to the next stop.
 func (r *Replica) signed(path string) string {
 	return path + "?" + url.Values{"member": {r.node.Name}, "life": {r.life}}.Encode()
 }

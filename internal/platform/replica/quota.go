@@ -17,8 +17,8 @@ const growthKey = "replica/growth"
 
 func (s settings) reserveBytes() int64 { return s.quotaBytes/4 + s.slackBytes }
 
-// limitFor leaves a reserve even to a database that is already over its quota, so that a restart
-// always makes a way out.
+// limitFor leaves a reserve even to a database that is already over its quota, so that after a restart there
+// is always room to delete something.
 func (s settings) limitFor(databaseBytes int64) int64 {
 	return max(s.quotaBytes, databaseBytes) + s.reserveBytes()
 }

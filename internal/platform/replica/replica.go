@@ -39,14 +39,14 @@ type Replica struct {
 	// held is the state on disk until etcd starts, and nil until it has been inspected.
 	held atomic.Pointer[disk.Image]
 	// files keeps the held database from changing while another member copies it.
-	files    sync.RWMutex
-	etcd     atomic.Pointer[etcd]
-	override atomic.Bool
-	witness  witness
-	usage    atomic.Pointer[store.Usage]
-	damage   atomic.Pointer[error]
-	heeded   atomic.Int64 // the revision of the stored trust file that a read last took up
-	calls    sync.RWMutex // keeps etcd from stopping under a read or write
+	files        sync.RWMutex
+	etcd         atomic.Pointer[etcd]
+	override     atomic.Bool
+	witness      witness
+	usage        atomic.Pointer[store.Usage]
+	damage       atomic.Pointer[error]
+	adoptedTrust atomic.Int64 // the revision of the stored trust file that a read last took up
+	calls        sync.RWMutex // keeps etcd from stopping under a read or write
 
 	waitingFor atomic.Pointer[error]
 	caughtUp   chan struct{}
@@ -93,7 +93,7 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 		option(&r.settings)
 	}
 	r.waitingFor.Store(new(errors.New("checking the disk")))
-	r.RequireToLead(r.giveWay)
+	r.RequireToLead(r.checkUndamaged)
 	r.askPeersForTrust()
 	if err := r.servePeers(); err != nil {
 		return nil, fmt.Errorf("listen.peer: %w", err)

@@ -34,7 +34,7 @@ func (r *Replica) Read(ctx context.Context, spans []store.Span) ([][]store.Entry
 		}
 		snapshot := e.server.KV().Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
 		defer snapshot.End()
-		if err := r.heedTrust(ctx, snapshot); err != nil {
+		if err := r.adoptStoredTrust(ctx, snapshot); err != nil {
 			return err
 		}
 		for i, span := range spans {
@@ -149,7 +149,7 @@ func operations(change store.Change) []clientv3.Op {
 	return all
 }
 
-// call is the gate: it uses etcd only once it has caught up, and translates its errors.
+// call uses etcd only once it has caught up, and translates its errors.
 func (r *Replica) call(ctx context.Context, use func(context.Context, *etcd) error) error {
 	r.calls.RLock()
 	defer r.calls.RUnlock()

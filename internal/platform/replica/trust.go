@@ -65,16 +65,16 @@ func (n news) tell(level slog.Level, message, key string, value any) {
 	n.last[message] = text
 }
 
-// heedTrust takes up a snapshot's trust file before anything is read from it. A member that was cut
+// adoptStoredTrust takes up a snapshot's trust file before anything is read from it. A member that was cut
 // off during a revocation would otherwise answer the holder's waiting calls as it catches up.
-func (r *Replica) heedTrust(ctx context.Context, snapshot mvcc.ReadView) error {
+func (r *Replica) adoptStoredTrust(ctx context.Context, snapshot mvcc.ReadView) error {
 	found, err := readSpan(ctx, snapshot, store.Span{Key: trustKey, KeysOnly: true})
-	if len(found) == 0 || found[0].Revision == r.heeded.Load() {
+	if len(found) == 0 || found[0].Revision == r.adoptedTrust.Load() {
 		return err
 	}
 	if found, err = readSpan(ctx, snapshot, store.Key(trustKey)); err == nil {
 		_ = r.node.Offer(found[0].Value) // keepTrust logs what is wrong with it.
-		r.heeded.Store(found[0].Revision)
+		r.adoptedTrust.Store(found[0].Revision)
 	}
 	return err
 }

@@ -12,7 +12,7 @@ import (
 	"tieline/internal/platform/replica/disk"
 )
 
-// flushesPerUpkeep makes it one a second.
+// flushesPerUpkeep gives one flush a second.
 const flushesPerUpkeep = 10
 
 // keepUp writes the database, looks for damage in it and bounds its size, until ctx ends or etcd stops.
@@ -25,14 +25,14 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 	for tick := 1; ; tick++ {
 		select {
 		case <-ctx.Done():
-			_, _ = disk.Flush(ctx, e.server) // if this fails, the last census stands
+			_, _ = disk.Flush(ctx, e.server) // if this fails, the last manifest stands
 			return
 		case <-e.server.StopNotify():
 			return
 		case <-ticker.C:
 		}
 		var err error
-		earlier := flushed // which every member's census has reached by now
+		earlier := flushed // which every member's manifest has reached by now
 		if e.server.KV().Rev() != flushed {
 			flushed, err = disk.Flush(ctx, e.server)
 		}

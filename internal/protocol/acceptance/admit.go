@@ -18,8 +18,8 @@ import (
 
 const whatIfStartsKey = "what-if-starts"
 
-// numberKey is the key which says that the area has joined a run. It has no other use for its value,
-// so that holds the run's number in the list, by which a new leader finds the entry to continue.
+// numberKey is the key which says that the area has joined a run. Its value is the run's number in the list
+// of answered runs, by which a new leader finds the entry to continue.
 func numberKey(run string) string { return publish.Joined(run).Key }
 
 // Admit decides whether the area answers the orders that have a brief, and enters the run in the
@@ -40,7 +40,7 @@ func Admit(ctx context.Context, area publish.Area, brief *pb.Brief, sharesMarket
 	}
 }
 
-// admission is one try at that. It is made again if another run has taken the next number meanwhile,
+// admission is one attempt by Admit. It is repeated if another run has taken the next number meanwhile,
 // which also keeps two what-ifs from taking the cap's last place.
 type admission struct {
 	area  publish.Area

@@ -11,10 +11,12 @@ import (
 
 // areasAfter returns the grid with the areas of a run that follows a version.
 //
-// Every area of that version takes part unless it has left, with the ties that it had there if the grid
-// is from before it joined. An area answers reads alone only because no later version can commit without it.
+// Every area of that version takes part unless it has left. If the grid is from before an area joined, that
+// area gets the ties that it had in the version. An area answers reads alone only because no later version
+// can commit without it.
 //
-// A new area joins with a run from period 0. It has no past for any other to keep, so those leave it out.
+// A new area joins with a run from period 0. It has no past periods that an intraday run could keep, so
+// intraday runs leave it out.
 func areasAfter(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
 	members := base.Areas()
 	forgotten, early := missingFrom(grid, base), without(grid.Areas, members)

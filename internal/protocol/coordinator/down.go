@@ -29,7 +29,7 @@ type downArea struct {
 	final bool
 }
 
-// callTimes is what this leader has seen of an area's calls in a run's main line.
+// callTimes is what this leader has seen of an area's calls in a run's main branch.
 type callTimes struct {
 	// open is the call that has been awaited since the given time, or nil.
 	open  *pb.Instruction
@@ -50,7 +50,8 @@ func (l *Leader) noteWorkers(area string, receipt *pb.Receipt) {
 	}
 }
 
-// downAreas returns those that hold up a run, which has failed or else is under way.
+// downAreas returns the areas that have caused a run's failure or, if it has not failed, that are holding it
+// up.
 func (l *Leader) downAreas(r *run, failure *method.Failure) (down []downArea) {
 	if failure != nil {
 		if failure.Refusal == pb.Run_REFUSAL_AREA_FAILED && len(failure.Areas) == 1 {

@@ -22,8 +22,8 @@ const (
 	gridKey = "grid/"
 	// gridRevisionKey counts the changes to the grid and to its outages.
 	gridRevisionKey = "grid-revision"
-	// shapeKey has the periods of the first run that was accepted, which stay, and its areas, which
-	// others may join and which may leave: see areasAfter and letLeave.
+	// shapeKey has the periods and the areas of the first run that was accepted. The periods can never
+	// change, but areas may join and leave: see areasAfter and letLeave.
 	shapeKey = "shape"
 
 	maxDeadline = 7 * 24 * time.Hour
@@ -230,8 +230,8 @@ func followLatest(request *pb.SubmitRunRequest, grid *pb.Grid, base publish.Base
 // errGridReplaced makes the client try again.
 var errGridReplaced = errors.New("another grid was loaded just as the first run was submitted")
 
-// fixShape returns a run's grid. Until a version exists that has the areas of the first run, even if
-// a larger grid was being loaded as that was accepted.
+// fixShape returns a run's grid. Until a version exists, the grid has only the areas of the first run, even
+// if a larger grid was being loaded when that run was accepted.
 func (d Frontend) fixShape(ctx context.Context, grid *pb.Grid, revision uint64, latest publish.Base) (*pb.Grid, error) {
 	for {
 		var shape *pb.Grid

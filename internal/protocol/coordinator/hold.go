@@ -129,7 +129,8 @@ func (r *run) isAboutHolding(area string, open *pb.Instruction, vote pb.Vote) bo
 	return vote != pb.Vote_VOTE_UNSPECIFIED && (isHoldQuestion(open) || against)
 }
 
-// countHoldVote only takes note, because an effect may have the negotiation.
+// countHoldVote only records the vote, because an effect may be using the negotiation. reviewHolding acts on
+// it.
 func (r *run) countHoldVote(area string, open *pb.Instruction, vote pb.Vote) {
 	r.orders.remove(area, open)
 	if vote == pb.Vote_VOTE_PLAN_STANDS && isHoldQuestion(open) {
@@ -156,7 +157,7 @@ func whyPlanFalls(vote pb.Vote, version uint64) string {
 	return fmt.Sprintf("its gateway has no plan of version %d that it can vouch for", version)
 }
 
-// withHeldFlows returns the grid with the limits of the held areas' ties closed in on the base's flows.
+// withHeldFlows returns the grid with the limits of the held areas' ties fixed at the base version's flows.
 func (r *run) withHeldFlows(grid *pb.Grid, base []*pb.Flow) *pb.Grid {
 	if len(r.held) == 0 {
 		return grid
@@ -171,7 +172,8 @@ func (r *run) withHeldFlows(grid *pb.Grid, base []*pb.Flow) *pb.Grid {
 }
 
 // stateHolding has a proposal say which areas are held. Nothing is known of their costs today, so it has no
-// gap bound. Their ties keep their prices, and the next run starts from the last that every area had a part in.
+// gap bound. Their ties keep their prices, and the next run starts from the last prices in which every area
+// had a part.
 func (l *Leader) stateHolding(r *run, proposal *records.Proposal) {
 	if len(r.held) == 0 {
 		return

@@ -1,8 +1,8 @@
 // Package coordinator takes runs from submission to their outcome.
 //
-// Leader is the state machine of one term of leadership. It does no I/O (see package machine), and
-// all that it knows can be read again from the ledger by its successor. Frontend takes clients'
-// requests at any replica. Package server is the shell that connects both to etcd and the network.
+// Leader is the state machine of one term of leadership. It does no I/O (see package machine), and all that
+// it knows can be read again from the ledger by its successor. Frontend takes clients' requests at any
+// replica. Package coordinatorserver connects both to etcd and the network.
 package coordinator
 
 import (

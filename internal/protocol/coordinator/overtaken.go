@@ -21,7 +21,8 @@ import (
 // A revision alone never disturbs a run, and no revision numbers need be compared.
 
 const (
-	// hardRunRounds is as many as a hard run needs. One that has had more may have no schedule to find.
+	// hardRunRounds is the number of rounds that a hard run needs. One that has had more may have no
+	// schedule to find.
 	hardRunRounds = 300
 	// shortestInheritedDeadline is for a run that was overtaken by one which had only to keep the flows.
 	shortestInheritedDeadline = 5 * time.Second
@@ -101,8 +102,8 @@ func (l *Leader) leftToNegotiate(r *run) time.Duration {
 
 // holdsOnLatest reports whether a negotiation on an earlier base is worth finishing. An agreement with no
 // past holds on any base and need only be prepared again, unless its files have been revised. Any other
-// was reached on the wrong past. So was one that lacks an area which has joined since, or
-// holds an area to the earlier base.
+// agreement continues the wrong version, and must be negotiated again. So must one that lacks an area which
+// has joined since, or that holds an area to the earlier base.
 func (l *Leader) holdsOnLatest(r *run) bool {
 	_, leadsIn := l.latest.Shift(r.horizon())
 	// A run that was publishing just as this one began again must not cost it a whole negotiation more.
@@ -176,9 +177,9 @@ func overHorizonOf(run *pb.Run, grid *pb.Grid, latest publish.Base) (_ *pb.Grid,
 	return grid, nil
 }
 
-// waitsItsTurn reports whether a run that has reached agreement holds back for an earlier one, which
-// a stream of quicker runs would otherwise send back for ever. It spends at most half of its time so,
-// which leaves it enough to negotiate again. The timetable's runs never wait.
+// waitsItsTurn reports whether a run that has reached agreement waits for an earlier run, which a stream of
+// quicker runs would otherwise overtake for ever. It waits for at most half of its time, which leaves it
+// enough to negotiate again. The timetable's runs never wait.
 func (l *Leader) waitsItsTurn(r *run) bool {
 	if isWhatIf(r) || r.Slot != nil || r.phase != negotiating || 2*l.left(r) <= r.Request.Deadline.AsDuration() {
 		return false

@@ -48,8 +48,8 @@ func (l *Leader) step(r *run) {
 // unsettled reports whether an effect has the run, or its negotiation has answers to see first.
 func (r *run) unsettled() bool { return r.busy || r.phase == negotiating && len(r.inbox) > 0 }
 
-// feed counts an answer that is rejected as a failure of the area's solver. Waiting for a better one
-// would be in vain, since a gateway answers an order only one way.
+// feed counts an answer that is rejected as a failure of the area's solver. There is no point in waiting for
+// a better one, since a gateway always gives the same answer to an order.
 func (l *Leader) feed(r *run, arrivals []arrival, left time.Duration) {
 	if len(arrivals) == 0 {
 		r.negotiation.Tick(left)

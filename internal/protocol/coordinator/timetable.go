@@ -190,7 +190,7 @@ func (r *run) rankedDeadline() time.Time {
 	return opens.Add(r.Slot.Closes.AsTime().Sub(opens) / 2)
 }
 
-// followTimetable keeps the leader's appointment with the next slot.
+// followTimetable starts each slot's run when the slot opens, and notices changes to the timetable.
 func (l *Leader) followTimetable() {
 	if !l.nextSlot.IsZero() && !l.timeOfDay().Before(l.nextSlot) {
 		l.nextSlot = time.Time{}

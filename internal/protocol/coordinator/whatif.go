@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// What-ifs go through the same phases as publishing runs, but get what those leave of the leader.
-// They are taken up one at a time, their negotiations step outside its events, and they share one slow
-// stream of checkpoints.
+// What-ifs go through the same phases as publishing runs, but get only the leader's spare time. They are
+// taken up one at a time, their negotiations step outside its events, and they share one slow stream of
+// checkpoints.
 const (
 	whatIfTickInterval = 500 * time.Millisecond
 	// The pause between any two what-ifs' checkpoints, and that while a run publishes.

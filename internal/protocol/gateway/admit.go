@@ -7,8 +7,8 @@ import (
 	"tieline/internal/protocol/acceptance"
 )
 
-// admit holds the order's brief against what the operator has accepted, and declines the order if it
-// goes beyond that. Every order repeats its brief, so this is done for the first and for any that differs.
+// admit compares the order's brief with what the operator has accepted, and declines the order if it goes
+// beyond that. Every order repeats its brief, so this is done for the first and for any that differs.
 func (l *Leader) admit(r *run, b *branch) {
 	instruction, brief, now := b.order, b.order.GetOrder().GetBrief(), l.Host.Now()
 	// A job on offer is for the earlier brief. Its answer must not be counted while the entry changes.

@@ -16,9 +16,9 @@ const deposedWithin = 5 * time.Second
 // commit until it has been restored.
 func (l *Leader) Ahead() error { return cmp.Or(l.lostVersion, l.lostEpoch) }
 
-// turnDown takes an instruction of a lower epoch. If no other leader is heard for long, it tells this
+// rejectOldEpoch takes an instruction of a lower epoch. If no other leader is heard for long, it tells this
 // one that the area is ahead. That does no harm if it has been replaced: it can record nothing.
-func (l *Leader) turnDown(instruction *pb.Instruction) {
+func (l *Leader) rejectOldEpoch(instruction *pb.Instruction) {
 	now := l.Host.Now()
 	if l.oldEpochSince.IsZero() {
 		l.oldEpochSince = now
@@ -33,9 +33,9 @@ func (l *Leader) turnDown(instruction *pb.Instruction) {
 	l.sayAhead(instruction)
 }
 
-// doubt takes an agenda that is not the epoch's latest. It may be late, or come from a new
+// checkOldAgenda takes an agenda that is not the epoch's latest. It may be late, or come from a new
 // coordinator that has reached the same epoch. Only the ledger can tell.
-func (l *Leader) doubt(instruction *pb.Instruction) {
+func (l *Leader) checkOldAgenda(instruction *pb.Instruction) {
 	if l.lostVersion != nil {
 		l.sayAhead(instruction)
 	} else if instruction.GetAgenda().GetLatestVersion() < l.agenda.GetAgenda().GetLatestVersion() {
@@ -48,7 +48,7 @@ func (l *Leader) sayAhead(agenda *pb.Instruction) {
 	l.Send(&pb.Report{Epoch: agenda.Epoch, Sequence: agenda.Sequence, Body: &pb.Report_Receipt{Receipt: &pb.Receipt{Ahead: true}}})
 }
 
-// foundVersion ends a false alarm.
+// foundVersion notes that the coordinator has the version that it seemed to have lost.
 func (l *Leader) foundVersion() {
 	l.lostVersion = nil
 	l.Log.Info("the coordinator has this area's latest version after all")

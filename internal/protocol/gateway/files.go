@@ -18,7 +18,7 @@ import (
 // maxFileGzipBytes leaves room in one write for a run's copy of an area's file and a patch.
 const maxFileGzipBytes = store.MaxChangeBytes / 3
 
-// LoadArea stores an area's file or a scenario's patch. What the JSON means is the workers' affair.
+// LoadArea stores an area's file or a scenario's patch. Only the workers interpret the JSON.
 func LoadArea(ctx context.Context, s store.Store, area string, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {
 	file := "areas/" + area + ".json"
 	if request.Scenario == "" {

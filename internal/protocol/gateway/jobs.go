@@ -108,5 +108,5 @@ func (l *Leader) lacksWorkers() bool {
 // LatestVersion returns the latest version that the coordinator has announced, or 0.
 func (l *Leader) LatestVersion() uint64 { return l.agenda.GetAgenda().GetLatestVersion() }
 
-// Census counts the runs, workers and jobs, for monitoring.
-func (l *Leader) Census() pool.Census { return l.pool.Census() }
+// Stats counts the runs, workers and jobs, for monitoring.
+func (l *Leader) Stats() pool.Stats { return l.pool.Stats() }

@@ -1,9 +1,9 @@
 // Package gateway is an area's side of the service: it keeps the private data and plans, turns the
 // coordinator's orders into jobs for the area's workers, and lets only their numbers out.
 //
-// Leader is the state machine of one term of leadership. It does no I/O (see package machine), and
-// its successor needs nothing from it: the coordinator repeats its orders, and all that an answer
-// refers to is stored before the answer leaves. Package server is the shell round it.
+// Leader is the state machine of one term of leadership. It does no I/O (see package machine), and its
+// successor needs nothing from it: the coordinator repeats its orders, and all that an answer refers to is
+// stored before the answer leaves. Package gatewayserver connects it to etcd and the network.
 package gateway
 
 import (
@@ -91,7 +91,7 @@ func (l *Leader) Receive(instruction *pb.Instruction) {
 		return
 	}
 	if instruction.Epoch < l.epoch {
-		l.turnDown(instruction) // From a leader that has been replaced, and may not know it yet.
+		l.rejectOldEpoch(instruction) // From a leader that has been replaced, and may not know it yet.
 		return
 	}
 	if instruction.Epoch > l.epoch {
@@ -137,7 +137,7 @@ func (l *Leader) raiseEpoch() {
 // takeAgenda stops work on the runs that are over and the calls that are withdrawn, and says which orders are being worked on.
 func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 	if !before(l.agenda, instruction) {
-		l.doubt(instruction)
+		l.checkOldAgenda(instruction)
 		return
 	}
 	agenda := instruction.GetAgenda()

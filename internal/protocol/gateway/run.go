@@ -27,7 +27,7 @@ type run struct {
 	latest *pb.Instruction
 	// branches has each that has had an order, by number.
 	branches []*branch
-	// pooled is the main line's place in the pool, which stands for the run.
+	// pooled is the main branch's place in the pool, which stands for the run.
 	pooled *pool.Branch
 
 	// joined is set once the run's inputs are fixed and its results have been read.
@@ -236,7 +236,7 @@ func (l *Leader) fetchState(r *run, b *branch, id uint64) {
 func (l *Leader) finish(r *run, b *branch, request *pb.FinishJobRequest) {
 	result := b.solving
 	result.Answer, result.HasPlan = knownFields(request.Answer), len(request.PlanJson) > 0
-	result.Answer.State = l.Random() | 1 // Never 0. A counter or a hash would say something.
+	result.Answer.State = l.Random() | 1 // Never 0. A counter or a hash would leak information.
 	b.finished = &outcome{result: result, state: request.State, planJSON: request.PlanJson, failure: request.Failure}
 	b.solving = nil
 	l.advance(r)

@@ -110,7 +110,7 @@ func (l *Link) Distance(now time.Time) Distance {
 	return d
 }
 
-// Wait is how long the link has owed an answer.
+// Wait is how long the oldest unanswered probe has been under way.
 func (l *Link) Wait(now time.Time) time.Duration {
 	if l.waitingSince.IsZero() {
 		return 0
@@ -121,9 +121,9 @@ func (l *Link) Wait(now time.Time) time.Duration {
 // Links are a node's links to all the nodes of one kind, by name.
 type Links map[string]*Link
 
-// Pace is the pause between a replica's probes of links that give it no cause for alarm, given the
-// leader's distance from the same nodes. A follower hurries when its leader has cause to: with only
-// a few probes it could seem to have been spared a loss that afflicts them both.
+// Pace is the pause between a replica's probes of links that give it no cause for alarm, given the leader's
+// distance from the same nodes. A follower probes more often when its leader's links are poor. With only a
+// few probes, it might miss a packet loss that affects them both.
 func Pace(leads bool, leaders Distance) time.Duration {
 	switch {
 	case leads:

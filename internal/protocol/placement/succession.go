@@ -46,7 +46,7 @@ func compare(leader, candidate Position) (usual, worst, patience time.Duration) 
 	return usual, worst, min(leastPatience+patience, mostPatience)
 }
 
-// clearlyWorse compares what is in use, at its usual, with an alternative at its worst.
+// clearlyWorse compares the usual round trip of what is in use with the worst round trip of an alternative.
 func clearlyWorse(usual, worst time.Duration) bool { return usual > worst*3/2+margin }
 
 // Succession is one replica's judgement of whether another should lead in its place.

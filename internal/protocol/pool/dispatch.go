@@ -34,7 +34,7 @@ func (p *Pool) Dispatch() {
 			} else {
 				w.interrupt()
 			}
-		case w.keepsMainLineWaiting(live):
+		case w.keepsMainBranchWaiting(live):
 			w.interrupt()
 		case w.deliver == nil:
 		case owner == nil || !owner.active(now):

@@ -1,14 +1,14 @@
 // Package pool decides which of an area's workers solves which job. It is pure: it reads no clock
 // but the one it is given, and it is all in memory, since workers tell a new leader what they hold.
 //
-// A run has a main line, and may have side branches. Each has one job at a time, which continues from the
-// last, so the pool places these and not jobs. Where the comments say run, they mean its main line.
+// A run has a main branch, and may have side branches. Each has one job at a time, which continues from the
+// last, so the pool places these and not jobs. Where the comments say run, they mean its main branch.
 //
 //   - Each publishing run, earliest deadline first, owns a worker until it ends.
 //   - The other runs are guests. A worker has a few seats, one for each run that it can keep warm,
 //     and divides its time evenly among its guests. A guest without a seat waits.
 //   - What-ifs get a small share even of a worker that has an owner: see share.go.
-//   - Side branches get what the main lines leave: see sides.go.
+//   - Side branches get what the main branches leave: see sides.go.
 //   - A job that takes far longer than the other workers' calls is given to a spare as well.
 //
 // docs/scheduling.md says what an operator sees of this, and journal/scheduling.md why it is so.
@@ -26,16 +26,16 @@ import (
 type Pool struct {
 	Now func() time.Time
 
-	// runs has the main lines, and sides the side branches, each in order of rank.
+	// runs has the main branches, and sides the side branches, each in order of rank.
 	runs, sides []*Branch
 	workers     []*worker
 	// began is the time of the first Dispatch, and lastOwned when any worker last had an owner.
 	began, lastOwned time.Time
 }
 
-// Branch is the place in the pool of an open run's main line, or of one of its side branches.
+// Branch is the place in the pool of an open run's main branch, or of one of its side branches.
 type Branch struct {
-	// main is nil for a main line, whose number is 0.
+	// main is nil for a main branch, whose number is 0.
 	main   *Branch
 	number uint32
 
@@ -83,7 +83,7 @@ func last(a, b bool) int {
 // unplaced ranks a what-if whose order has overtaken the agenda.
 const unplaced = 1 << 30
 
-// Open adds the run that an order belongs to, and returns its main line.
+// Open adds the run that an order belongs to, and returns its main branch.
 func (p *Pool) Open(order *pb.Order, agenda *pb.Agenda) *Branch {
 	brief := order.GetBrief()
 	r := &Branch{id: brief.GetRun(), whatIf: brief.GetWhatIf(), deadlineUnixMs: order.DeadlineUnixMs, since: p.Now()}

@@ -6,12 +6,12 @@ import (
 	"time"
 )
 
-// Side branches are placed after the main lines, and take nothing from those that publish.
+// Side branches are placed after the main branches, and take nothing from those that publish.
 //
 //   - A publishing run's side branches own the workers that the publishing runs leave, all but one. That
-//     one only has guests, whose jobs can be paused. So a main line can have it at once, and the what-ifs
+//     one only has guests, whose jobs can be paused. So a main branch can have it at once, and the what-ifs
 //     always have somewhere to run.
-//   - The other side branches are guests. A what-if's take only seats that no main line wants, or else
+//   - The other side branches are guests. A what-if's take only seats that no main branch wants, or else
 //     share that of their run, which could otherwise never end.
 
 const (
@@ -22,7 +22,7 @@ const (
 	sideFactor = 4
 )
 
-// Branch adds a branch to a run, unless it is the main line. Call it once for each number.
+// Branch adds a branch to a run, unless it is the main branch. Call it once for each number.
 func (p *Pool) Branch(main *Branch, number uint32) *Branch {
 	if number == 0 {
 		return main
@@ -37,7 +37,7 @@ func bySideRank(a, b *Branch) int {
 	return cmp.Or(last(a.whatIf, b.whatIf), cmp.Compare(a.number, b.number), byRank(a.main, b.main))
 }
 
-// urgent reports whether this is the main line of a publishing run.
+// urgent reports whether this is the main branch of a publishing run.
 func (r *Branch) urgent() bool { return r.main == nil && !r.whatIf }
 
 // charge is how far a call moves a guest along its worker's clock.
@@ -110,16 +110,16 @@ func seatSides(sides []*Branch, hosts []*worker) {
 }
 
 // makesWay reports whether a side branch must leave the worker to a guest that is merely between two
-// rounds: a publishing run, or its own main line.
+// rounds: a publishing run, or its own main branch.
 func (w *worker) makesWay(r *Branch, now time.Time) bool {
 	return r.main != nil && slices.ContainsFunc(w.guests, func(main *Branch) bool {
 		return (main.urgent() || main == r.main) && main.active(now)
 	})
 }
 
-// keepsMainLineWaiting reports whether the worker solves for a side branch while a publishing run, which
+// keepsMainBranchWaiting reports whether the worker solves for a side branch while a publishing run, which
 // has no worker of its own, waits for it.
-func (w *worker) keepsMainLineWaiting(live []*worker) bool {
+func (w *worker) keepsMainBranchWaiting(live []*worker) bool {
 	return slices.ContainsFunc(w.guests, func(r *Branch) bool { return r.main != nil && w.solves(r) }) &&
 		slices.ContainsFunc(w.guests, func(r *Branch) bool { return r.urgent() && w.neededBy(r, live) })
 }

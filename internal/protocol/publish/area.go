@@ -21,8 +21,8 @@ const (
 	// then needs its plan.
 	memberKey = "member"
 	// founderKey says the same before the first version: see JoinAs. It counts only while there is
-	// no shakenKey, which says that a restore may have made the coordinator forget its first run.
-	founderKey, shakenKey = "founder", "shaken"
+	// no founderInDoubtKey, which says that a restore may have made the coordinator forget its first run.
+	founderKey, founderInDoubtKey = "founder", "shaken"
 	// joinedPrefix has the runs whose outcome the area has yet to hear.
 	joinedPrefix = "joined/"
 	// leftPrefix has the last runs whose outcome it has heard.
@@ -111,12 +111,12 @@ type standing struct {
 }
 
 func (a Area) standing(ctx context.Context) (s standing, err error) {
-	var founder, shaken bool
+	var founder, founderInDoubt bool
 	err = store.Read(ctx, a.Store,
 		store.Count(installedKey, &s.installed), store.Has(store.RestoredKey, &s.restored),
-		store.Has(memberKey, &s.member), store.Has(founderKey, &founder), store.Has(shakenKey, &shaken), store.Has(leavingKey, &s.leaving),
+		store.Has(memberKey, &s.member), store.Has(founderKey, &founder), store.Has(founderInDoubtKey, &founderInDoubt), store.Has(leavingKey, &s.leaving),
 		store.Names(preparedPrefix, &s.prepared), store.Names(joinedPrefix, &s.joined))
-	s.member = (s.member || s.installed == 0 && founder && !shaken) && !s.leaving
+	s.member = (s.member || s.installed == 0 && founder && !founderInDoubt) && !s.leaving
 	return s, err
 }
 

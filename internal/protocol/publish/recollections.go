@@ -106,8 +106,8 @@ func heading(version *pb.Version) *pb.Version {
 	return &pb.Version{Number: version.Number, Key: version.Key, Void: version.Void, Repeats: version.Repeats}
 }
 
-// corroborate reports whether an area's memory allows for a version, and returns its part if it
-// has one.
+// corroborate reports whether an area's recollection is consistent with a version, and returns its part if
+// it has one.
 func corroborate(memory *pb.Recollection, claim, known *pb.Version) (part *pb.Holding, agrees bool) {
 	if own := installed(memory, claim.Number); own != nil {
 		return own, proto.Equal(heading(own.Version), claim)

@@ -31,7 +31,7 @@ func (a Area) reconcile(ctx context.Context, s standing) error {
 	}
 	change := reconciled()
 	change.If = append(change.If, store.CounterAt(installedKey, decisions.LatestVersion))
-	change.Put = append(change.Put, store.Entry{Key: shakenKey})
+	change.Put = append(change.Put, store.Entry{Key: founderInDoubtKey})
 	_, err = a.Store.Write(ctx, change)
 	return err
 }
@@ -47,7 +47,7 @@ func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error
 		store.Has(store.RestoredKey, &recollection.Restored), store.Has(leavingKey, &recollection.Leaving),
 		store.All(store.Under(preparedPrefix), &prepared))
 	if err == nil && recollection.InstalledVersion == 0 {
-		_, err = a.Store.Write(ctx, store.Change{Put: []store.Entry{{Key: shakenKey}}})
+		_, err = a.Store.Write(ctx, store.Change{Put: []store.Entry{{Key: founderInDoubtKey}}})
 	}
 	if err != nil {
 		return nil, err

@@ -10,7 +10,7 @@ import (
 	"tieline/internal/host/store"
 )
 
-// These keys only serve people who look back. No decision reads them.
+// These keys serve only the page and the commands that show past runs. No decision reads them.
 const (
 	// refusedPrefix marks each run that was meant to publish and did not, so that no number of
 	// what-ifs can hide it.
@@ -60,7 +60,7 @@ func (l Ledger) summaries(ctx context.Context, ids []string) ([]*pb.Run, error) 
 	return runs, err
 }
 
-// strip takes the bulk out of a run.
+// strip removes the large fields from a run.
 func strip(run *pb.Run) {
 	run.Flows = nil
 	if run.Progress != nil {

@@ -103,7 +103,7 @@ func (l Ledger) Slots(ctx context.Context, date string, limit int) (slots []*pb.
 	return slots, err
 }
 
-// PruneSlots forgets all but the last `keep` slots, or comes a little nearer to that.
+// PruneSlots forgets all but the last `keep` slots, but deletes only a limited number in each call.
 func (l Ledger) PruneSlots(ctx context.Context, keep int) error {
 	var names []string
 	if err := store.Read(ctx, l.Store, store.Names(slotPrefix, &names)); err != nil || len(names) <= keep {

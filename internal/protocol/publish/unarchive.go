@@ -41,7 +41,7 @@ func (l Ledger) recoverArchived(ctx context.Context, number uint64, areas Recoll
 	return true, l.append(ctx, change)
 }
 
-// isOpen errs on the side of true.
+// isOpen reports whether a run is undecided. If the store cannot be read, it says yes.
 func (l Ledger) isOpen(ctx context.Context, run string) (open bool) {
 	return store.Read(ctx, l.Store, store.Has(OpenKey(run), &open)) != nil || open
 }
@@ -52,7 +52,7 @@ func sharesHistory(shelf Shelf, version *pb.Version) bool {
 	return version.Number == 0 || readShelf(shelf, versionKey(version.Number), &archived) == nil && proto.Equal(&archived, version)
 }
 
-// allow reports whether no area's memory rules out an archived version, which follows `known`.
+// allow reports whether no area's recollection rules out an archived version, which follows `known`.
 func (t Recollections) allow(archived, known Base) bool {
 	members := slices.Concat(archived.Areas(), known.Areas())
 	for area, memory := range t {

@@ -87,8 +87,8 @@ func (l *logins) recheck(ctx context.Context, key string, last *records.Login) (
 	return s, nil
 }
 
-// read returns nil for a login that is not stored. One that was, when last read, stands while the
-// store is unavailable: that is when a dispatcher most needs to see the group's health.
+// read returns nil for a login that is not stored. While the store is unavailable, a login stays valid if it
+// was stored when last read, because that is when a dispatcher most needs to see the group's health.
 func (l *logins) read(ctx context.Context, key string, last *records.Login) (record *records.Login, err error) {
 	if last == nil {
 		err = store.Read(ctx, l.store, store.One(key, &record))

@@ -51,7 +51,7 @@ func (s *session) describe(area *pb.GetHealthResponse_Area) {
 	}
 	area.State, area.RelayedBy = s.state(area.Name), s.relayOf(area.Name)
 	if leader, reconciled := s.machine.(*coordinator.Leader); reconciled {
-		area.Held = slices.Contains(leader.Census().Held, area.Name)
+		area.Held = slices.Contains(leader.Stats().Held, area.Name)
 	}
 	if err := s.mismatch(area.Name); err != nil {
 		area.Mismatch = err.Error()
@@ -74,7 +74,8 @@ func (s *session) state(area string) pb.GetHealthResponse_Area_State {
 	return pb.GetHealthResponse_Area_STATE_ATTENDING
 }
 
-// hears goes by the area's replies. A stream stays open for many seconds after its link has been cut.
+// hears reports whether an area has replied lately. An open stream is no evidence, because it stays open for
+// many seconds after its link has been cut.
 func (s *session) hears(area string) bool {
 	return len(s.streams[area]) > 0 && time.Since(s.contacts[area].at) <= longestSilence
 }

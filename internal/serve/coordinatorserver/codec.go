@@ -14,17 +14,17 @@ const mostValues = 200_000
 
 var errTooManyValues = errors.New("the message has too many values")
 
-// frugalCodec is protobuf for messages that an area has written. A limit on their size is not
+// boundedCodec is protobuf for messages that an area has written. A limit on their size is not
 // enough: two bytes of an empty Tie take 200 in memory.
-type frugalCodec struct{}
+type boundedCodec struct{}
 
-func (frugalCodec) Name() string { return "proto" }
+func (boundedCodec) Name() string { return "proto" }
 
-func (frugalCodec) Marshal(message any) ([]byte, error) {
+func (boundedCodec) Marshal(message any) ([]byte, error) {
 	return proto.Marshal(message.(proto.Message))
 }
 
-func (frugalCodec) Unmarshal(wire []byte, into any) error {
+func (boundedCodec) Unmarshal(wire []byte, into any) error {
 	message := into.(proto.Message)
 	if countValues(wire, message.ProtoReflect().Descriptor()) > mostValues {
 		return errTooManyValues

@@ -21,9 +21,9 @@ func TestAReportThatWouldSwellInMemoryIsNotDecoded(t *testing.T) {
 		recollection(1, mostValues, &pb.Tie{}):                                       errTooManyValues,
 		receipt:                                                                      errTooManyValues,
 	} {
-		wire, _ := frugalCodec{}.Marshal(report)
+		wire, _ := boundedCodec{}.Marshal(report)
 		decoded := &pb.Report{}
-		if err := (frugalCodec{}).Unmarshal(wire, decoded); !errors.Is(err, want) || err == nil && !proto.Equal(decoded, report) {
+		if err := (boundedCodec{}).Unmarshal(wire, decoded); !errors.Is(err, want) || err == nil && !proto.Equal(decoded, report) {
 			t.Errorf("a report of %d bytes: got %v, want %v", len(wire), err, want)
 		}
 	}

@@ -81,7 +81,7 @@ func (s *session) gauges(gauge monitor.Gauge, areas []string) {
 	if !reconciled {
 		return
 	}
-	c := leader.Census()
+	c := leader.Stats()
 	gauge("latest_version", "The latest committed version.", float64(c.LatestVersion))
 	for _, area := range areas {
 		gauge("area_held", "Whether the latest version holds the area at its earlier plan.", monitor.Flag(slices.Contains(c.Held, area)), "area", area)

@@ -1,4 +1,5 @@
-// Package coordinatorserver is the shell round the coordinator: its APIs for clients and for gateways.
+// Package coordinatorserver connects the coordinator to the network. It serves the APIs for clients and for
+// gateways.
 package coordinatorserver
 
 import (
@@ -120,7 +121,7 @@ func (s *Service) Handler() http.Handler {
 	// Most of an order repeats itself. On a lossy line TCP's window shrinks to a few packets, and an
 	// order that overflows it costs another round trip: see journal/many-machines.md.
 	mux.Handle(api.NewBorderServiceHandler(s.border, rpc.Options(maxRequestBytes),
-		connect.WithCodec(frugalCodec{}), connect.WithCompressMinBytes(1<<10)))
+		connect.WithCodec(boundedCodec{}), connect.WithCompressMinBytes(1<<10)))
 	_, inquiries := api.NewBorderServiceHandler(s.border, rpc.Options(maxInquiryBytes))
 	mux.Handle(api.BorderServiceInquireProcedure, inquiries)
 	mux.Handle(api.BorderServiceLocateProcedure, inquiries)

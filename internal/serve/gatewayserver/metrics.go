@@ -21,7 +21,7 @@ func (s *Service) Gauges(gauge monitor.Gauge) {
 	current := s.leadership.current.Load()
 	var version uint64
 	err := current.do(func(l *gateway.Leader) error {
-		c := l.Census()
+		c := l.Stats()
 		version = l.LatestVersion()
 		gauge("coordinator_heard", "Whether the coordinator's leader has been heard in the last 2 s.", monitor.Flag(current.uplink.heard()))
 		gauge("area_runs", "Open runs that this area has joined.", float64(c.Runs))

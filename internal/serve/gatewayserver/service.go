@@ -1,4 +1,5 @@
-// Package gatewayserver is the shell round a gateway: its APIs, and its link to the coordinator.
+// Package gatewayserver connects a gateway to the network. It serves its APIs, and keeps its link to the
+// coordinator.
 package gatewayserver
 
 import (

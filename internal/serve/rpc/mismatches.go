@@ -58,7 +58,8 @@ func mismatchError(caller identity.Identity, r *http.Request, err error) *connec
 	switch {
 	case r.Header.Get(release.Header) != "":
 	case caller.Is(identity.Worker):
-		// One of protocol 1 would otherwise keep to this replica, and the leader not learn why it has no worker.
+		// A worker of protocol 1 would otherwise keep calling this replica, and the leader would not learn
+		// why it has no worker.
 		return connect.NewError(connect.CodeUnavailable, err)
 	default:
 		err = fmt.Errorf("%w. If it is a script, it must send the header '%s: %d'", err, release.Header, release.Protocol())

@@ -32,7 +32,7 @@ const (
 )
 
 // What one connection of a partner may have under way. This shares the partner's budget among its
-// connections, so that one machine that runs wild does not stop its area's others.
+// connections, so that one faulty machine cannot stop the others of its area.
 const (
 	connectionCallsAtOnce = 8
 	connectionCallsOpen   = 64
@@ -113,7 +113,7 @@ func limitPartners(next http.Handler) http.Handler {
 		arrived := time.Now()
 		if err := partner.serve(w, r, next); err != nil {
 			if !partner.refusals.Allow() {
-				time.Sleep(refusalDelay) // A caller who could cut this short by cancelling, would.
+				time.Sleep(refusalDelay) // It ignores the context, or a caller could skip the delay by cancelling.
 			}
 			if r.Context().Err() == nil { // A gateway hangs up on two replicas as soon as the third has answered.
 				refuse(w, r, "partner", err, arrived)

@@ -136,7 +136,7 @@ func TestEachBranchKeepsToAWorkerOfItsOwn(t *testing.T) {
 	}
 }
 
-func TestAMainLineDoesNotNoticeSideBranches(t *testing.T) {
+func TestAMainBranchDoesNotNoticeSideBranches(t *testing.T) {
 	for _, workers := range []int{1, 2, 3, 6} {
 		t.Run(fmt.Sprint(workers, " workers"), func(t *testing.T) {
 			var times [2][2]time.Duration
@@ -206,7 +206,7 @@ func TestAWithdrawnCallStopsUsingItsWorker(t *testing.T) {
 			s.until(func(at step) bool { return at.report.GetAnswer() != nil }, carryOn)
 			s.runFor(fault(s))
 			if !solvesIn("0") || solvesIn("1") {
-				t.Errorf("the main line is being solved: %v, and the side branch: %v", solvesIn("0"), solvesIn("1"))
+				t.Errorf("the main branch is being solved: %v, and the side branch: %v", solvesIn("0"), solvesIn("1"))
 			}
 			s.wantRefused(submitted, pb.Run_REFUSAL_DEADLINE, 0)
 		})
@@ -245,7 +245,7 @@ func TestAnEarlyAgreementOutlivesHundredsOfLaterPlans(t *testing.T) {
 	s.until(ordersPrepare, carryOn)
 
 	if results := len(s.north.read(store.Under("scratch/" + run.run.Id + "/result/"))); results < 300 || results > 305 {
-		t.Errorf("north holds %d results, of 200 in the main line and 100 plans in the side branch", results)
+		t.Errorf("north holds %d results, of 200 in the main branch and 100 plans in the side branch", results)
 	}
 	s.wantCommitted(run, 1)
 }
@@ -270,8 +270,8 @@ func TestAHostileCoordinatorCannotOpenUnlimitedCalls(t *testing.T) {
 		forge(number, func(order *pb.Order) { order.Branch = 1 + number })
 		forge(number, func(order *pb.Order) { order.Brief.Run = fmt.Sprint(number) })
 	}
-	if census := north.Census(); census.WaitingJobs != 15 || census.Runs != 1000 {
-		t.Errorf("north has %+v", census)
+	if stats := north.Stats(); stats.WaitingJobs != 15 || stats.Runs != 1000 {
+		t.Errorf("north has %+v", stats)
 	}
 	s.kill(s.north.leader())
 	s.wantRefused(submitted, pb.Run_REFUSAL_DEADLINE, 0)

@@ -11,16 +11,16 @@ import (
 	"tieline/internal/protocol/coordinator"
 )
 
-// Branching describes a negotiation that tries several things side by side. Whenever its main line
+// Branching describes a negotiation that tries several things side by side. Whenever its main branch
 // begins a round, it starts a side branch from the same states, if a number is free.
 type Branching struct {
-	// Rounds and SideRounds come before the confirmation, in the main line and in each side branch.
+	// Rounds and SideRounds come before the confirmation, in the main branch and in each side branch.
 	Rounds, SideRounds, Sides int
 	// Unless it is 0, every so many answers the lowest side branch is withdrawn.
 	WithdrawEvery int
 	// Unless it is 0, a run that has heard nothing for so long gives each area that it waits for another task.
 	Patience time.Duration
-	// WaitsForSides keeps the run going after its main line has ended.
+	// WaitsForSides keeps the run going after its main branch has ended.
 	WaitsForSides bool
 }
 
@@ -54,7 +54,7 @@ type branching struct {
 	HeardAt time.Duration
 }
 
-// fork starts a side branch. That in branch 1 opens with the very same tasks as the main line's.
+// fork starts a side branch. That in branch 1 opens with the very same tasks as the main branch's.
 func (n *branching) fork() {
 	number := slices.Index(n.Branches, nil)
 	if number < 0 {

@@ -1,4 +1,4 @@
-"""How a command ends: its last words, its exit status, and the errors that lead to each."""
+"""How a command ends: its final output, its exit status, and the errors that lead to each."""
 
 import json
 import logging

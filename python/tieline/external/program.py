@@ -52,10 +52,10 @@ class ExternalProgram(BaseModel):
             try:
                 return self._run(verb, Path(folder), output)
             except (EngineError, OSError) as error:
-                last_words = output.decode(errors="replace").strip()
+                last_output = output.decode(errors="replace").strip()
                 raise EngineError(
                     f"`{shlex.join([*self.command, verb])}`: {error}."
-                    + (f" Its output ended with:\n{last_words}" if last_words else "")
+                    + (f" Its output ended with:\n{last_output}" if last_output else "")
                 ) from None
 
     def _run(self, verb: str, folder: Path, output: bytearray) -> bytes:

@@ -1041,7 +1041,7 @@ class Order(_message.Message):
     """With the run, the epoch and the branch, this names a task. One name never has two contents."""
     branch: _builtins.int
     """A branch is a sequence of tasks, each of which continues from the one before. Branch 0 is the run's
-    main line, and a lower number is more urgent. A gateway ignores numbers from 16 on.
+    main branch, and a lower number is more urgent. A gateway ignores numbers from 16 on.
     """
     @_builtins.property
     def brief(self) -> Global___Brief: ...

@@ -308,7 +308,7 @@ class Progress(_message.Message):
         task: _builtins.str
         """What the areas were asked for: the name of one of Task's kinds."""
         branch: _builtins.int
-        """A run can try several things side by side. Its main line is branch 0."""
+        """A run can try several things side by side. Branch 0 is its main branch."""
         line: _builtins.int
         """Counts a run's samples from 1, in the order in which their rounds ended."""
         def __init__(

@@ -2211,7 +2211,7 @@ type Order struct {
 	// With the run, the epoch and the branch, this names a task. One name never has two contents.
 	Round uint32 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
 	// A branch is a sequence of tasks, each of which continues from the one before. Branch 0 is the run's
-	// main line, and a lower number is more urgent. A gateway ignores numbers from 16 on.
+	// main branch, and a lower number is more urgent. A gateway ignores numbers from 16 on.
 	Branch uint32 `protobuf:"varint,6,opt,name=branch,proto3" json:"branch,omitempty"`
 	// The `state`s of old Answers that the run may still continue from or prepare. A gateway keeps the
 	// first 64 of those in the run's latest order, besides each branch's recent states.

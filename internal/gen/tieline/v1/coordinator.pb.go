@@ -3101,7 +3101,7 @@ type Progress_Sample struct {
 	WaitedFor string `protobuf:"bytes,10,opt,name=waited_for,json=waitedFor,proto3" json:"waited_for,omitempty"`
 	// What the areas were asked for: the name of one of Task's kinds.
 	Task string `protobuf:"bytes,11,opt,name=task,proto3" json:"task,omitempty"`
-	// A run can try several things side by side. Its main line is branch 0.
+	// A run can try several things side by side. Branch 0 is its main branch.
 	Branch uint32 `protobuf:"varint,12,opt,name=branch,proto3" json:"branch,omitempty"`
 	// Counts a run's samples from 1, in the order in which their rounds ended.
 	Line          uint32 `protobuf:"varint,13,opt,name=line,proto3" json:"line,omitempty"`

@@ -13,16 +13,16 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
-// The census vouches for the records up to its revision. The rest of a database is etcd's own
-// bookkeeping, above all the last log entry that it has applied, and any later records. A flipped bit
-// there would have a member skip entries, or claim a later log than it has. So each commit appends a
-// checksum of that rest to the census. It is kept in the same record so that a release which does
-// not know of it drops it, instead of leaving it stale.
+// The manifest covers the records up to its revision. The rest of a database is etcd's own bookkeeping,
+// above all the last log entry that it has applied, and any later records. A flipped bit there would have a
+// member skip entries, or claim a later log than it has. So each commit appends a checksum of that rest to
+// the manifest. It is kept in the same record so that a release which does not know of it drops it, instead
+// of leaving it stale.
 
 // scanner visits the entries of a bucket in order, from a key onwards if one is given.
 type scanner func(bucket backend.Bucket, from []byte, visit func(key, value []byte))
 
-func checksumOfRest(c census, scan scanner) []byte {
+func checksumOfRest(c manifest, scan scanner) []byte {
 	sum := crc32.New(castagnoli)
 	for _, bucket := range schema.AllBuckets {
 		var from []byte
@@ -31,7 +31,7 @@ func checksumOfRest(c census, scan scanner) []byte {
 		}
 		scan(bucket, from, func(key, value []byte) {
 			// etcd writes its voters after this checksum is taken, and reads them from its log instead.
-			if !bytes.Equal(key, censusKey) && !bytes.Equal(key, schema.MetaConfStateName) {
+			if !bytes.Equal(key, manifestKey) && !bytes.Equal(key, schema.MetaConfStateName) {
 				sum.Write(key)
 				sum.Write(value)
 			}
@@ -46,14 +46,14 @@ type sealingIndexer struct{ cindex.ConsistentIndexer }
 func (s sealingIndexer) UnsafeSave(tx backend.UnsafeReadWriter) {
 	s.ConsistentIndexer.UnsafeSave(tx)
 	var stored []byte
-	if _, values := tx.UnsafeRange(schema.Meta, censusKey, nil, 0); len(values) > 0 {
+	if _, values := tx.UnsafeRange(schema.Meta, manifestKey, nil, 0); len(values) > 0 {
 		stored = values[0]
 	}
-	c, _, err := decodeCensus(stored)
+	c, _, err := decodeManifest(stored)
 	if err != nil {
-		return // It stays damaged until the next census replaces it.
+		return // It stays damaged until the next manifest replaces it.
 	}
-	tx.UnsafePut(schema.Meta, censusKey, c.encode(checksumOfRest(c, func(bucket backend.Bucket, from []byte, visit func(key, value []byte)) {
+	tx.UnsafePut(schema.Meta, manifestKey, c.encode(checksumOfRest(c, func(bucket backend.Bucket, from []byte, visit func(key, value []byte)) {
 		if from == nil {
 			_ = tx.UnsafeForEach(bucket, func(key, value []byte) error { visit(key, value); return nil })
 			return
@@ -66,7 +66,7 @@ func (s sealingIndexer) UnsafeSave(tx backend.UnsafeReadWriter) {
 }
 
 func checkBookkeeping(tx *bolt.Tx) error {
-	c, want, err := decodeCensus(tx.Bucket(schema.Meta.Name()).Get(censusKey))
+	c, want, err := decodeManifest(tx.Bucket(schema.Meta.Name()).Get(manifestKey))
 	if err != nil || len(want) == 0 {
 		return err
 	}
@@ -87,9 +87,9 @@ func checkBookkeeping(tx *bolt.Tx) error {
 // unsealBookkeeping goes with any change made outside a guarded member. etcd makes some as it starts.
 func unsealBookkeeping(tx *bolt.Tx) error {
 	meta := tx.Bucket(schema.Meta.Name())
-	c, checksum, err := decodeCensus(meta.Get(censusKey))
+	c, checksum, err := decodeManifest(meta.Get(manifestKey))
 	if err != nil || len(checksum) == 0 {
 		return err
 	}
-	return meta.Put(censusKey, c.encode())
+	return meta.Put(manifestKey, c.encode())
 }

@@ -102,7 +102,7 @@ func readDatabase(path string) (applied rejoin.Position, err error) {
 		meta := tx.Bucket(schema.Meta.Name())
 		applied.Term = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
 		applied.Index = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
-		return cmp.Or(<-tx.Check(), checkBookkeeping(tx), checkCensus(tx, applied.Index))
+		return cmp.Or(<-tx.Check(), checkBookkeeping(tx), checkManifest(tx, applied.Index))
 	})
 	return applied, err
 }

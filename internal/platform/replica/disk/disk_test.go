@@ -127,7 +127,7 @@ func TestInspectionSurvivesAnyDamage(t *testing.T) {
 	t.Logf("of %d: %v", *damages, outcomes)
 }
 
-func TestRevisionsAfterTheCensusMustFollowOnFromIt(t *testing.T) {
+func TestRevisionsAfterTheManifestMustFollowOnFromIt(t *testing.T) {
 	for _, c := range []struct {
 		revisions []int64
 		applied   uint64
@@ -143,7 +143,7 @@ func TestRevisionsAfterTheCensusMustFollowOnFromIt(t *testing.T) {
 			for _, revision := range c.revisions {
 				putRecord(t, tx.Bucket(schema.Key.Name()), revision)
 			}
-			if err := checkCensus(tx, c.applied); (err == nil) != c.sound {
+			if err := checkManifest(tx, c.applied); (err == nil) != c.sound {
 				t.Errorf("revisions %v from %d entries: %v", c.revisions, c.applied, err)
 			}
 			return nil
@@ -175,11 +175,11 @@ func fill(t *testing.T, path string) {
 	must(t, updateDatabase(path, func(tx *bolt.Tx) error {
 		bucket, err := tx.CreateBucket(schema.Key.Name())
 		must(t, err)
-		taken := census{Revision: 199}
+		taken := manifest{Revision: 199}
 		for i := range taken.Revision + 1 {
 			taken.Digest += fingerprint(putRecord(t, bucket, i))
 		}
-		return tx.Bucket(schema.Meta.Name()).Put(censusKey, taken.encode())
+		return tx.Bucket(schema.Meta.Name()).Put(manifestKey, taken.encode())
 	}))
 	// Both of bbolt's meta pages now lead to these records.
 	must(t, updateDatabase(path, func(*bolt.Tx) error { return nil }))

@@ -76,8 +76,8 @@ type Evidence struct {
 	Override bool
 }
 
-// Plan is how to rejoin: take the log of Source, which must reach Last or
-// beyond, and enter Term or a later one with the vote in it already spent.
+// Plan is how to rejoin: take the log of Source, which must reach Last or beyond, and enter Term or a later
+// one as if it had already voted in that term.
 type Plan struct {
 	Source     string
 	Generation uint64

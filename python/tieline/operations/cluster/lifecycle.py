@@ -203,8 +203,8 @@ class _Launch:
         down = [node for node in self._cluster.nodes if node.name not in self._running]
         for node in down:
             if self._starts[node.name] == STARTS:
-                last_words = node.log.read_text(errors="replace").strip().rpartition("\n")[2]
-                raise UnavailableError(f"{node.name} keeps exiting. {node.log}: {last_words}")
+                last_output = node.log.read_text(errors="replace").strip().rpartition("\n")[2]
+                raise UnavailableError(f"{node.name} keeps exiting. {node.log}: {last_output}")
             self._starts[node.name] += 1
             self._running[node.name] = processes.start(node)
         return bool(down)

@@ -6,8 +6,8 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 )
 
-// Census is what a leader has in hand, for monitoring.
-type Census struct {
+// Stats summarises a leader's open runs, for monitoring.
+type Stats struct {
 	LatestVersion       uint64
 	Publishing, WhatIfs int
 	// Held has the areas that the latest version holds.
@@ -20,20 +20,20 @@ type Census struct {
 	Left   time.Duration
 }
 
-// Census changes nothing.
-func (l *Leader) Census() Census {
-	c := Census{LatestVersion: l.latest.Version.GetNumber(), Held: l.latest.Version.GetKey().GetHeld()}
+// Stats returns the present figures, and changes nothing.
+func (l *Leader) Stats() Stats {
+	s := Stats{LatestVersion: l.latest.Version.GetNumber(), Held: l.latest.Version.GetKey().GetHeld()}
 	for _, r := range l.runs {
 		if r.phase == queued {
-			c.Queued++
+			s.Queued++
 		}
 		if r.Request.WhatIf {
-			c.WhatIfs++
+			s.WhatIfs++
 			continue
 		}
-		if c.Publishing++; c.Publishing == 1 || l.left(r) < c.Left {
-			c.Urgent, c.Left = r.progress, l.left(r)
+		if s.Publishing++; s.Publishing == 1 || l.left(r) < s.Left {
+			s.Urgent, s.Left = r.progress, l.left(r)
 		}
 	}
-	return c
+	return s
 }

@@ -16,12 +16,12 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// censusKey is in the bucket of etcd's own bookkeeping, and so on another page than any record.
-var censusKey = []byte("tielineCensus")
+// manifestKey is in the bucket of etcd's own bookkeeping, and so on another page than any record.
+var manifestKey = []byte("tielineCensus") // Existing stores have it under this older name.
 
-// census says which records a database had at one revision. Each value has a checksum, but a
+// manifest says which records a database had at one revision. Each value has a checksum, but a
 // database can lose whole records and still be well formed: a copy of one in use often has.
-type census struct {
+type manifest struct {
 	Revision int64
 	// Applied is an entry of the log that had been applied by that revision.
 	Applied uint64
@@ -34,10 +34,10 @@ func fingerprint(record *mvccpb.KeyValue) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// Flush writes what a running member has applied to its database file, together with a census,
+// Flush writes what a running member has applied to its database file, together with a manifest,
 // and returns the revision of that. It reads only etcd's index of keys, which is in memory.
 func Flush(ctx context.Context, server *etcdserver.EtcdServer) (revision int64, err error) {
-	database, c := server.Backend(), census{Applied: server.AppliedIndex()}
+	database, c := server.Backend(), manifest{Applied: server.AppliedIndex()}
 	snapshot := server.KV().Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
 	all, err := snapshot.Range(ctx, []byte{0}, []byte{}, mvcc.RangeOptions{FastKeysOnly: true})
 	snapshot.End()
@@ -50,24 +50,24 @@ func Flush(ctx context.Context, server *etcdserver.EtcdServer) (revision int64, 
 	}
 	tx := database.BatchTx()
 	tx.LockOutsideApply()
-	tx.UnsafePut(schema.Meta, censusKey, c.encode())
+	tx.UnsafePut(schema.Meta, manifestKey, c.encode())
 	tx.Unlock()
 	database.ForceCommit()
 	return c.Revision, nil
 }
 
 // encode may be given a checksum of the rest of the database: see checksumOfRest.
-func (c census) encode(checksum ...byte) []byte {
+func (c manifest) encode(checksum ...byte) []byte {
 	encoded, _ := binary.Append(nil, binary.BigEndian, c) // cannot fail
-	return Seal(string(censusKey), append(encoded, checksum...))
+	return Seal(string(manifestKey), append(encoded, checksum...))
 }
 
-// decodeCensus returns that of a new store if none has been taken.
-func decodeCensus(sealed []byte) (c census, checksum []byte, err error) {
+// decodeManifest returns that of a new store if none has been taken.
+func decodeManifest(sealed []byte) (c manifest, checksum []byte, err error) {
 	if sealed == nil {
-		return census{Revision: 1}, nil, nil
+		return manifest{Revision: 1}, nil, nil
 	}
-	encoded, err := Unseal(string(censusKey), sealed)
+	encoded, err := Unseal(string(manifestKey), sealed)
 	if err != nil {
 		return c, nil, err
 	}
@@ -75,16 +75,16 @@ func decodeCensus(sealed []byte) (c census, checksum []byte, err error) {
 	return c, encoded[n:], err
 }
 
-// checkCensus checks that no record is missing or too many, in a database that has applied the log
-// up to an index. Up to the census its digest shows that. Later revisions must follow without a gap.
-func checkCensus(tx *bolt.Tx, applied uint64) error {
+// checkManifest checks that no record is missing or too many, in a database that has applied the log
+// up to an index. Up to the manifest its digest shows that. Later revisions must follow without a gap.
+func checkManifest(tx *bolt.Tx, applied uint64) error {
 	meta := tx.Bucket(schema.Meta.Name())
-	c, _, err := decodeCensus(meta.Get(censusKey))
+	c, _, err := decodeManifest(meta.Get(manifestKey))
 	if err != nil {
 		return err
 	}
 	if compacted := meta.Get(schema.ScheduledCompactKeyName); compacted != nil && mvcc.BytesToRev(compacted).Main > c.Revision {
-		return nil // The member was catching up, and has dropped the history that the census is of.
+		return nil // The member was catching up, and has dropped the history that the manifest is of.
 	}
 	existing, last := map[string]uint64{}, mvcc.Revision{Main: c.Revision}
 	err = forEachRecord(tx, func(key []byte, record *mvccpb.KeyValue) error {
@@ -108,7 +108,7 @@ func checkCensus(tx *bolt.Tx, applied uint64) error {
 		digest += part
 	}
 	if digest != c.Digest {
-		return fmt.Errorf("the records up to revision %d do not match their census", c.Revision)
+		return fmt.Errorf("the records up to revision %d do not match their manifest", c.Revision)
 	}
 	if later := uint64(last.Main - c.Revision); later > 0 && c.Applied+later > applied {
 		return errors.New("it has more revisions than entries to have made them")

@@ -2,18 +2,18 @@ package pool
 
 import "slices"
 
-// Census is what a pool has in hand, for monitoring.
-type Census struct {
+// Stats summarises a pool's work, for monitoring.
+type Stats struct {
 	Runs, BusyWorkers, IdleWorkers int
 	// WaitingJobs are those that no worker is solving, and UnseatedRuns those that have no worker.
 	WaitingJobs, UnseatedRuns int
 }
 
-// Census counts the runs, workers and jobs.
-func (p *Pool) Census() Census {
+// Stats counts the runs, workers and jobs.
+func (p *Pool) Stats() Stats {
 	live, placed := p.live(), map[*Branch]bool{}
 	busy := where(live, func(w *worker) bool { return w.job != "" })
-	c := Census{Runs: len(p.runs), BusyWorkers: len(busy), IdleWorkers: len(live) - len(busy)}
+	s := Stats{Runs: len(p.runs), BusyWorkers: len(busy), IdleWorkers: len(live) - len(busy)}
 	for _, w := range live {
 		placed[w.owner] = true
 		for _, r := range w.guests {
@@ -22,11 +22,11 @@ func (p *Pool) Census() Census {
 	}
 	for _, r := range slices.Concat(p.runs, p.sides) {
 		if r.job != nil && !slices.ContainsFunc(busy, func(w *worker) bool { return w.solves(r) }) {
-			c.WaitingJobs++
+			s.WaitingJobs++
 		}
 		if r.main == nil && !placed[r] {
-			c.UnseatedRuns++
+			s.UnseatedRuns++
 		}
 	}
-	return c
+	return s
 }
