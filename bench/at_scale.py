@@ -83,8 +83,8 @@ def sampled(root: Path, nodes: list[Node]) -> Iterator[list[Sample]]:
         end.result()
 
 
-def strain(samples: list[Sample]) -> dict[str, float]:
-    """Of one replica."""
+def resource_usage(samples: list[Sample]) -> dict[str, float]:
+    """The processor time, memory and open runs of one replica."""
 
     def cores(first: Sample, last: Sample) -> float:
         return round((last.processor_s - first.processor_s) / (last.at - first.at), 2)
@@ -99,8 +99,8 @@ def strain(samples: list[Sample]) -> dict[str, float]:
     }
 
 
-def census(root: Path, nodes: list[Node]) -> dict[str, float]:
-    """What the areas' nodes say of themselves, at the end."""
+def area_totals(root: Path, nodes: list[Node]) -> dict[str, float]:
+    """Totals from the metrics of the gateways and workers, read at the end."""
     with ThreadPoolExecutor(64) as pool:
         found = list(zip(nodes, pool.map(lambda n: n.metrics(root), nodes), strict=True))
     gateways, workers = ([m for n, m in found if n.role == r and m] for r in ("gateway", "worker"))
@@ -162,9 +162,11 @@ def main(arguments: argparse.Namespace) -> int:
         time.sleep(arguments.warm_up if arguments.what_ifs else 0)
         say(deadline_run=summary(traffic.run(coordinator)))
     (arguments.out / "samples.json").write_text(json.dumps([s._asdict() for s in samples]))
-    say(what_ifs=what_ifs, areas=census(root, nodes))
-    strains = {n.name: strain([s for s in samples if s.node == n.name]) for n in coordinators}
-    say(coordinator=strains)
+    say(what_ifs=what_ifs, areas=area_totals(root, nodes))
+    usages = {
+        n.name: resource_usage([s for s in samples if s.node == n.name]) for n in coordinators
+    }
+    say(coordinator=usages)
     traffic.check_runs()
     return checks.report()
 

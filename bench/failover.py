@@ -16,7 +16,7 @@ from contextlib import contextmanager, suppress
 from datetime import timedelta
 from pathlib import Path
 
-from tieline.client import Coordinator, Gateway, UnavailableError
+from tieline.client import Coordinator, UnavailableError, group_client
 from tieline.client.coordinator import seconds_taken
 from tieline.operations.cluster import Cluster, lifecycle, processes
 from tieline.operations.cluster.layout import Node
@@ -60,7 +60,7 @@ def main(arguments: argparse.Namespace) -> int:
 
 
 def leader_of(cluster: Cluster, area: str | None) -> Node:
-    with (Gateway if area else Coordinator)(cluster.endpoint(area)) as client:
+    with group_client(area, cluster.endpoint(area)) as client:
         return cluster.node(client.status().leader)
 
 

@@ -1,4 +1,4 @@
-"""Lays a service over separate machines, and starts or injures each one's part. See README.md.
+"""Lays a service over separate machines, and starts or kills each one's nodes. See README.md.
 
 Getting the folder to the machines, and running a command on each, is left to the caller.
 """

@@ -1,4 +1,4 @@
-"""What goes on around the timetable: operators, a planner with what-ifs, and bad luck."""
+"""What goes on around the timetable: operators, a planner with what-ifs, and faults."""
 
 import os
 import shutil

@@ -39,7 +39,7 @@ async def poll(link: str, procedure: str, delay_s: float, waits_s: list[float]) 
 
 
 def browse(links: list[str], pages: int, parent: Connection) -> None:
-    """Keeps the pages open until the parent speaks, and tells it how long each call took."""
+    """Keeps the pages open until the parent says stop, and reports how long each call took."""
 
     async def until_told(waits_s: list[float]) -> None:
         async with asyncio.TaskGroup() as group:

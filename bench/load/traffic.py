@@ -165,7 +165,7 @@ class Traffic:
             self._checks.faults.append(f"version {version} has two contents for {what}")
 
     def check_runs(self) -> None:
-        """Saves each run's result beside the study, audits it, and holds the readers to it."""
+        """Saves each run's result beside the study, audits it, and compares the reads with it."""
         study, checker, jobs = self._checks.study, self._checks.checker, []
         for run in self._runs:
             if run.outcome == Run.OUTCOME_REFUSED:

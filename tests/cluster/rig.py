@@ -11,7 +11,7 @@ from itertools import count
 from pathlib import Path
 from typing import Any
 
-from tieline.client import Coordinator, Gateway
+from tieline.client import Coordinator, group_client
 from tieline.generate import Networks, Settings, generate
 from tieline.operations.cluster import Cluster, processes
 from tieline.reference.audit import audit
@@ -152,7 +152,7 @@ class Rig:
 
     def leader(self, area: str | None = None) -> str:
         endpoint = Cluster.open(self.folder).endpoint(area)
-        with Gateway(endpoint) if area else Coordinator(endpoint) as group:
+        with group_client(area, endpoint) as group:
             return group.status().leader
 
     def under_way(self, key: str, rounds: int = 0) -> Run:

@@ -33,7 +33,7 @@ class RefusedError(Exception):
 class Client:
     """Takes the folder that the command line takes as `--dir`. It holds nothing open.
 
-    Every call rides out a failover, and raises BadRequestError or in the end UnavailableError.
+    Every call waits through a failover. It may raise BadRequestError or UnavailableError.
     """
 
     def __init__(self, folder: Path | str) -> None:

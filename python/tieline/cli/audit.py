@@ -6,7 +6,7 @@ from typing import Annotated
 from typer import Option
 
 from tieline.cli import options
-from tieline.client import Access, Coordinator, Gateway
+from tieline.client import Access, group_client
 from tieline.v1.audit_pb2 import AuditEntry
 
 
@@ -35,7 +35,7 @@ def audit(
 
 def _newest(access: Access, area: str | None, limit: int) -> list[AuditEntry]:
     entries: list[AuditEntry] = []
-    with (Gateway if area else Coordinator)(access.endpoint(area)) as group:
+    with group_client(area, access.endpoint(area)) as group:
         while len(entries) < limit and (
             page := group.audit(
                 min(limit - len(entries), 1000), entries[-1].number if entries else 0

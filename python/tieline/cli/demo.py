@@ -52,7 +52,7 @@ def demo(
             with waiting.reminding(waiting.STARTING):
                 cluster = stack.enter_context(lifecycle.running(folder, settings))
             coordinator = stack.enter_context(Coordinator(cluster.endpoint()))
-            say(login.invitation(login.link_to(cluster.endpoint())))
+            say(login.link_line(login.link_to(cluster.endpoint())))
             say("Agreeing on the flows of 30 ties in 48 periods.")
             # On a terminal the run shows its own progress.
             with nullcontext() if sys.stderr.isatty() else waiting.reminding("Still negotiating"):

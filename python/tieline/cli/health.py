@@ -1,4 +1,4 @@
-"""How every node is, as far as the asker can see."""
+"""The health of every node that the caller's credentials can reach."""
 
 from collections.abc import Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -82,7 +82,7 @@ class Health:
     def review_group(
         self, area: str | None, members: Collection[str], ready: Mapping[str, StoreHealth]
     ) -> None:
-        """Takes the stores of the replicas that are ready, and goes by the fullest."""
+        """Warns of a group's missing replicas and of its stores. The fullest store counts."""
         group = area or "the coordinator"
         self.warnings += [*stores.restarts(group, members, ready), *stores.damage(ready)]
         fullest = max(ready.values(), key=lambda s: (s.full, s.filling), default=StoreHealth())
@@ -125,7 +125,7 @@ def of_local(cluster: Cluster) -> Health:
     return health
 
 
-def from_afar(access: Access) -> Health:
+def of_remote(access: Access) -> Health:
     """Our own area in full. Of another, the coordinator sees only the replica that leads."""
     health, seen = Health(), GetHealthResponse()
     try:

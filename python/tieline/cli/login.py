@@ -59,5 +59,5 @@ def link_to(coordinator: Endpoint) -> str | None:
         return None
 
 
-def invitation(link: str | None) -> str:
+def link_line(link: str | None) -> str:
     return f"Control room: {link or 'run `tieline login` for a link'}"

@@ -9,7 +9,7 @@ from typer import Argument, Exit, Option
 
 from tieline.cli import login, options, waiting
 from tieline.cli.exits import Status, tell
-from tieline.client import Access, BadRequestError, Coordinator, Gateway
+from tieline.client import Access, BadRequestError, Gateway, group_client
 from tieline.operations.cluster import Cluster, Settings, leaving, loading
 
 
@@ -62,7 +62,7 @@ def up(
     link = login.link_to(cluster.endpoint())
     tell(
         f"{len(cluster.nodes)} nodes are running. {folder / 'cluster.json'} lists them.\n"
-        + login.invitation(link),
+        + login.link_line(link),
         {"nodes": len(cluster.nodes), "areas": cluster.areas, "page": link},
         as_json=as_json,
     )
@@ -75,7 +75,7 @@ def status(folder: options.Dir, as_json: options.Json = False) -> None:
     if Cluster.is_in(folder):
         seen = health.of_local(Cluster.open(folder))
     else:
-        seen = health.from_afar(Access.open(folder))
+        seen = health.of_remote(Access.open(folder))
     if as_json:
         print(json.dumps(asdict(seen)))
     else:
@@ -125,7 +125,7 @@ def confirm(folder: options.Dir, as_json: options.Json = False) -> None:
     access = Access.open(folder)
     waiting = loading.unconfirmed_groups(access)
     for area in waiting:
-        with Gateway(access.endpoint(area)) if area else Coordinator(access.endpoint()) as group:
+        with group_client(area, access.endpoint(area)) as group:
             group.confirm_files()
     names = [area or "the coordinator" for area in waiting]
     text = (

@@ -1,4 +1,4 @@
-"""A run, told to a program and to a person."""
+"""A run's outcome, as JSON for a program and as text for a person."""
 
 from collections.abc import Sequence
 

@@ -89,7 +89,7 @@ def run(
             improvement=wanted,
             allow_hold=allow_hold,
         )
-        decided = _see_through(coordinator, submitted, out)
+        decided = _wait_for(coordinator, submitted, out)
     _conclude(decided, *_collect(access, decided, out), as_json=as_json)
 
 
@@ -106,7 +106,7 @@ def follow(
     options.check_out(out)
     access = Access.open(folder)
     with Coordinator(access.endpoint()) as coordinator:
-        decided = _see_through(coordinator, coordinator.run(run_id or newest(coordinator)), out)
+        decided = _wait_for(coordinator, coordinator.run(run_id or newest(coordinator)), out)
     _conclude(decided, *_collect(access, decided, out), as_json=as_json)
 
 
@@ -159,7 +159,7 @@ def await_outcome(coordinator: Coordinator, submitted: Run) -> Run:
         return coordinator.follow(submitted, watch)
 
 
-def _see_through(coordinator: Coordinator, run: Run, out: Path | None) -> Run:
+def _wait_for(coordinator: Coordinator, run: Run, out: Path | None) -> Run:
     try:
         if out:
             import_module("tieline.study")  # slow, so do it while the run is under way

@@ -7,7 +7,7 @@ from typer import Option
 
 from tieline.cli import options
 from tieline.cli.exits import tell
-from tieline.client import Access, BadRequestError, Coordinator, Gateway
+from tieline.client import Access, BadRequestError, group_client
 from tieline.operations.cluster import Cluster, loading
 from tieline.v1.coordinator_pb2 import ListScenariosResponse
 
@@ -30,7 +30,7 @@ def scenarios(
 
 def _held(access: Access) -> ListScenariosResponse:
     area = access.own_area() if access.is_one_area() else None
-    with Gateway(access.endpoint(area)) if area else Coordinator(access.endpoint()) as group:
+    with group_client(area, access.endpoint(area)) as group:
         return group.scenarios()
 
 

@@ -13,10 +13,9 @@ from tieline.client import (
     Access,
     BadRequestError,
     ControlRoom,
-    Coordinator,
     Endpoint,
-    Gateway,
     UnavailableError,
+    group_client,
     results,
 )
 from tieline.client.improving import gap_note_of
@@ -45,7 +44,7 @@ def schedule(
         # An area's own gateway can answer even while the area is cut off.
         area = access.own_area() if access.is_one_area() else None
         endpoint = access.endpoint(area)
-    with (Gateway if area else Coordinator)(endpoint, PATIENCE_S) as source:
+    with group_client(area, endpoint, PATIENCE_S) as source:
         found = source.schedule(version or 0)
     if out:
         areas = [area] if area else results.areas_in(access, found.version)

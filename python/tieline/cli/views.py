@@ -142,7 +142,7 @@ def report(
     if plan:
         plan.write_text(found.to_csv(), encoding="utf-8")
     if alone:
-        os.nice(_BACKGROUND_NICENESS)  # this machine may have workers, and they a deadline
+        os.nice(_BACKGROUND_NICENESS)  # so as not to delay any workers on this machine
     if as_json:
         print(json.dumps(_facts(found, with_alone=alone)))
     else:

@@ -1,4 +1,4 @@
-"""Signs of life during a long step."""
+"""Telling the user that a long step is still under way."""
 
 import sys
 import threading

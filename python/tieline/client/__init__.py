@@ -11,6 +11,7 @@ from tieline.client.coordinator import Coordinator
 from tieline.client.endpoint import Credentials, Endpoint
 from tieline.client.errors import BadRequestError, MismatchError, TurnedAwayError, UnavailableError
 from tieline.client.gateway import Gateway
+from tieline.client.groups import group_client
 
 __all__ = [
     "Access",
@@ -23,4 +24,5 @@ __all__ = [
     "MismatchError",
     "TurnedAwayError",
     "UnavailableError",
+    "group_client",
 ]

@@ -47,8 +47,8 @@ class Access:
         keys = Credentials(folder / "ca.pem", folder / f"{role}.pem", folder / f"{role}.key")
         if area is None:
             return cls(folder, trust.own.endpoint(keys))
-        abroad = replace(keys, ca=folder / "coordination-ca.pem")
-        coordinator = coordination.endpoint(abroad) if coordination else None
+        to_coordinator = replace(keys, ca=folder / "coordination-ca.pem")
+        coordinator = coordination.endpoint(to_coordinator) if coordination else None
         return cls(folder, coordinator, {area: trust.own.endpoint(keys)})
 
     @property

@@ -111,7 +111,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
 
     def follow(self, run: pb.Run, watch: Callable[[pb.Run], None] = lambda _: None) -> pb.Run:
         """Returns the run once it has an outcome, showing it to `watch` until then."""
-        # This machine's clock may be wrong, so it only says how long to bear with silence.
+        # This machine's clock may be wrong, so it only limits how long we wait for a reply.
         allowed_s = (run.deadline.ToNanoseconds() - run.submitted.ToNanoseconds()) / 1e9
         give_up = time.monotonic() + allowed_s + GRACE_S
         request = pb.GetRunRequest(run=run.id)
@@ -182,7 +182,7 @@ def seconds_taken(run: pb.Run) -> float:
 
 
 def _warn(run: pb.Run, already: int) -> int:
-    """Logs the run's warnings after the first few, and returns how many it has."""
+    """Logs the run's warnings but the first `already`, and returns how many it has."""
     for warning in run.warnings[already:]:
         log.warning("%s", warning)
     return len(run.warnings)

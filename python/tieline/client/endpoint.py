@@ -1,4 +1,4 @@
-"""Where a replica group is, and who we are to it."""
+"""A replica group's addresses, and the credentials with which we call it."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
@@ -39,7 +39,7 @@ class Credentials:
 
 @dataclass(frozen=True)
 class Endpoint:
-    """One replica group: the `host:port` of each replica by name, and what to show them."""
+    """One replica group: the `host:port` of each replica by name, and our credentials."""
 
     addresses: Mapping[str, str]
     credentials: Credentials

@@ -10,7 +10,7 @@ from pathlib import Path
 import grpc
 
 from tieline.client import Access, BadRequestError
-from tieline.client.replicas import excuse
+from tieline.client.replicas import describe_failure
 from tieline.client.trust import FILE, Trust
 from tieline.v1.trust_pb2 import ExchangeTrustRequest, ExchangeTrustResponse
 from tieline.v1.trust_pb2_grpc import TrustServiceStub
@@ -46,7 +46,7 @@ def ask(
             try:
                 replies[name] = calls[name].result()
             except grpc.RpcError as error:
-                replies[name] = ExchangeTrustResponse(trouble=excuse(error))
+                replies[name] = ExchangeTrustResponse(trouble=describe_failure(error))
     late = ExchangeTrustResponse(
         trouble="it has not answered yet, and will get the change from its group"
     )

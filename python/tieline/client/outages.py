@@ -20,7 +20,7 @@ Moment = int | datetime
 
 @dataclass(frozen=True)
 class Periods:
-    """When the periods are that a person names. In a study without times, `start` is None."""
+    """The times of the periods that a person names. In a study without times, `start` is None."""
 
     start: datetime | None
     minutes: float
@@ -100,7 +100,7 @@ def _until(outage: Outage, until: int | str | None) -> Outage:
 
 @dataclass(frozen=True)
 class UnitOutages:
-    """An area's file, as far as outages go."""
+    """The outages and the units' names in an area's file."""
 
     revision: int
     names: list[str]
@@ -115,7 +115,7 @@ class UnitOutages:
 
 
 def change_unit(gateway: Gateway, unit: str, change: Change) -> None:
-    """It is stored only if nobody else revises the file meanwhile."""
+    """Changes a unit's outages, or fails if somebody else revises the file meanwhile."""
     latest = _latest(gateway, change)
     periods = Periods(start_of(latest), latest.period_minutes)
 
@@ -177,7 +177,7 @@ def _by_time(outage: Outage, file: Document, latest: Periods) -> Outage:
 
 @dataclass(frozen=True)
 class TieOutages:
-    """The grid, as far as outages go."""
+    """The outages and the ties' names in the grid."""
 
     periods: Periods
     names: list[str]

@@ -102,7 +102,7 @@ class Replicas(Generic[Stub]):
                     self._preferred, response = won
                     self.answered_at = time.monotonic()
                     return response  # type: ignore[no-any-return]
-            raise UnavailableError(race.excuses())
+            raise UnavailableError(race.failures())
         finally:
             race.abandon()
 
@@ -114,9 +114,9 @@ class _Race:
         self._hedge_s = hedge_s
         self._open: dict[str, grpc.Future[Any]] = {}
         self._finished: SimpleQueue[str] = SimpleQueue()
-        self._resting_until = dict.fromkeys(replicas, 0.0)
+        self._retry_at = dict.fromkeys(replicas, 0.0)
         self._hedge_at = 0.0
-        self._excuses: dict[str, str] = {}
+        self._failures: dict[str, str] = {}
         self._may_match = set(replicas)
 
     def due(self) -> str | None:
@@ -125,10 +125,10 @@ class _Race:
         return replica if at <= time.monotonic() else None
 
     def has_failed(self, replica: str) -> bool:
-        return replica in self._excuses
+        return replica in self._failures
 
     def enter(self, replica: str, attempt: grpc.Future[Any]) -> None:
-        del self._resting_until[replica]
+        del self._retry_at[replica]
         self._open[replica] = attempt
         self._hedge_at = time.monotonic() + self._hedge_s
         attempt.add_done_callback(lambda _: self._finished.put(replica))
@@ -150,30 +150,30 @@ class _Race:
             # An attempt that is still open may be the very one that took the last place.
             if error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED and not self._open:
                 raise TurnedAwayError(error.details()) from None
-            self._excuses[replica] = excuse(error)
+            self._failures[replica] = describe_failure(error)
             if not self._may_match:
-                raise MismatchError(self.excuses()) from None
+                raise MismatchError(self.failures()) from None
         # While another attempt is open it may well succeed, so there is less hurry.
-        self._resting_until[replica] = time.monotonic() + (self._hedge_s if self._open else RETRY_S)
+        self._retry_at[replica] = time.monotonic() + (self._hedge_s if self._open else RETRY_S)
         self._hedge_at = 0.0
         return None
 
-    def excuses(self) -> str:
-        excuses = dict.fromkeys(self._open, "no answer") | self._excuses
-        return "; ".join(f"{replica}: {why}" for replica, why in sorted(excuses.items()))
+    def failures(self) -> str:
+        failures = dict.fromkeys(self._open, "no answer") | self._failures
+        return "; ".join(f"{replica}: {why}" for replica, why in sorted(failures.items()))
 
     def abandon(self) -> None:
         for attempt in self._open.values():
             attempt.cancel()
 
     def _next(self) -> tuple[float, str | None]:
-        if not self._resting_until:
+        if not self._retry_at:
             return math.inf, None
-        replica = min(self._resting_until, key=self._resting_until.__getitem__)
-        return max(self._resting_until[replica], self._hedge_at), replica
+        replica = min(self._retry_at, key=self._retry_at.__getitem__)
+        return max(self._retry_at[replica], self._hedge_at), replica
 
 
-def excuse(error: grpc.RpcError) -> str:
+def describe_failure(error: grpc.RpcError) -> str:
     details = mismatch(error) or error.details() or error.code().name
     if "CERTIFICATE_VERIFY_FAILED" in details or "Hostname Verification" in details:
         return "its certificate is not one that we trust"

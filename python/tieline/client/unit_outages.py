@@ -54,7 +54,7 @@ def carried_over(old: Document, new: Document) -> Document:
 
 
 def warn_of_dropped(old: Document, new: Document) -> None:
-    """A file or a patch may end an outage by stating others, but not without a word."""
+    """A file or a patch may end an outage by stating others, so warn of each that it ends."""
     remaining = in_force(new)
     for unit, outages in in_force(old).items():
         ends = [(outage["from"], outage.get("until")) for outage in remaining.get(unit, [])]
@@ -89,7 +89,7 @@ def describe_changes(old: Document, new: Document) -> str:
 
 
 def _dated(outage: Outage, start: str | None) -> Outage:
-    """An outage by period must go on meaning the same hours in a file that begins at another."""
+    """An outage by period must go on meaning the same hours in a file with another start."""
     by_period = not isinstance(outage["from"], str)
     if start and by_period and not outage.get("counted_from"):
         return outage | {"counted_from": start}

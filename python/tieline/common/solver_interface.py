@@ -1,4 +1,4 @@
-"""All that an operator's own engine sees of Tieline, and all that Tieline sees of it.
+"""The whole interface between Tieline and an operator's own engine.
 
 An `Engine` takes bids and returns a whole plan. A `Solver` is an engine that can also be relaxed.
 

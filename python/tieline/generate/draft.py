@@ -1,4 +1,4 @@
-"""A study in the making: fleets, ties, and a witness that meets every scenario."""
+"""An unfinished study: fleets, ties, and a witness, which is a schedule that proves it feasible."""
 
 from collections.abc import Callable
 from dataclasses import dataclass, field

@@ -1,4 +1,4 @@
-"""Demand and renewable output over time, and how the scenarios bend them."""
+"""Demand and renewable output over time, and how the scenarios change them."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass, replace

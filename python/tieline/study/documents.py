@@ -1,4 +1,4 @@
-"""JSON documents: strict reading, merge patches, and laying the blame on the right file."""
+"""JSON documents: strict reading, merge patches, and errors that name the right file."""
 
 import json
 import math

@@ -20,7 +20,7 @@ from tieline.study.errors import FieldError
 from tieline.study.times import read_time
 
 LARGEST_NUMBER = 1e15  # solvers refuse coefficients beyond this
-MOST_PERIODS = 100_000  # so that a slip of the finger cannot exhaust memory
+MOST_PERIODS = 100_000  # so that a typing error cannot exhaust memory
 LONGEST_NAME_BYTES = 200  # leaves room for a suffix within the usual 255
 
 

@@ -100,7 +100,7 @@ def state_at(generator: ThermalGenerator, past: UnitPlan, from_period: int) -> _
 
 
 def _denoised(generator: ThermalGenerator, output_mw: float) -> float:
-    """Put an output that is a hair beyond a limit on it, so that the hair forbids nothing."""
+    """Move an output that is just beyond a limit onto it, so that rounding forbids nothing."""
     low = generator.power_output_minimum
     ceilings = (
         generator.power_output_maximum,

@@ -1,4 +1,4 @@
-"""The time that an area spends round its solver: reading, checking and writing.
+"""The time that an area spends outside its solver: reading, checking and writing.
 
 A worker logs it apart from the solving, so that neither can hide in the other.
 """

@@ -31,7 +31,7 @@ def shortage_cost(inputs: AreaInputs, plan: Plan) -> float:
 
 
 def _production(generator: ThermalGenerator, plan: UnitPlan, start: int) -> float:
-    """(21)-(23) let a unit mix its points, so it pays their lower envelope: gift-wrap it."""
+    """(21)-(23) let a unit mix its points, so it pays their lower convex envelope."""
     outputs = plan.output_mw[start:][plan.on[start:]]
     if outputs.size == 0:
         return 0.0

@@ -1,7 +1,7 @@
 """The process in which a worker solves.
 
 A solver may overrun its time limit, ignore an interrupt or crash, so it gets a process of its own
-that the worker can kill. The conversation, after READY: the worker sends a job, its inputs unless
+that the worker can kill. The protocol, after READY: the worker sends a job, its inputs unless
 the child is warm for them, and the inputs to stay warm for; the child sends the result, with the
 seconds that it spent solving.
 """

@@ -17,7 +17,7 @@ _PATIENCE_S = 5.0
 
 
 class Lease:
-    """Renews a job in the background. Only the gateway's word ends a lease, never silence.
+    """Renews a job in the background. A lease ends only when the gateway says so.
 
     The gateway holds each renewal until the next is due. So it can recall us at once, and knows at
     once if we die. A job that is over within `after_s` is spared the call.

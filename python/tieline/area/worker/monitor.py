@@ -75,7 +75,7 @@ def serve(config: Monitor, obstacle: Callable[[], str | None]) -> None:
             self.wfile.write(body)
 
         def log_message(self, *_: object) -> None:
-            """A line for every probe would drown the rest."""
+            """Logs nothing, since a line for every probe would swamp the log."""
 
     host, _, port = config.listen.rpartition(":")
     try:

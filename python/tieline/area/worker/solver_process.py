@@ -57,7 +57,7 @@ class SolverProcess:
         self._started = False
         self.ready = False
         self._processors: list[int] | None = None
-        # Set while it is the process's turn to speak.
+        # Set while we wait for the process's reply.
         self._watchdog: Watchdog | None = Watchdog()
         monitor.SOLVER_STARTS.inc()
 
@@ -108,7 +108,7 @@ class SolverProcess:
             self._processors = processors
 
     def look_after(self, idle_limit_s: float) -> None:
-        """Wakes a solver that somebody else has stopped, and kills one that is wedged in a call.
+        """Wakes a solver that somebody else has stopped, and kills one that hangs in a call.
 
         Call it every LOOK_S, from the thread that confines.
         """

@@ -1,4 +1,4 @@
-"""Telling a solver that is stopped or wedged from one that is slow. journal/stalls.md has why.
+"""Telling a solver that is stopped or hung from one that is slow. See journal/stalls.md.
 
 Nothing is asked of the solver, which may hold the interpreter's lock or be waiting for a program
 that it has started. The kernel is asked about every thread of both.
@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-# Looks are counted, not seconds, so that a machine which was paused as a whole accuses nobody.
+# Looks are counted, not seconds, so that pausing the whole machine raises no false alarm.
 LOOK_S = 1.0
 
 

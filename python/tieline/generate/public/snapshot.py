@@ -1,4 +1,4 @@
-"""A MATPOWER case is one hour. A day of pglib-uc's FERC data lends it all that concerns time."""
+"""A MATPOWER case is one hour. A day of pglib-uc's FERC data supplies all that concerns time."""
 
 from typing import Any
 

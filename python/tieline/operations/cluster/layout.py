@@ -15,7 +15,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any, Literal, Self
 
-from tieline.client import Access, BadRequestError, Coordinator, Endpoint, Gateway
+from tieline.client import Access, BadRequestError, Coordinator, Endpoint, Gateway, group_client
 
 Role = Literal["coordinator", "gateway", "worker"]
 
@@ -141,7 +141,7 @@ class Cluster:
     def client_of(self, replica: Node, patience_s: float) -> Coordinator | Gateway:
         """A client that asks one replica only."""
         endpoint = self.endpoint(replica.area).only(replica.name)
-        return Gateway(endpoint, patience_s) if replica.area else Coordinator(endpoint, patience_s)
+        return group_client(replica.area, endpoint, patience_s)
 
     def _node(self, role: Role, area: str | None, index: int, *addresses: str) -> Node:
         name = f"{area}-{role}-{index}" if area else f"{role}-{index}"

@@ -85,9 +85,8 @@ def is_paused(process: psutil.Process) -> bool:
 def busiest_child_s(process: psutil.Process) -> float:
     """The most processor time that one of its children has used."""
     try:
-        children = Path(f"/proc/{process.pid}/task").glob(
-            "*/children"
-        )  # psutil would scan every pid
+        # psutil would scan every process on the machine.
+        children = Path(f"/proc/{process.pid}/task").glob("*/children")
         pids = [int(pid) for listed in children for pid in listed.read_text().split()]
         return max((psutil.Process(pid).cpu_times().user for pid in pids), default=0.0)
     except (psutil.Error, OSError):

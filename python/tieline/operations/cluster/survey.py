@@ -1,4 +1,4 @@
-"""Asking every node how it is."""
+"""Asking every node for its status."""
 
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -17,7 +17,7 @@ _PATIENCE_S = 3.0
 
 @dataclass(frozen=True)
 class Obstacle:
-    """Something amiss in an area, or with None at the coordinator."""
+    """A fault in an area, or with None at the coordinator."""
 
     area: str | None
     text: str
@@ -32,7 +32,7 @@ class Survey:
     paused: set[str]
     statuses: dict[str, GetStatusResponse]
     # What the replicas that are not ready said.
-    excuses: dict[str, str]
+    errors: dict[str, str]
 
     def group(self, area: str | None) -> GetStatusResponse | None:
         """The best informed status of a group, if any of its replicas is ready."""
@@ -50,7 +50,7 @@ class Survey:
         if node.name in self.paused:
             return "paused"
         if node.role != "worker":
-            return self.excuses.get(node.name)
+            return self.errors.get(node.name)
         group = self.group(node.area)
         return None if group and node.name in group.workers else "not known to its gateway"
 
@@ -72,8 +72,8 @@ class Survey:
         for node in self.cluster.nodes:
             if status := self.statuses.get(node.name):
                 found |= dict.fromkeys(status.mismatches, node.area)
-            elif MUST_UPGRADE in (excuse := self.excuses.get(node.name, "")):
-                found[f"{node.area or 'the coordinator'}: {excuse}"] = node.area
+            elif MUST_UPGRADE in (text := self.errors.get(node.name, "")):
+                found[f"{node.area or 'the coordinator'}: {text}"] = node.area
         return [Obstacle(area, text) for text, area in found.items()]
 
     def obstacles(self) -> Iterator[Obstacle]:
@@ -110,7 +110,7 @@ def survey(cluster: Cluster, running: Mapping[str, psutil.Process]) -> Survey:
         try:
             found.statuses[name] = reply.result()
         except UnavailableError as error:
-            found.excuses[name] = str(error).removeprefix(f"{name}: ")
+            found.errors[name] = str(error).removeprefix(f"{name}: ")
     return found
 
 

@@ -126,7 +126,7 @@ class Party:
         self._sign_trust(trust.own, tuple(c for c in trust.partners if c != card))
 
     def sign(self, request: Path, role: str, name: str, days: int = DAYS) -> Grant:
-        """Issues a certificate. All that it says is the party's word, and only the key is asked."""
+        """Issues a certificate. Only the key is taken from the request."""
         trust, earlier = self.trust, self.register.of(name)
         self._check_holder(trust.own, role, name, earlier)
         generation = earlier[-1].generation + 1 if earlier else 1

@@ -1,4 +1,4 @@
-"""The checks of an engine that only takes bids. Its calls are dear, so there are just a dozen."""
+"""The checks of an engine that only takes bids. Its calls are slow, so there are just a dozen."""
 
 import time
 from collections.abc import Iterator

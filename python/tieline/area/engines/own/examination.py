@@ -72,7 +72,7 @@ class Examination(ABC):
 
     @abstractmethod
     def _checks(self) -> tuple[Checks, Checks]:
-        """The checks whose faults would echo in all later ones, and the others."""
+        """The checks whose faults would make all later ones fail too, and the others."""
 
     @abstractmethod
     def _answers(self) -> Iterator[str]:

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/publish"
+)
+
+// prepare answers the coordinator's order to store the confirmed plan, which is the first phase of publishing.
+func (l *Leader) prepare(r *run, b *branch) {
+	instruction, recorded := b.order, Shortages{r.answered.GetShed(), r.answered.GetReserveShort()}
+	l.stopSolving(b)
+	l.effect(r, &b.busy, func(ctx context.Context) (func(), error) {
+		vote, err := l.vote(ctx, instruction.GetOrder().Brief, instruction.GetOrder().GetPrepare(), recorded)
+		if unrecorded := (unrecordedError{}); errors.As(err, &unrecorded) {
+			return func() { b.unrecorded = &unrecorded.Shortages }, nil // The vote is taken again after that.
+		}
+		return func() { l.respond(b, instruction, &pb.Report{Body: &pb.Report_Vote{Vote: vote}}) }, err
+	})
+}
+
+// vote checks the confirmed plan against the agreed flows, and prepares it. It is part of an effect.
+func (l *Leader) vote(ctx context.Context, brief *pb.Brief, order *pb.Prepare, recorded Shortages) (pb.Vote, error) {
+	if slices.Contains(brief.Held, l.Name) {
+		return l.voteToHold(ctx, brief, order, recorded)
+	}
+	var result *records.Result
+	var plan []byte
+	err := store.Read(ctx, l.Area.Store,
+		store.One(resultKey(brief.Run, order.State), &result), store.Bytes(planKey(brief.Run, order.State), &plan))
+	if err != nil || plan == nil {
+		return pb.Vote_VOTE_PLAN_LOST, err
+	}
+	planJSON, err := decompress(plan)
+	if err != nil {
+		return pb.Vote_VOTE_PLAN_LOST, err
+	}
+	samePast := brief.FromPeriod == 0 && brief.StartUnixMs == 0 || brief.WhatIf || result.BaseVersion == order.GetKey().GetBaseVersion()
+	confirmed := result.Answer.Status == pb.Answer_STATUS_SOLVED
+	if !samePast || !confirmed || !publish.Meets(l.Name, brief, result.Answer.ExportsMw, planJSON, order.Flows) {
+		return pb.Vote_VOTE_PLAN_DIFFERS, nil
+	}
+	if !brief.WhatIf && result.BaseVersion != order.Key.BaseVersion { // The version that overtook the run may have newer files.
+		if revised, err := filesRevised(ctx, l.Area.Store, brief); err != nil || revised || result.BaseVersion != brief.BaseVersion {
+			return pb.Vote_VOTE_FILES_REVISED, err
+		}
+	}
+	return l.voteFor(ctx, brief, order, plan, planJSON, recorded)
+}
+
+// voteFor prepares a plan that has passed the checks, once its shortages are on record.
+func (l *Leader) voteFor(ctx context.Context, brief *pb.Brief, order *pb.Prepare, plan, planJSON []byte, recorded Shortages) (pb.Vote, error) {
+	if shortages := shortagesOf(planJSON, brief.FromPeriod); !shortages.equal(recorded) {
+		return pb.Vote_VOTE_UNSPECIFIED, unrecordedError{shortages}
+	}
+	return pb.Vote_VOTE_PREPARED, l.Area.Prepare(ctx, brief, order, plan)
+}
