@@ -26,7 +26,7 @@ GENERATE_OPTIONS = (
     *("areas", "generators", "ties", "periods", "period-minutes"),
     *("seed", "fleet", "networks", "day"),
 )
-UP_OPTIONS = ("replicas", "workers", "solver")
+UP_OPTIONS = ("replicas", "workers", "solver", "improve-for")
 INVALID, BAD_INPUT, REFUSED = 1, 2, 3
 LEAST_WAIT_S = 0.25  # a shorter pause between rounds is the service's, whoever is still solving
 

@@ -9,7 +9,7 @@ BENCH = Path(__file__).parents[2] / "bench" / "main_job.py"
 
 
 def test_the_benchmark_reports_a_checked_run_and_stops_its_cluster(tmp_path: Path) -> None:
-    size = "--areas=2", "--generators=5:8", "--periods=6", "--replicas=1"
+    size = "--areas=2", "--generators=5:8", "--periods=6", "--replicas=1", "--improve-for=3s"
     more = "--intraday=wind-forecast", "--from-period=1", f"--keep={tmp_path / 'kept'}"
     checker = tmp_path / "checker"
     checker.write_text(f'#!/bin/sh\necho "$4" >> {tmp_path / "asked"}\n')
