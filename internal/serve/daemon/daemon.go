@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/connlimit"
@@ -74,8 +75,11 @@ func serveAPI(ctx context.Context, listener net.Listener, node *config.Node, r *
 	}()
 	go notify(ctx, r.Ready)
 	log.Info("serving", "api", node.Listen.API)
-	s.Run(ctx)
-	log.Info("stopping", "cause", context.Cause(ctx))
+	var running sync.WaitGroup
+	running.Go(func() { s.Run(ctx) })
+	<-ctx.Done()
+	log.Info("stopping", "cause", context.Cause(ctx)) // At once, in case stopping takes so long that we are killed.
+	running.Wait()
 
 	// Nothing is drained: every call is safe to repeat at another replica.
 	_ = server.Close()
