@@ -50,6 +50,7 @@ func (f *fixing) step(b *branch) event {
 	case f.clashed(b, unrest):
 		f.takeAgainInTurn(b, unrest)
 	case unitsAreFree:
+		f.Turns.Failed = f.Turns.Failed || f.Turns.Taken > 0 && unrest > s.ClashTolerance
 		f.climb(b)
 	case f.worthPolishing(b):
 		f.Polished++

@@ -106,3 +106,12 @@ func TestPricingEndsAlthoughASolversPricesNeverSettle(t *testing.T) {
 		t.Errorf("it took %d rounds", m.traders["east"].calls("price"))
 	}
 }
+
+// The hub's price is ten thousand times its neighbours', so both ties are full and earn a great rent.
+func TestPricingEndsAlthoughAFullTieLacksAFractionOfAMW(t *testing.T) {
+	m := newTrial(t, 1)
+	m.traders["hub"].price, m.traders["east"].unusedMW = 3e5, 0.1
+	if m.agree(trialLimitMW, trialLimitMW, 0.5); m.traders["east"].calls("price") > 40 {
+		t.Errorf("it took %d rounds", m.traders["east"].calls("price"))
+	}
+}

@@ -41,13 +41,22 @@ func (p *pricing) converged(b *branch) bool {
 	residual := m.distance() / 2
 	for _, a := range m.Areas {
 		if called(a) {
-			residual += a.Residual
+			residual += max(a.Residual-a.forgoneRent(), 0)
 		}
 	}
 	if !m.every(called) { // To fail may cost a slow call.
 		leniency = m.settings.Price.MostLeniency
 	}
 	return residual <= m.settings.Price.ResidualTolerance*leniency*m.valueTraded()
+}
+
+// forgoneRent is the part of an area's residual that says nothing of the prices. Its bound is proven at
+// multipliers that include half the congestion rent of each full tie, but the terms that it answered leave that
+// out. So it has no reason to fill the tie to the last MW, and where prices differ a thousandfold, a fraction
+// of a MW would fail the test for ever.
+func (a *area) forgoneRent() float64 {
+	offMW := a.Terms.ExportsMW.Map(a.offTargetMW)
+	return max(a.BoundMultipliers.Dot(offMW)-a.Terms.Multipliers.Dot(offMW), 0)
 }
 
 // worthTesting reports whether the first half holds, and an estimate suggests that the second will.

@@ -51,6 +51,8 @@ type trader struct {
 	strainLoss float64
 	// quoteError is how far its solver misstates its prices, up and down in turn.
 	quoteError float64
+	// unusedMW is how far its solver stops short of the most that it can export, in a round of pricing.
+	unusedMW float64
 	// luckySeed, if set, gives a commitment that wastes nothing. lucky lists the states that have one.
 	luckySeed *uint32
 	lucky     map[uint64]bool
@@ -224,7 +226,7 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 		answer.ExportsMw, answer.Multipliers = a.exportsMW, slices.Repeat([]float64{-a.price}, len(a.exportsMW))
 	case "price":
 		a.planLoss = 0
-		a.trade(task.GetPrice().GetTerms(), a.relaxedMW, answer)
+		a.trade(task.GetPrice().GetTerms(), a.relaxedMW-a.unusedMW, answer)
 	case "plan":
 		a.trade(task.GetPlan().GetTerms(), a.relaxedMW, answer)
 		answer.RelaxedExportsMw, a.prices = a.exportsMW, make([]float64, len(a.exportsMW))

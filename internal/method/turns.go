@@ -11,7 +11,8 @@ type turns struct {
 	// Clashed has the areas as the clash left them, and ClashUnrest its estimated gap.
 	Clashed     []*area
 	ClashUnrest float64
-	// Failed says that taking turns once did no better. The attempt then does without them.
+	// Failed says that taking turns once left the clash unresolved. The attempt then does without them, or it would
+	// blame every later rung for the same clash, at the cost of several rounds for each area.
 	Failed bool
 }
 

@@ -37,6 +37,7 @@ FEASIBLE: dict[str, Maker] = {
     "transit": _finished(kinds.transit),
     "money-up": _finished(kinds.money_up),
     "money-down": _finished(kinds.money_down),
+    "one-dear-area": _finished(kinds.one_dear_area),
     "quarter-hours": _finished(kinds.quarter_hours),
     # Only just feasible.
     "exact-tie": _finished(edges.exact_tie),

@@ -7,6 +7,7 @@ import numpy as np
 from tieline.common.arrays import Floats
 from tieline.generate import Fleet, Networks, Settings
 from tieline.generate.draft import BASE, AreaDraft, Draft, draft_study
+from tieline.generate.fleet import rescaled
 
 from tests.catalogue.handmade import add_tie, area, isolate, supply_mw
 
@@ -121,6 +122,14 @@ def money_up(settings: Settings) -> Draft:
 
 def money_down(settings: Settings) -> Draft:
     return draft_study(replace(settings, money_scale=0.001))
+
+
+def one_dear_area(settings: Settings) -> Draft:
+    """Its costs are a thousand times the others', so a full tie's rent dwarfs their prices."""
+    draft = draft_study(settings)
+    dear = list(draft.areas.values())[-1]
+    dear.units = {name: rescaled(unit, money=1000) for name, unit in dear.units.items()}
+    return draft
 
 
 def quarter_hours(settings: Settings) -> Draft:
