@@ -18,6 +18,7 @@ from typing import Any
 
 from tieline.cli.app import app
 from tieline.client import Access, Coordinator
+from tieline.client.improving import improvement
 from tieline.operations.cluster.processes import program
 from tieline.operations.party.party import Party, replica_name
 from tieline.v1.coordinator_pb2 import Run
@@ -148,16 +149,20 @@ class Organisation:
 
 
 @contextmanager
-def stream_of_runs(coordination: Organisation) -> Iterator[list[Run]]:
+def stream_of_runs(
+    coordination: Organisation, improve_for: timedelta | None = None
+) -> Iterator[list[Run]]:
     """Day-ahead and intraday runs in turn. All must commit, one of them begun after the block."""
     runs: list[Run] = []
-    ended = threading.Event()
+    ended, search = threading.Event(), improvement(improve_for=improve_for)
 
     def submit() -> None:
         for start in cycle([0, 2]):
             last = ended.is_set()
             with Coordinator(Access.open(coordination.folder).endpoint()) as coordinator:
-                run = coordinator.submit(timedelta(seconds=DEADLINE_S), from_period=start)
+                run = coordinator.submit(
+                    timedelta(seconds=DEADLINE_S), from_period=start, improvement=search
+                )
                 runs.append(coordinator.follow(run))
             if last:
                 return

@@ -8,6 +8,7 @@ import sys
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
@@ -25,7 +26,7 @@ from tieline.generate import Settings, generate
 from tieline.reference.audit import audit
 from tieline.study import Result, load_study
 
-from tests.cluster.rig import DEADLINE_S
+from tests.cluster.rig import DEADLINE_S, IMPROVE_FOR_S
 from tests.deploy.parties import Organisation, cut_down, new_host, stream_of_runs, tieline
 from tests.waiting import eventually
 
@@ -205,7 +206,8 @@ def all_serve_their_newest(who: Organisation) -> bool:
 def test_a_tie_and_then_an_area_are_added(service: Service) -> None:
     coordination, coast = service.coordination, service.coast
     founders = [service.north, service.basin]
-    with stream_of_runs(coordination) as runs:
+    # By default each run on a changed grid may search for 75 s, and two must fit into one wait.
+    with stream_of_runs(coordination, timedelta(seconds=IMPROVE_FOR_S)) as runs:
         eventually(lambda: runs)
         for party in (*founders, coordination):
             party.load(cut_down(service.study, [str(f.area) for f in founders], most_ties=2))
