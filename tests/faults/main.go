@@ -28,6 +28,9 @@ func (f folder) cluster() string { return filepath.Join(string(f), "cluster") }
 func (f folder) record() string  { return filepath.Join(string(f), "record.jsonl") }
 func (f folder) results() string { return filepath.Join(string(f), "results") }
 
+// faultsAt is the part of the record that one of several machines keeps.
+func (f folder) faultsAt(host string) string { return filepath.Join(string(f), host+".faults.jsonl") }
+
 // defaultImproving is how long the documents let a run look for a cheaper agreement.
 const defaultImproving = 2 * time.Minute
 
@@ -83,10 +86,11 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	if t.slowSolves > 0 {
 		options.Up = append(options.Up, fmt.Sprint("--solve-floor=northmarch=", t.slowSolves.Seconds()))
 	}
+	workload := load.Options{Seed: t.Seed, Day: day, Pool: t.Pool, Hold: t.Hold}
 	if t.bidsOnly {
-		options.Up = append(options.Up, "--bids-only=northmarch")
+		workload.IntegerOnly = "northmarch"
+		options.Up = append(options.Up, "--bids-only="+workload.IntegerOnly)
 	}
-	workload := load.Options{Seed: t.Seed, Day: day, Pool: t.Pool, Hold: t.Hold, BidsOnly: t.bidsOnly}
 	if t.patient {
 		workload.Improving = defaultImproving
 	}
@@ -106,28 +110,9 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	return clients.Finish()
 }
 
-// observe loads a cluster that somebody else runs and injures, until the time is up or a signal
-// says that the faults are over.
-func observe(ctx context.Context, f folder, options load.Options, duration time.Duration) (err error) {
-	cluster, err := testbed.Open(f.cluster())
-	if err != nil {
-		return err
-	}
-	log, err := record.Create(f.record())
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, log.Close()) }()
-	clients, err := load.Start(context.WithoutCancel(ctx), cluster, f.study(), options, log)
-	if err != nil {
-		return err
-	}
-	load.Sleep(ctx, duration)
-	return clients.Finish()
-}
-
 func judge(f folder) error {
-	history, err := record.Read(f.record())
+	elsewhere, _ := filepath.Glob(f.faultsAt("*"))
+	history, err := record.Read(append(elsewhere, f.record())...)
 	if err != nil {
 		return err
 	}
@@ -170,34 +155,9 @@ func runCommand() *cobra.Command {
 	return command
 }
 
-func observeCommand() *cobra.Command {
-	var options load.Options
-	var duration time.Duration
-	var isDay, events bool
-	command := &cobra.Command{
-		Use: "observe FOLDER", Short: "Load and record a cluster that runs on other machines",
-		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			if isDay || events {
-				options.Day = new(shortDay)
-				options.Day.VersionsKept = 0 // The machines share no folder.
-				options.Day.Events = events
-			}
-			return observe(command.Context(), folder(args[0]), options, duration)
-		},
-	}
-	command.Flags().Uint64Var(&options.Seed, "seed", 1, "for the load")
-	command.Flags().BoolVar(&isDay, "day", false, "as for run, after prepare-day")
-	command.Flags().BoolVar(&options.Pool, "pool", false, "make most runs what-ifs")
-	command.Flags().BoolVar(&events, "events", false, "as for run, after prepare-events")
-	command.MarkFlagsMutuallyExclusive("day", "events", "pool")
-	command.Flags().DurationVar(&duration, "for", 10*time.Minute, "when to finish, if not interrupted")
-	return command
-}
-
 func main() {
 	root := &cobra.Command{Use: "faults", SilenceUsage: true}
-	root.AddCommand(runCommand(), observeCommand(), &cobra.Command{
+	root.AddCommand(runCommand(), hostCommand(), observeCommand(), noteCommand(), &cobra.Command{
 		Use: "check FOLDER", Short: "Check a record against the promises", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error { return judge(folder(args[0])) },
 	}, &cobra.Command{

@@ -1,16 +1,20 @@
-"""Audit the results on standard input against a study, and print one line for each violation.
+"""Audit the results on standard input, one a line, against a study, and print each violation.
 
 Each result is also written to a folder of its own, beside files that name its scenario and its
 first open period.
 """
 
 import json
+import os
 import sys
 from collections.abc import Iterator
 from dataclasses import replace
 from datetime import datetime
-from functools import cache
+from functools import cache, partial
+from hashlib import sha256
+from multiprocessing import Pool
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 from tieline.reference.audit import audit
@@ -50,44 +54,78 @@ def revised(study: Study, read: Read) -> Study:
     return replace(study, areas=study.areas | areas)
 
 
-def violations(folder: Path, read: Read, before: Read | None) -> Iterator[tuple[str, object]]:
-    """Each promise that a result breaks, with the evidence. `before` is the one it continues."""
-    scenario, from_period, bound = read["scenario"], read["from_period"], read["gap_bound"]
+def violations(folder: Path, read: Read, before: Read | None) -> tuple[list[str], float | None]:
+    """Each promise that a result breaks, and its cost. `before` is the one it continues."""
+    scenario, from_period = read["scenario"], read["from_period"]
     study, timed = revised(study_of(folder, scenario), read), "start" in read
     base = as_result(before) if before else None
     if base is None and (from_period or (timed and read["base"])):
-        yield "feasible", "the version before it was never read"
-        return
+        return [f"feasible: {read['name']}: the version before it was never read"], None
     verdict = audit(study, as_result(read), from_period, base if from_period or timed else None)
-    yield from (("feasible", violation) for violation in verdict.violations)
+    found = [f"feasible: {read['name']}: {violation}" for violation in verdict.violations]
     if (cost := verdict.cost) is None:
-        return
+        return found, None
 
-    if read["unbounded"]:
-        pass  # It must still be steady.
-    elif bound < 0:
-        yield "bounded", "its gap_bound is negative or not finite"
-    elif timed:
-        return  # The central solve takes no past, and the files never stay the same.
-    elif not from_period and (gap := cost - central_cost(folder, scenario)) > bound + NOISE * cost:
-        yield "bounded", f"it is {gap:.2f} dearer than the central solve, with a bound of {bound}"
+    if not read["unbounded"] and read["gap_bound"] < 0:
+        found.append(f"bounded: {read['name']}: its gap_bound is negative or not finite")
+    elif timed and not read["unbounded"]:
+        return found, None  # The central solve takes no past, and the files never stay the same.
 
     if before and base and read["follows"] and before["scenario"] == scenario:
         kept = audit(study, base, from_period, base)
         if kept.valid and read["flows"] != before["flows"] and cost >= (kept.cost or 0):
-            yield "steady", f"its flows moved on unchanged data, from {kept.cost} to {cost}"
+            moved = f"its flows moved on unchanged data, from {kept.cost} to {cost}"
+            found.append(f"steady: {read['name']}: {moved}")
+    return found, cost if verdict.valid or not read["full_size"] else None
+
+
+def problem_of(read: Read) -> str:
+    """It is the same for two results whose files differ only in their notes."""
+    files = {
+        area: {field: value for field, value in file.items() if not field.startswith("x-")}
+        for area, file in read.get("files", {}).items()
+    }
+    return sha256(json.dumps([read["scenario"], files], sort_keys=True).encode()).hexdigest()
+
+
+def judge(folder: Path, out: Path, path: Path) -> tuple[list[str], Read]:
+    """The violations that a result shows by itself, and what is needed to check its bound."""
+    read, before = json.loads(path.read_bytes()), None
+    if (earlier := path.with_name(f"version-{read['base']}")).exists():
+        before = json.loads(earlier.read_bytes())
+    name = read["name"]
+    write_result(out / name, as_result(read))
+    (out / f"{name}.scenario").write_text(read["scenario"])
+    (out / f"{name}.from-period").write_text(str(read["from_period"]))
+    found, cost = violations(folder, read, before)
+    brief = {field: read[field] for field in read.keys() - {"flows", "plans", "files"}}
+    return found, brief | {"cost": cost, "problem": problem_of(read)}
+
+
+def false_bounds(folder: Path, priced: list[Read]) -> Iterator[str]:
+    """At full size the cheapest result for the same problem stands in for the central solve."""
+    for read in (read for read in priced if not read["unbounded"] and read["gap_bound"] >= 0):
+        cost, bound = read["cost"], read["gap_bound"]
+        if read["full_size"]:
+            least = min(other["cost"] for other in priced if other["problem"] == read["problem"])
+        else:
+            least = central_cost(folder, read["scenario"])
+        if (gap := cost - least) > bound + NOISE * cost:
+            yield f"bounded: {read['name']}: {gap:.2f} can be saved, but its bound is {bound}"
 
 
 def main(folder: Path, out: Path) -> None:
-    reads = json.load(sys.stdin)
-    versions = {read["version"]: read for read in reads if read["version"]}
-    for read in reads:
-        name = read["name"]
-        write_result(out / name, as_result(read))
-        (out / f"{name}.scenario").write_text(read["scenario"])
-        (out / f"{name}.from-period").write_text(str(read["from_period"]))
-        for promise, evidence in violations(folder, read, versions.get(read["base"])):
-            print(f"{promise}: {name}: {evidence}")
+    priced = []
+    with TemporaryDirectory() as spool, Pool(min(8, len(os.sched_getaffinity(0)))) as pool:
+        paths = []
+        for line in sys.stdin:
+            paths.append(Path(spool, json.loads(line)["name"]))
+            paths[-1].write_text(line)
+        for found, brief in pool.imap(partial(judge, folder, out), paths):
+            print(*found, sep="\n")
+            if brief["cost"] is not None and not brief["from_period"]:
+                priced.append(brief)
+    print(*false_bounds(folder, priced), sep="\n")
 
 
 if __name__ == "__main__":

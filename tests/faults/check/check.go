@@ -14,9 +14,10 @@ import (
 
 // promise is a row of PROMISES.md.
 type promise struct {
-	name                          string
-	check                         func(*history, complain)
-	dayOnly, eventsOnly, holdOnly bool
+	name  string
+	check func(*history, complain)
+	// applies is nil if every record puts the promise to the test.
+	applies func(record.Setup) bool
 }
 
 func always(name string, check func(*history, complain)) promise {
@@ -26,7 +27,7 @@ func always(name string, check func(*history, complain)) promise {
 // promises lists those that the record puts to the test.
 func (h *history) promises() []promise {
 	return slices.DeleteFunc(slices.Clone(promises), func(p promise) bool {
-		return p.holdOnly && !h.Setup.Hold || p.dayOnly && (h.Setup.Day == nil || p.eventsOnly && !h.Setup.Day.Events)
+		return p.applies != nil && !p.applies(h.Setup)
 	})
 }
 
@@ -56,10 +57,13 @@ var promises = []promise{
 	always("honest errors", honestErrors),
 	always("stays up", staysUp),
 	always(Prompt, prompt),
-	{name: "held", check: held, holdOnly: true},
+	always("audit log", auditLog),
+	always("answers listed", answersListed),
+	{"held", held, func(s record.Setup) bool { return s.Hold }},
+	{"stranger", stranger, func(s record.Setup) bool { return s.FullSize }},
 	inADay("once a slot", onceASlot),
 	inADay("rolling", rolling),
-	inADay("revisions", revisions),
+	{"revisions", revisions, func(s record.Setup) bool { return s.Day != nil || s.FullSize }},
 	inADay("archived", archived),
 	inADay("admission", admission),
 	inADay("revoked", revoked),
@@ -140,6 +144,9 @@ func (h *history) summarise(text *strings.Builder) {
 	fmt.Fprintf(text, "%d runs\n", len(h.runs))
 	if tally(text, outcomes); h.Setup.Day != nil {
 		h.summariseDay(text)
+	}
+	if h.Setup.FullSize {
+		h.summariseWaits(text)
 	}
 }
 

@@ -29,8 +29,9 @@ type story struct {
 func faithful() *story {
 	s := &story{Record: record.Record{
 		Setup: record.Setup{
-			Groups: map[string]string{"c": record.Coordinator, "n": "north", "s": "south"},
-			Ties:   map[string]record.Tie{"ns": {From: "north", To: "south"}},
+			Groups:  map[string]string{"c": record.Coordinator, "n": "north", "s": "south"},
+			Workers: map[string]string{"north-worker": "north", "south-worker": "south"},
+			Ties:    map[string]record.Tie{"ns": {From: "north", To: "south"}},
 		},
 		Bodies:  map[string]json.RawMessage{"flows 0": []byte(`{}`)},
 		Windows: []record.Window{{Span: span(9, 14), Duty: record.MustCommit}},
@@ -183,6 +184,7 @@ var doctorings = []doctoring{
 		s.Bodies["other"] = []byte(`{"flows": {"ns": [19.6, 5]}}`)
 		s.Calls[len(s.Calls)-1].Body = "other"
 	}, []string{"consistent"}},
+	{"both ends of a tie are far from the schedule", func(s *story) { s.Bodies["plan 2"] = []byte(`{"flows": {"ns": [20.3, 5]}}`) }, []string{"consistent"}},
 	{"the validator objects", func(s *story) { s.violations = []string{"feasible: short of demand"} }, []string{"feasible"}},
 	{"a number is used twice", func(s *story) { s.run(patient, 30, committed(2)) }, []string{"linearizable", "numbered"}},
 	{"a number is skipped", func(s *story) { s.run(patient, 30, committed(4)) }, []string{"atomic", "linearizable", "numbered"}},

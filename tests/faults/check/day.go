@@ -17,14 +17,18 @@ const (
 
 // inADay is the check of a promise that only a day of operation puts to the test.
 func inADay(name string, check func(*history, complain)) promise {
-	return promise{name: name, check: check, dayOnly: true}
+	return promise{name, check, func(s record.Setup) bool { return s.Day != nil }}
 }
 
 // answered lists the successful calls of some kinds.
 func (h *history) answered(ops ...record.Op) []record.Call {
-	return slices.DeleteFunc(slices.Clone(h.Calls), func(c record.Call) bool {
-		return c.Code != "" || !slices.Contains(ops, c.Op)
-	})
+	var calls []record.Call
+	for _, call := range h.Calls {
+		if call.Code == "" && slices.Contains(ops, call.Op) {
+			calls = append(calls, call)
+		}
+	}
+	return calls
 }
 
 // slots are those of the last reading of the timetable, oldest first.
@@ -203,9 +207,7 @@ func revisions(h *history, complain complain) {
 
 // seenBefore reports whether some client had been told of a version by a time.
 func (h *history) seenBefore(version uint64, t time.Time) bool {
-	return version == 0 || slices.ContainsFunc(h.Calls, func(c record.Call) bool {
-		return c.Code == "" && max(c.Version, c.Run.Version) >= version && c.End.Before(t)
-	})
+	return version == 0 || version <= uint64(len(h.firstTold)) && h.firstTold[version-1].Before(t)
 }
 
 // checkNeverOlder takes the revision that an area used for each version whose inputs were read.

@@ -28,6 +28,8 @@ type history struct {
 	plans  map[*run]map[string]string
 	areas  []string
 	latest uint64
+	// firstTold has the time at which a client first heard of version 1 or a later one, then of 2, and so on.
+	firstTold []time.Time
 }
 
 // run is all that was heard under one key.
@@ -57,6 +59,9 @@ func index(r *record.Record, validate Validate) *history {
 	slices.Sort(h.areas)
 	for _, call := range h.Calls {
 		h.latest = max(h.latest, call.Version, call.Run.Version)
+		for call.Code == "" && uint64(len(h.firstTold)) < max(call.Version, call.Run.Version) {
+			h.firstTold = append(h.firstTold, call.End)
+		}
 		if call.Request.Key != "" {
 			h.addToRun(call)
 		} else if call.Code == "" && call.Op.ReadsVersion() {

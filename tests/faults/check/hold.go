@@ -25,10 +25,10 @@ func held(h *history, complain complain) {
 		if !r.request.AllowHold || r.GapBound >= 0 || len(areas) == len(h.areas) {
 			complain("%s, asked for as %+v, held %s with a bound of %v", r, r.request, r.Held, r.GapBound)
 		}
-		if r.request.Deadline == record.Patient && !h.lostAWorker(r, r.Decided) {
-			complain("%s held %s, although no worker had been hurt", r, r.Held)
-		}
 		for _, area := range areas {
+			if r.request.Deadline == record.Patient && !h.lostItsWorkers(area, r, r.Decided) {
+				complain("%s held %s, although one of its workers was never hurt", r, area)
+			}
 			if r.Outcome == record.Committed && !h.keepsPlan(area, r, h.byVersion[r.Version-1]) {
 				complain("%s held %s, but not to its plan and flows of the version before", r, area)
 			}
@@ -43,16 +43,39 @@ func (h *history) keepsPlan(area string, r, before *run) bool {
 
 func (h *history) isWorker(node string) bool { return h.Setup.Groups[node] == "" }
 
-// lostAWorker reports whether a fault of some worker can have been felt in the run, by some time.
-func (h *history) lostAWorker(r *run, by time.Time) bool {
-	return h.faulty(record.Span{Start: r.known.Start.Add(-aftermath), End: by}, func(f record.Fault) bool {
-		return slices.ContainsFunc(f.Nodes, h.isWorker)
-	})
+// lostItsWorkers reports whether every worker of an area had a fault that can have been felt in the run, by some time.
+func (h *history) lostItsWorkers(area string, r *run, by time.Time) bool {
+	felt := record.Span{Start: r.known.Start.Add(-aftermath), End: by}
+	for worker, itsArea := range h.Setup.Workers {
+		if itsArea == area && !h.faulty(felt, func(f record.Fault) bool { return slices.Contains(f.Nodes, worker) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // mayHaveHeld reports whether the run can have begun to negotiate again, without an area or with it once more.
+// A run that ends with a schedule still holds that area, unless the area's plan fell: because another version
+// overtook the run, or because the run's scenario is not the one for which the area's flows were agreed.
 func (h *history) mayHaveHeld(r *run, by time.Time) bool {
-	return r.request.AllowHold && (r.Held != "" || h.lostAWorker(r, by))
+	candidates, base := h.areas, h.byVersion[r.Latest-min(r.Version, 1)]
+	hasSchedule := r.Outcome == record.Committed || r.Outcome == record.Evaluated
+	if hasSchedule && base != nil && base.request.Scenario == r.request.Scenario && !h.overtaken(r, r.known.End) {
+		candidates = strings.Fields(r.Held)
+	}
+	return r.request.AllowHold && slices.ContainsFunc(candidates, func(area string) bool {
+		return h.lostItsWorkers(area, r, by) || r.request.Deadline < record.Patient && slices.Contains(strings.Fields(r.Held), area)
+	})
+}
+
+// explainsNoBound reports whether the run names the areas that it held, or else the integer-only area's engine.
+func (h *history) explainsNoBound(r *run) bool {
+	words := strings.Fields(strings.NewReplacer(",", "", ".", "").Replace(r.NoGapBound))
+	needed := []string{"engine", h.Setup.IntegerOnly}
+	if r.request.AllowHold && r.Held != "" {
+		needed = append(strings.Fields(r.Held), "held")
+	}
+	return !slices.ContainsFunc(needed, func(word string) bool { return !slices.Contains(words, word) })
 }
 
 // stops reports whether the run cannot commit during the fault. It can if only the workers of an area

@@ -167,6 +167,7 @@ func resumes(h *history, complain complain) {
 	for _, r := range h.runs {
 		// A run with a past has another problem to solve once its base has moved, but it counts on.
 		// In a study with times every run has one: the units' state before period 0.
+		// So has one whose files have been revised.
 		hasPast := r.request.FromPeriod > 0 || !r.Start.IsZero()
 		var furthest record.Call
 		for _, call := range r.calls {
@@ -175,7 +176,8 @@ func resumes(h *history, complain complain) {
 			}
 			before, after := furthest.Run.Progress, call.Run.Progress
 			countsBack := after.Round < before.Round || after.Solves < before.Solves
-			lostWork := startedOver(before, after) && (!hasPast || !h.overtaken(r, call.End)) && !h.mayHaveHeld(r, call.End)
+			lostWork := startedOver(before, after) && !h.mayHaveHeld(r, call.End) &&
+				!(h.overtaken(r, call.End) && (hasPast || h.revised(record.Span{Start: r.known.Start, End: call.End})))
 			if call.Start.After(furthest.End) && (countsBack || lostWork) {
 				complain("%s shows %+v, after %s showed %+v", describe(call), after, describe(furthest), before)
 				break
@@ -204,4 +206,9 @@ func (h *history) overtaken(r *run, by time.Time) bool {
 		return other != r && other.Outcome == record.Committed && other.known.Overlaps(open) &&
 			other.Decided.Add(-skew).Before(by)
 	})
+}
+
+// revised reports whether some area may have taken a new file in the span.
+func (h *history) revised(span record.Span) bool {
+	return slices.ContainsFunc(h.Calls, func(c record.Call) bool { return c.Op == record.Revise && c.Overlaps(span) })
 }

@@ -1,10 +1,11 @@
 package check
 
 import (
-	"bytes"
+	"cmp"
 	_ "embed"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -22,8 +23,10 @@ type Result struct {
 	Flows      record.Flows               `json:"flows"`
 	Plans      map[string]json.RawMessage `json:"plans"`
 	GapBound   float64                    `json:"gap_bound"`
-	// Unbounded says that it has no bound, says why, and had an area that was held or is integer-only.
+	// Unbounded says that it has no bound, and gives as the reason an area that was held or is integer-only.
 	Unbounded bool `json:"unbounded"`
+	// FullSize says that no central solve can be had.
+	FullSize bool `json:"full_size"`
 	// Follows says that the run was submitted after the version before its own was committed.
 	Follows bool `json:"follows"`
 	// Base is the version that it continues.
@@ -42,12 +45,17 @@ var auditScript string
 // Validator audits results against a study, and leaves them in a folder for other tools to check.
 func Validator(study, folder string) Validate {
 	return func(results []Result) (violations []string, err error) {
-		input, err := json.Marshal(results)
-		if err != nil {
-			return nil, err
-		}
+		input, lines := io.Pipe() // At full size the results come to gigabytes.
+		defer input.Close()
+		go func() {
+			var err error
+			for _, result := range results {
+				err = cmp.Or(err, json.NewEncoder(lines).Encode(result))
+			}
+			lines.CloseWithError(err)
+		}()
 		audit := exec.Command("python", "-c", auditScript, study, folder)
-		audit.Stdin, audit.Stderr = bytes.NewReader(input), os.Stderr
+		audit.Stdin, audit.Stderr = input, os.Stderr
 		output, err := audit.Output()
 		for line := range strings.Lines(string(output)) {
 			violations = append(violations, strings.TrimSpace(line))
@@ -77,9 +85,9 @@ func (h *history) results() []Result {
 		result := Result{
 			Name: r.request.Key, Version: r.Version, Scenario: r.request.Scenario,
 			FromPeriod: r.request.FromPeriod, Flows: h.flows(r.Flows), Plans: map[string]json.RawMessage{},
-			GapBound: r.GapBound, Start: r.Start, Files: map[string]json.RawMessage{},
+			GapBound: r.GapBound, FullSize: h.Setup.FullSize, Start: r.Start, Files: map[string]json.RawMessage{},
 		}
-		result.Unbounded = r.NoGapBound != "" && (h.Setup.BidsOnly || r.request.AllowHold && r.Held != "")
+		result.Unbounded = h.explainsNoBound(r)
 		if strings.HasPrefix(result.Scenario, record.Fleeting) {
 			result.Scenario = ""
 		}

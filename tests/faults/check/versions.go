@@ -11,7 +11,8 @@ import (
 	"tieline/tests/faults/record"
 )
 
-const toleranceMW = 0.5
+// toleranceMW is how far a plan may be from the schedule, so that the ends of a tie are within twice that.
+const toleranceMW = 0.25 + 1e-9
 
 // atomic: a version that anybody saw is in the end on every replica of every group.
 func atomic(h *history, complain complain) {
@@ -130,11 +131,14 @@ func (h *history) share(flows record.Flows, group string) record.Flows {
 // consistent: the two ends of every tie agree with each other, and with the schedule.
 func consistent(h *history, complain complain) {
 	for _, r := range h.scheduled() {
-		agreed := h.flows(r.Flows)
+		agreed, planned := h.flows(r.Flows), map[string]record.Flows{}
+		for _, area := range h.areas {
+			planned[area] = h.plannedFlows(r, area)
+		}
 		for _, name := range slices.Sorted(maps.Keys(h.Setup.Ties)) {
 			tie := h.Setup.Ties[name]
-			export, imported := h.plannedFlows(r, tie.From)[name], h.plannedFlows(r, tie.To)[name]
-			if !near(export, imported) || !near(export, agreed[name]) || !near(imported, agreed[name]) {
+			export, imported := planned[tie.From][name], planned[tie.To][name]
+			if !near(export, agreed[name]) || !near(imported, agreed[name]) {
 				complain("%s, tie %s: %s has %v, %s has %v, and the schedule %v",
 					r, name, tie.From, export, tie.To, imported, agreed[name])
 			}

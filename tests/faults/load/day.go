@@ -165,16 +165,7 @@ func (l *Load) watch(node *testbed.Node, call record.Call) {
 // for the validator to tell which one a plan was made for.
 func (l *Load) keepRevising(area string, random *rand.Rand) {
 	var file map[string]any
-	read := func() record.Call {
-		return l.atAny(area, record.Call{Op: record.ReadArea}, func(ctx context.Context, node *testbed.Node, call *record.Call) error {
-			reply, err := node.Gateway.GetArea(ctx, &pb.GetAreaRequest{})
-			if err != nil {
-				return err
-			}
-			call.Revision, call.Body = reply.Revision, l.log.Keep(reply.Json)
-			return json.Unmarshal(reply.Json, &file)
-		})
-	}
+	read := func() record.Call { return l.readArea(area, &file) }
 	for turn, revision := 0, read().Revision; l.working(); turn, revision = turn+1, read().Revision {
 		if l.day.Events && turn%5 == 4 {
 			l.overlapOutages(random, record.Outage{Name: smallestRunningUnit(file), Area: area}, func(op record.Op, outage record.Outage) {
@@ -186,14 +177,29 @@ func (l *Load) keepRevising(area string, random *rand.Rand) {
 		for period, mw := range file["demand"].([]any) {
 			file["demand"].([]any)[period] = mw.(float64) + changeMW
 		}
-		text, _ := json.Marshal(file)
-		l.atAny(area, record.Call{Op: record.Revise, Body: l.log.Keep(text)}, func(ctx context.Context, node *testbed.Node, call *record.Call) error {
-			reply, err := node.Gateway.LoadArea(ctx, &pb.LoadAreaRequest{Json: text, Replaces: revision})
-			call.Revision = reply.GetRevision()
-			return err
-		})
+		l.revise(area, file, revision)
 		Sleep(l.ctx, Between(random, 0, 3*time.Second))
 	}
+}
+
+func (l *Load) readArea(area string, file *map[string]any) record.Call {
+	return l.atAny(area, record.Call{Op: record.ReadArea}, func(ctx context.Context, node *testbed.Node, call *record.Call) error {
+		reply, err := node.Gateway.GetArea(ctx, &pb.GetAreaRequest{})
+		if err != nil {
+			return err
+		}
+		call.Revision, call.Body = reply.Revision, l.log.Keep(reply.Json)
+		return json.Unmarshal(reply.Json, file)
+	})
+}
+
+func (l *Load) revise(area string, file map[string]any, replaces uint64) {
+	text, _ := json.Marshal(file)
+	l.atAny(area, record.Call{Op: record.Revise, Body: l.log.Keep(text)}, func(ctx context.Context, node *testbed.Node, call *record.Call) error {
+		reply, err := node.Gateway.LoadArea(ctx, &pb.LoadAreaRequest{Json: text, Replaces: replaces})
+		call.Revision = reply.GetRevision()
+		return err
+	})
 }
 
 // readInputs asks an area which file and which version its plan for a run was made from.

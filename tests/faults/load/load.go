@@ -31,10 +31,12 @@ type Load struct {
 	ties      []string
 	periods   int
 	// day is nil unless this is a day of operation.
-	day                  *record.Day
-	guestbooks           map[string]*guestbook
-	pool, hold, bidsOnly bool
-	patience             time.Duration
+	day        *record.Day
+	guestbooks map[string]*guestbook
+	pool, hold bool
+	// fullSize is nil unless the study is.
+	fullSize *FullSize
+	patience time.Duration
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -63,8 +65,10 @@ type Options struct {
 	Pool bool
 	// Hold makes most runs allow an area to be held.
 	Hold bool
-	// BidsOnly is only recorded, for the checker.
-	BidsOnly bool
+	// FullSize, unless nil, has the clients that fit a study of that size.
+	FullSize *FullSize
+	// IntegerOnly is only recorded, for the checker.
+	IntegerOnly string
 	// Improving is how long a run may look for a cheaper agreement, beyond the usual few seconds.
 	// Every duty is given that much more time.
 	Improving time.Duration
@@ -74,10 +78,10 @@ type Options struct {
 func Start(ctx context.Context, cluster *testbed.Layout, study string, o Options, log *record.Writer) (*Load, error) {
 	l := &Load{
 		cluster: cluster, log: log, seed: o.Seed, day: o.Day, pool: o.Pool, guestbooks: map[string]*guestbook{},
-		scenarios: []string{""}, hold: o.Hold, bidsOnly: o.BidsOnly, patience: patience + o.Improving,
+		scenarios: []string{""}, hold: o.Hold, fullSize: o.FullSize, patience: patience + o.Improving,
 		owed: map[*record.Window]chan struct{}{}, accepted: map[record.Request]record.Run{},
 	}
-	if err := l.readStudy(study); err != nil {
+	if err := l.readStudy(study, o.IntegerOnly); err != nil {
 		return nil, err
 	}
 	l.ctx, l.cancel = context.WithCancel(ctx)
@@ -96,13 +100,16 @@ func Start(ctx context.Context, cluster *testbed.Layout, study string, o Options
 		}
 		l.beginDay()
 	}
+	if l.fullSize != nil {
+		clients = l.beginFullSize()
+	}
 	for _, d := range clients {
 		l.dispatches.Go(func() { l.keepDispatching(d, Random(l.seed, d.name)) })
 	}
 	return l, nil
 }
 
-func (l *Load) readStudy(study string) error {
+func (l *Load) readStudy(study, integerOnly string) error {
 	var grid struct {
 		Periods int
 		Ties    map[string]record.Tie
@@ -113,9 +120,16 @@ func (l *Load) readStudy(study string) error {
 		l.scenarios = append(l.scenarios, scenario.Name())
 	}
 	l.ties, l.periods = slices.Sorted(maps.Keys(grid.Ties)), grid.Periods
-	setup := record.Setup{Seed: l.seed, Ties: grid.Ties, Periods: l.periods, Day: l.day, Pool: l.pool, Hold: l.hold, BidsOnly: l.bidsOnly, Groups: map[string]string{}}
-	for _, node := range l.cluster.Replicas() {
-		setup.Groups[node.Name] = node.Group()
+	setup := record.Setup{
+		Seed: l.seed, Ties: grid.Ties, Periods: l.periods, Groups: map[string]string{}, Workers: map[string]string{},
+		Day: l.day, Pool: l.pool, Hold: l.hold, IntegerOnly: integerOnly, FullSize: l.fullSize != nil,
+	}
+	for _, node := range l.cluster.Nodes {
+		if node.IsWorker() {
+			setup.Workers[node.Name] = node.Area
+		} else {
+			setup.Groups[node.Name] = node.Group()
+		}
 	}
 	l.log.Add(record.Entry{Setup: &setup})
 	return errors.Join(err, listing)
@@ -204,6 +218,10 @@ func (l *Load) await(duty record.Duty, node string) error { return l.awaitAfter(
 
 // awaitAfter calls begin once the duty's window is open.
 func (l *Load) awaitAfter(begin func(), duty record.Duty, node string) (err error) {
+	patience := l.patience
+	if l.fullSize != nil {
+		patience = l.fullSize.patienceFor(duty)
+	}
 	window := &record.Window{Span: record.Span{Start: record.Now()}, Duty: duty, Node: node}
 	done := make(chan struct{})
 	l.mu.Lock()
@@ -212,8 +230,8 @@ func (l *Load) awaitAfter(begin func(), duty record.Duty, node string) (err erro
 	begin()
 	select {
 	case <-done:
-	case <-time.After(l.patience):
-		err = fmt.Errorf("%s did not %s within %s", cmp.Or(node, "the cluster"), duty, l.patience)
+	case <-time.After(patience):
+		err = fmt.Errorf("%s did not %s within %s", cmp.Or(node, "the cluster"), duty, patience)
 	case <-l.ctx.Done():
 		return l.ctx.Err()
 	}
@@ -246,6 +264,7 @@ func (l *Load) Finish() error {
 		l.endDay()
 	}
 	l.readBack()
+	l.readLogs()
 	return l.ctx.Err()
 }
 

@@ -44,7 +44,11 @@ func (l *Load) impatiently(random *rand.Rand, call func()) {
 	case <-replied:
 	case <-time.After(300 * time.Millisecond):
 	}
-	Sleep(l.ctx, Between(random, 0, 200*time.Millisecond))
+	longestPause := 200 * time.Millisecond
+	if l.fullSize != nil {
+		longestPause = fullSizeReadPause
+	}
+	Sleep(l.ctx, Between(random, 0, longestPause))
 }
 
 // readBack asks every replica for every version, and submits every key once more.

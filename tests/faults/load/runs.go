@@ -55,20 +55,25 @@ var dispatchers = []dispatcher{
 func (l *Load) keepDispatching(d dispatcher, random *rand.Rand) {
 	// Scenarios take turns, so that neighbouring versions differ and a mix of them would show.
 	for turn := random.IntN(len(l.scenarios)); l.working(); turn++ {
-		r := l.request(d.name)
-		r.Scenario = l.scenarios[turn%len(l.scenarios)]
-		if l.Latest() > 0 && random.IntN(3) == 0 {
-			// Generated scenarios leave the first quarter alone, so the whole result can be judged.
-			r.FromPeriod = uint32(1 + random.IntN(l.periods/4))
-		}
-		if l.hold {
-			l.allowHold(&r, random)
-		}
+		r := l.draw(d.name, turn, random)
 		l.busy.RLock()
 		d.dispatch(l, random, r)
 		l.busy.RUnlock()
 		l.rest(Between(random, 0, d.rest))
 	}
+}
+
+func (l *Load) draw(client string, turn int, random *rand.Rand) record.Request {
+	r := l.request(client)
+	r.Scenario = l.scenarios[turn%len(l.scenarios)]
+	if l.Latest() > 0 && random.IntN(3) == 0 {
+		// Generated scenarios leave the first quarter alone, so the whole result can be judged.
+		r.FromPeriod = uint32(1 + random.IntN(l.periods/4))
+	}
+	if l.hold {
+		l.allowHold(&r, random)
+	}
+	return r
 }
 
 func (l *Load) request(client string) record.Request {
@@ -111,7 +116,7 @@ func (l *Load) follow(r record.Request, id string) {
 		return
 	}
 	for _, area := range l.cluster.Groups()[1:] {
-		if l.day != nil || l.pool {
+		if l.day != nil || l.pool || l.fullSize != nil {
 			l.readInputs(area, r, call.Run)
 		}
 		if r.WhatIf {

@@ -42,6 +42,12 @@ func Create(path string) (*Writer, error) {
 	return &Writer{file: file, kept: map[string]bool{}}, err
 }
 
+// Continue adds to the record at path, or starts it.
+func Continue(path string) (*Writer, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	return &Writer{file: file, kept: map[string]bool{}}, err
+}
+
 // Add appends an entry. Close reports any error.
 func (w *Writer) Add(entry Entry) {
 	w.mu.Lock()
@@ -83,21 +89,30 @@ func (w *Writer) Close() error {
 	return errors.Join(w.err, w.file.Close())
 }
 
-// Read loads the record at path.
-func Read(path string) (*Record, error) {
+// Read loads a record. One that was made on several machines has a file from each.
+func Read(paths ...string) (*Record, error) {
+	r := &Record{Bodies: map[string]json.RawMessage{}}
+	for _, path := range paths {
+		if err := r.read(path); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+func (r *Record) read(path string) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
-	r := &Record{Bodies: map[string]json.RawMessage{}}
 	for decoder := json.NewDecoder(file); ; {
 		entry := Entry{Bodies: r.Bodies}
 		switch err := decoder.Decode(&entry); {
 		case err == io.EOF:
-			return r, nil
+			return nil
 		case err != nil:
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return fmt.Errorf("%s: %w", path, err)
 		case entry.Setup != nil:
 			r.Setup = *entry.Setup
 		case entry.Call != nil:

@@ -27,7 +27,9 @@ type Record struct {
 type Setup struct {
 	Seed uint64
 	// Groups gives the group of each replica.
-	Groups  map[string]string
+	Groups map[string]string
+	// Workers gives the area of each worker.
+	Workers map[string]string
 	Ties    map[string]Tie
 	Periods int
 	Day     *Day `json:",omitempty"`
@@ -35,8 +37,10 @@ type Setup struct {
 	Pool bool `json:",omitempty"`
 	// Hold says that most runs allow an area to be held.
 	Hold bool `json:",omitempty"`
-	// BidsOnly says that an area returns only complete plans, and need not prove a bound.
-	BidsOnly bool `json:",omitempty"`
+	// IntegerOnly names an area that returns only complete plans, and need not prove a bound.
+	IntegerOnly string `json:",omitempty"`
+	// FullSize says that the study is too large for a central solve, and that two areas revise their files.
+	FullSize bool `json:",omitempty"`
 }
 
 // Tie names the areas at the two ends of a tie.
@@ -69,6 +73,9 @@ const (
 	ReadSchedule Op = "schedule"
 	ReadPlan     Op = "plan"
 	ReadWhatIf   Op = "what-if plan"
+	ReadAudit    Op = "audit log"
+	ListAnswered Op = "answered runs"
+	Intrude      Op = "intrusion" // all that a stranger's gateway sent to one replica in an attack
 )
 
 // ReadsVersion reports whether a reply tells of a version, or that there is none.
@@ -108,6 +115,11 @@ type Call struct {
 	Slots    []Slot `json:",omitempty"`
 	// Keys has the key of each run in a list, by its id.
 	Keys map[string]string `json:",omitempty"`
+	// Lines are the entries of an audit log or the ids of answered runs, by their numbers.
+	Lines map[uint64]string `json:",omitempty"`
+	// Replies counts those that an intruder got, and Shown names the ties and orders in them.
+	Replies int      `json:",omitempty"`
+	Shown   []string `json:",omitempty"`
 }
 
 // The codes that the checker tells apart.
@@ -141,6 +153,9 @@ type Request struct {
 	// Slot is set if the timetable started the run, and the client only follows it.
 	Slot Span `json:",omitzero"`
 }
+
+// Timed begins the key of each run that has no other publishing run beside it, and whose wait is reported.
+const Timed = "timed"
 
 // Patient is a deadline that no fault of the harness should make a run miss.
 const Patient = 10 * time.Minute

@@ -28,6 +28,8 @@ type Layout struct {
 type Node struct {
 	Name, Role, Area, Address, Config, Log string
 	DataDir                                string `json:"data_dir"`
+	// Host is the node's machine, in a cluster that has several.
+	Host string
 
 	// URL is where the harness calls a replica, and Page where a browser would.
 	URL, Page string `json:"-"`
@@ -42,6 +44,11 @@ func Open(dir string) (*Layout, error) {
 	l := &Layout{Dir: dir}
 	if err := ReadJSON(filepath.Join(dir, "cluster.json"), l); err != nil {
 		return nil, err
+	}
+	for _, node := range l.Nodes {
+		if !filepath.IsAbs(node.Config) {
+			node.Config, node.Log = filepath.Join(dir, node.Config), filepath.Join(dir, node.Log)
+		}
 	}
 	for _, node := range l.Replicas() {
 		var config struct{ Page struct{ URL string } }
@@ -116,12 +123,15 @@ func (l *Layout) Leader(ctx context.Context, group string) *Node {
 // AwaitReady waits until every replica knows its leader.
 func (l *Layout) AwaitReady(ctx context.Context) error {
 	for _, node := range l.Replicas() {
-		for node.leader(ctx) == "" && ctx.Err() == nil {
+		for !node.Ready(ctx) && ctx.Err() == nil {
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
 	return ctx.Err()
 }
+
+// Ready reports whether a replica has caught up, and knows its leader.
+func (n *Node) Ready(ctx context.Context) bool { return n.leader(ctx) != "" }
 
 func (n *Node) leader(ctx context.Context) string {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
