@@ -107,6 +107,7 @@ PEER_PATHS = [
     "/tieline/override",
     "/tieline/trust",
     "/tieline/position",
+    "/tieline/take-over",
     "/raft",
     "/members",
 ]

@@ -76,14 +76,8 @@ func (l *Loop) Done() <-chan struct{} { return l.ctx.Done() }
 
 // Run ticks until the loop ends, and then waits for its effects.
 func (l *Loop) Run(tick func()) {
-	ticker := time.NewTicker(TickInterval)
-	defer ticker.Stop()
-	for l.ctx.Err() == nil {
+	for l.Do(tick); AwaitBeat(l.ctx, TickInterval); {
 		l.Do(tick)
-		select {
-		case <-ticker.C:
-		case <-l.ctx.Done():
-		}
 	}
 	l.Do(func() {}) // An event still under way may yet start an effect.
 	l.effects.Wait()

@@ -6,11 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"tieline/internal/host/machine"
 	"tieline/internal/protocol/placement"
 )
 
 // retryPause follows a probe that has failed.
-const retryPause = 250 * time.Millisecond
+const retryPause = placement.WatchfulPause
 
 // Result is what is known of one link.
 type Result[Answer any] struct {
@@ -21,16 +22,16 @@ type Result[Answer any] struct {
 
 // Links probes all the nodes of one kind. It is safe for concurrent use.
 type Links[Answer any] struct {
-	pace func() time.Duration
+	standing func(name string) placement.Standing
 
 	mu      sync.Mutex
 	links   placement.Links
 	answers map[string]Answer
 }
 
-// NewLinks takes a function that gives their placement.Pace.
-func NewLinks[Answer any](pace func() time.Duration) *Links[Answer] {
-	return &Links[Answer]{pace: pace, links: placement.Links{}, answers: map[string]Answer{}}
+// NewLinks takes a function that says what depends on a link.
+func NewLinks[Answer any](standing func(name string) placement.Standing) *Links[Answer] {
+	return &Links[Answer]{standing: standing, links: placement.Links{}, answers: map[string]Answer{}}
 }
 
 // Keep probes one node until the context ends.
@@ -38,14 +39,28 @@ func (l *Links[Answer]) Keep(ctx context.Context, name string, ask func(context.
 	for ctx.Err() == nil {
 		l.Sent(name)
 		asking, cancel := context.WithTimeout(ctx, placement.CutAfter)
-		pause := retryPause
-		if answer, err := ask(asking); err == nil {
-			pause = l.Answered(name, answer)
-		}
+		answer, err := ask(asking)
 		cancel()
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if err == nil {
+			l.Answered(name, answer)
+			l.Rest(ctx, name, placement.Links.Pause)
+		} else {
+			machine.AwaitBeat(ctx, retryPause)
+		}
+	}
+}
+
+// Rest waits until a link that has just answered is due for its next probe, or the context ends.
+func (l *Links[Answer]) Rest(ctx context.Context, name string, rule func(placement.Links, time.Time, placement.Standing) time.Duration) {
+	for began := time.Now(); ; {
+		standing := l.standing(name)
+		l.mu.Lock()
+		pause := rule(l.links, time.Now(), standing)
+		l.mu.Unlock()
+		// It ends on the nearest beat, so that a process sends its probes together.
+		beat := min(pause, placement.WatchfulPause)
+		if time.Since(began) >= pause-beat/2 || !machine.AwaitBeat(ctx, beat) {
+			return
 		}
 	}
 }
@@ -60,24 +75,14 @@ func (l *Links[Answer]) Sent(name string) {
 	l.links[name].Sent(time.Now())
 }
 
-// Answered notes an answer, and returns how long to wait before the next probe.
-func (l *Links[Answer]) Answered(name string, answer Answer) (pause time.Duration) {
-	pace := l.pace()
+// Answered notes an answer.
+func (l *Links[Answer]) Answered(name string, answer Answer) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := time.Now()
 	if link := l.links[name]; link != nil {
-		link.Answered(now)
+		link.Answered(time.Now())
 		l.answers[name] = answer
 	}
-	return l.links.Pause(now, pace)
-}
-
-// Count returns how many nodes have been probed, and not forgotten.
-func (l *Links[Answer]) Count() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.links)
 }
 
 // Distances returns those of all the links, for nodes that come and go. It forgets those that have gone.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -29,4 +30,12 @@ func (r *Replica) Leader() (identity.Member, bool) {
 		return members[i], true
 	}
 	return identity.Member{}, false
+}
+
+// RaftTerm returns the term of the last entry that was applied.
+func (r *Replica) RaftTerm() uint64 { return r.etcd.Load().server.Term() }
+
+// AskToTakeOver makes the call that backs up a slow transfer, without the transfer.
+func (r *Replica) AskToTakeOver(ctx context.Context, member string, raftTerm uint64) error {
+	return r.peers.askToTakeOver(ctx, member, uint64(r.etcd.Load().server.MemberID()), raftTerm)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tieline/internal/host/machine"
 	"tieline/internal/platform/probe"
 	"tieline/internal/protocol/placement"
 )
@@ -95,11 +96,11 @@ func (r *Replica) LeaderName() string {
 	return ""
 }
 
-// Pace returns the placement.Pace for the links behind one distance of a position.
-func (r *Replica) Pace(distance func(placement.Position) placement.Distance) func() time.Duration {
-	return func() time.Duration {
+// Standing returns a function that says what depends on a link behind one distance of a position.
+func (r *Replica) Standing(distance func(placement.Position) placement.Distance) func(link string) placement.Standing {
+	return func(link string) placement.Standing {
 		leader := r.LeaderName()
-		return placement.Pace(leader == r.node.Name, distance(r.Peer(leader).Answer))
+		return placement.Standing{Leads: leader == r.node.Name, ToLeader: link == leader, Leaders: distance(r.Peer(leader).Answer)}
 	}
 }
 
@@ -132,7 +133,7 @@ func (r *Replica) keepPlacement(ctx context.Context) {
 			r.candidacy.peers.Keep(ctx, name, func(ctx context.Context) (placement.Position, error) { return lasting.position(ctx, name) })
 		})
 	}
-	for e := r.awaitEtcd(ctx); e != nil && sleep(ctx, heartbeat); {
+	for e := r.awaitEtcd(ctx); e != nil && machine.AwaitBeat(ctx, heartbeat); {
 		own, others := r.Position(), map[string]placement.Position{}
 		for _, name := range lasting.others() {
 			if peer := r.Peer(name); !peer.Distance.IsCut() {
@@ -144,20 +145,24 @@ func (r *Replica) keepPlacement(ctx context.Context) {
 		r.candidacy.mu.Unlock()
 		if successor != "" && e.leads() {
 			r.log.Warn("handing over", "successor", successor, "position", own, "successor_position", others[successor])
-			r.handOver(ctx, e, successor, own)
+			r.handOver(ctx, e, lasting, successor, own)
 		}
 	}
 }
 
 // handOver uses raft's transfer of leadership (Ongaro's dissertation, section 3.10). The group takes
 // no writes until that has succeeded, or has been given up after one election timeout.
-func (r *Replica) handOver(ctx context.Context, e *etcd, successor string, own placement.Position) {
+func (r *Replica) handOver(ctx context.Context, e *etcd, lasting peers, successor string, own placement.Position) {
 	ctx, cancel := context.WithTimeout(ctx, electionTimeout+2*heartbeat)
 	defer cancel()
+	ownID, raftTerm := uint64(e.server.MemberID()), e.server.Term()
+	defer time.AfterFunc(transferPatience, func() {
+		_ = lasting.askToTakeOver(ctx, successor, ownID, raftTerm) // The transfer's error tells the outcome.
+	}).Stop()
 	err := fmt.Errorf("%s is no member", successor)
 	for _, member := range e.server.Cluster().Members() {
 		if r.group.NameOf(uint64(member.ID)) == successor {
-			err = e.server.MoveLeader(ctx, uint64(e.server.MemberID()), uint64(member.ID))
+			err = e.server.MoveLeader(ctx, ownID, uint64(member.ID))
 		}
 	}
 	r.candidacy.mu.Lock()

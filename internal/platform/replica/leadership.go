@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 )
 
@@ -115,7 +116,7 @@ func (r *Replica) serveTerm(ctx context.Context, e *etcd, lead func(context.Cont
 	defer end()
 	go func() {
 		defer end()
-		for e.leads() && r.Unfit() == nil && sleep(ctx, heartbeat) { // etcd announces a new leader, but not the lack of one
+		for e.leads() && r.Unfit() == nil && machine.AwaitBeat(ctx, heartbeat) { // etcd announces a new leader, but not the lack of one
 		}
 	}()
 	claim, err := r.claim(ctx)

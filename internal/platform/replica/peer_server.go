@@ -29,6 +29,7 @@ const (
 	stoppedPath  = "/tieline/stopped"
 	trustPath    = "/tieline/trust"
 	positionPath = "/tieline/position"
+	takeOverPath = "/tieline/take-over"
 	clockPath    = "/tieline/clock"
 )
 
@@ -46,6 +47,7 @@ func (r *Replica) servePeers() error {
 	mux.Handle("POST "+overridePath, fallible(r.serveOverride))
 	mux.Handle("POST "+trustPath, fallible(r.serveTrust))
 	mux.Handle("POST "+positionPath, fallible(r.servePosition))
+	mux.Handle("POST "+takeOverPath, fallible(r.serveTakeOver))
 	mux.Handle("POST "+stoppedPath, fallible(r.serveStopped))
 	mux.Handle("POST "+damagedPath, fallible(r.serveDamaged))
 	mux.Handle("POST "+rafthttp.RaftSnapshotPrefix, fallible(r.serveSnapshot))

@@ -88,7 +88,7 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 			abort:          func(cause error) { panic(cause) },
 		},
 	}
-	r.candidacy.peers = probe.NewLinks[placement.Position](r.Pace(func(p placement.Position) placement.Distance { return p.Majority }))
+	r.candidacy.peers = probe.NewLinks[placement.Position](r.Standing(func(p placement.Position) placement.Distance { return p.Majority }))
 	for _, option := range options {
 		option(&r.settings)
 	}

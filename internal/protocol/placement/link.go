@@ -26,13 +26,6 @@ const (
 	usualShare = 0.1
 	// grace is how long a probe may be under way before it counts against a leader.
 	grace = 500 * time.Millisecond
-
-	leaderPause   = 200 * time.Millisecond
-	followerPause = 500 * time.Millisecond
-	// A link is probed more often while its round trips are above suspect, since it takes dozens of
-	// probes to tell a loss rate.
-	suspect      = 150 * time.Millisecond
-	hurriedPause = 20 * time.Millisecond
 )
 
 // Distance sums up a link's recent round trips in two ways. A leader is judged by Usual, and a
@@ -116,33 +109,6 @@ func (l *Link) Wait(now time.Time) time.Duration {
 		return 0
 	}
 	return now.Sub(l.waitingSince)
-}
-
-// Links are a node's links to all the nodes of one kind, by name.
-type Links map[string]*Link
-
-// Pace is the pause between a replica's probes of links that give it no cause for alarm, given the leader's
-// distance from the same nodes. A follower probes more often when its leader's links are poor. With only a
-// few probes, it might miss a packet loss that affects them both.
-func Pace(leads bool, leaders Distance) time.Duration {
-	switch {
-	case leads:
-		return leaderPause
-	case leaders.Worst > suspect && !leaders.IsCut():
-		return hurriedPause
-	}
-	return followerPause
-}
-
-// Pause is how long to wait between an answer and the next probe, given the Pace.
-func (links Links) Pause(now time.Time, pace time.Duration) time.Duration {
-	alarming := func(t trip) bool { return t.took > suspect && now.Sub(t.ended) <= window }
-	for _, link := range links {
-		if slices.ContainsFunc(link.trips, alarming) {
-			return hurriedPause
-		}
-	}
-	return pace
 }
 
 // ToMajority is how far a replica is from a majority of its group, given its links to the others.

@@ -8,6 +8,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/host/machine"
 	"tieline/internal/platform/identity"
 	"tieline/internal/serve/rpc"
 )
@@ -22,14 +23,7 @@ const (
 // replica's answers to the probes announce a later one. It returns when the context ends.
 func (g *coordinatorGroup) followCard(ctx context.Context, client connect.HTTPClient, link string) {
 	replica := api.NewTrustServiceClient(client, rpc.CoordinatorURL, connect.WithReadMaxBytes(maxCardBytes))
-	ticker := time.NewTicker(cardInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for machine.AwaitBeat(ctx, cardInterval) {
 		if g.links.Result(link).Answer.GetCardSerial() <= g.credentials.Trust().CoordinationSerial() {
 			continue
 		}

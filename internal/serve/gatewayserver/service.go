@@ -72,8 +72,8 @@ type Service struct {
 
 // NewService returns a service that does nothing until its Handler is served and it is Run.
 func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Service {
-	coordinator := dialCoordinator(node, r.Pace(func(p placement.Position) placement.Distance { return p.Coordinator }), log)
-	workerLinks := probe.NewLinks[struct{}](r.Pace(func(p placement.Position) placement.Distance { return p.Workers }))
+	coordinator := dialCoordinator(node, r.Standing(func(p placement.Position) placement.Distance { return p.Coordinator }), log)
+	workerLinks := probe.NewLinks[struct{}](r.Standing(func(p placement.Position) placement.Distance { return p.Workers }))
 	s := &Service{
 		node: node, replica: r,
 		area:       publish.Area{Store: archive.Behind(store.Reconciled(r), node), Inquire: coordinator.inquire},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,8 +42,14 @@ type coordinatorGroup struct {
 	mismatches sync.Map
 }
 
-func dialCoordinator(node *config.Node, pace func() time.Duration, log *slog.Logger) *coordinatorGroup {
-	group := &coordinatorGroup{credentials: node.Credentials, links: probe.NewLinks[*pb.LeaderDistance](pace), log: log}
+func dialCoordinator(node *config.Node, standing func(link string) placement.Standing, log *slog.Logger) *coordinatorGroup {
+	group := &coordinatorGroup{credentials: node.Credentials, log: log}
+	group.links = probe.NewLinks[*pb.LeaderDistance](func(link string) placement.Standing {
+		s := standing(link)
+		index, _ := strconv.Atoi(link) // Every link is named by its index.
+		s.Spare = s.Leads && placement.IsSpare(group.routes(), index)
+		return s
+	})
 	group.clients = rpc.CoordinatorClients(node)
 	for _, client := range group.clients {
 		group.replicas = append(group.replicas,
@@ -123,7 +130,7 @@ func (u *uplink) attend(ctx context.Context, receive func(*pb.Instruction)) (wai
 // keepRouted keeps a relayed stream open whenever package placement calls for one.
 func (u *uplink) keepRouted(ctx context.Context, receive func(*pb.Instruction)) {
 	var routing placement.Routing
-	for ; ctx.Err() == nil; time.Sleep(machine.TickInterval) {
+	for ; ctx.Err() == nil; machine.AwaitBeat(ctx, machine.TickInterval) {
 		relay, wanted := routing.Relay(time.Now(), u.routes())
 		if !wanted {
 			continue

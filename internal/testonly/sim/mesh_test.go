@@ -47,6 +47,10 @@ type site struct {
 // leaders is the position that its leader last gave.
 func (s *site) leaders() placement.Position { return s.positions[s.group.site.name] }
 
+func (s *site) standing(to string, leaders placement.Distance, spare bool) placement.Standing {
+	return placement.Standing{Leads: s == s.group.site, Spare: spare, ToLeader: to == s.group.site.name, Leaders: leaders}
+}
+
 func (w *world) addMesh() *mesh {
 	m := &mesh{world: w, sites: map[*group][]*site{}, impairments: map[[2]string]impairment{}, probed: map[*worker]bool{}}
 	for _, g := range w.groups() {
@@ -109,15 +113,18 @@ func (m *mesh) hasMajority(s *site) bool {
 func (m *mesh) startProbing(s *site) {
 	for _, peer := range m.sites[s.group] {
 		if peer != s {
-			m.probe(s, peer.name, s.peers, func() placement.Distance { return s.leaders().Majority }, func() bool {
+			m.probe(s, peer.name, s.peers, func() placement.Standing { return s.standing(peer.name, s.leaders().Majority, false) }, func() bool {
 				s.positions[peer.name] = m.position(peer)
 				return true
 			})
 		}
 	}
-	for _, c := range m.sites[m.coordinator] {
+	for i, c := range m.sites[m.coordinator] {
 		if s.group != m.coordinator {
-			m.probe(s, c.name, s.coordinators, func() placement.Distance { return s.leaders().Coordinator }, func() bool {
+			standing := func() placement.Standing {
+				return s.standing(c.name, s.leaders().Coordinator, placement.IsSpare(m.routes(s), i))
+			}
+			m.probe(s, c.name, s.coordinators, standing, func() bool {
 				route := placement.Route{Direct: c == c.group.site}
 				if !route.Direct {
 					route.Distance = c.peers[c.group.site.name].Distance(m.instant())
@@ -132,10 +139,19 @@ func (m *mesh) startProbing(s *site) {
 func (m *mesh) instant() time.Time { return dawn.Add(m.now) }
 
 // probe does what package probe does.
-func (m *mesh) probe(s *site, to string, links placement.Links, leaders func() placement.Distance, answer func() bool) {
+func (m *mesh) probe(s *site, to string, links placement.Links, standing func() placement.Standing, answer func() bool) {
 	link := &placement.Link{}
 	links[to] = link
 	var send func()
+	var rest func(rested time.Duration)
+	rest = func(rested time.Duration) {
+		if left := links.Pause(m.instant(), standing()) - rested; left <= 0 {
+			send()
+		} else {
+			step := min(left, placement.WatchfulPause)
+			m.after(step, nil, func() { rest(rested + step) })
+		}
+	}
 	send = func() {
 		link.Sent(m.instant())
 		took, arrives := m.travel(s.name, to, s.name)
@@ -147,7 +163,7 @@ func (m *mesh) probe(s *site, to string, links placement.Links, leaders func() p
 			if answer() {
 				link.Answered(m.instant())
 			}
-			m.after(links.Pause(m.instant(), placement.Pace(s == s.group.site, leaders())), nil, send)
+			rest(0)
 		})
 	}
 	m.after(m.upTo(500*ms), nil, send)
@@ -181,7 +197,7 @@ func (m *mesh) tick() {
 	for _, k := range m.workers {
 		for _, s := range m.sites[k.group] {
 			if !m.probed[k] {
-				m.probe(s, k.name, s.workers, func() placement.Distance { return s.leaders().Workers }, func() bool { return !k.dead && !m.paused(&k.process) })
+				m.probe(s, k.name, s.workers, func() placement.Standing { return s.standing(k.name, s.leaders().Workers, false) }, func() bool { return !k.dead && !m.paused(&k.process) })
 			}
 		}
 		m.probed[k] = true

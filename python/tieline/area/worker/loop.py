@@ -21,8 +21,9 @@ log = logging.getLogger(__name__)
 
 # Long enough to carry a finished result across a gateway's failover.
 PATIENCE_S = 30.0
-# A leader with no work is as silent as a paused one. This often we ask whether another leads.
-IDLE_HEDGE_S = 1.0
+# A leader with no work is as silent as a paused one. It answers after a second, and if that
+# answer is late we ask whether another leads.
+IDLE_HEDGE_S = 1.1
 # How soon a job's lease is first renewed. Until then the gateway cannot recall us.
 RECALLABLE_AFTER_S = {Priority.FOREGROUND: 0.25, Priority.BACKGROUND: 0.02}
 # A gateway's leader answers a worker at least every second, and an election takes two.

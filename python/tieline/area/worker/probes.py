@@ -14,8 +14,8 @@ from tieline.client.replicas import Replicas
 from tieline.v1.worker_pb2 import ProbeRequest
 from tieline.v1.worker_pb2_grpc import WorkerServiceStub
 
-# A replica holds a call for a second at most.
-_PATIENCE_S = 3.0
+# A replica holds a call for two seconds at most.
+_PATIENCE_S = 4.0
 _PAUSE_AFTER_ERROR_S = 0.5
 
 

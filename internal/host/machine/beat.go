@@ -1,0 +1,20 @@
+package machine
+
+import (
+	"context"
+	"time"
+)
+
+var processBegan = time.Now()
+
+// AwaitBeat waits for the next multiple of the period since the process began, and reports whether the
+// context has outlived that. Waking an idle process costs far more than most polls do, and loops that keep
+// to the same beat share that cost.
+func AwaitBeat(ctx context.Context, period time.Duration) bool {
+	select {
+	case <-time.After(period - time.Since(processBegan).Abs()%period):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
