@@ -1,4 +1,4 @@
-"""What-ifs on the same inputs share a model, and nothing else."""
+"""What-ifs on the same inputs share a model and its first answer, and nothing else."""
 
 import json
 from collections.abc import Iterator
@@ -6,6 +6,7 @@ from unittest.mock import Mock, patch
 
 import pytest
 from tieline.area.model.build import build_problem
+from tieline.area.tasks.answers import Tasks
 from tieline.area.tasks.recent_models import RecentModels
 from tieline.v1.border_pb2 import Answer, Brief, PriceTask, Task, Tie
 from tieline.v1.worker_pb2 import GetInputsResponse, Job
@@ -55,6 +56,16 @@ def test_a_what_if_on_the_same_inputs_builds_no_model(solver: str, builds: Mock)
     assert exports_mw(models, "first") == 80
     assert exports_mw(models, "second", target_mw=30) == 30
     assert builds.call_count == 1
+
+
+def test_only_the_same_first_task_is_not_solved_again() -> None:
+    models = RecentModels("default")
+    with patch.object(Tasks, "do", autospec=True, side_effect=Tasks.do) as solves:
+        answers = [
+            exports_mw(models, f"run {n}", target_mw=mw) for n, mw in enumerate((80, 30, 80))
+        ]
+    assert answers == [80, 30, 80]
+    assert solves.call_count == 2
 
 
 def test_another_file_or_tie_limit_has_a_model_of_its_own() -> None:

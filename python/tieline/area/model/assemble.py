@@ -82,20 +82,17 @@ def _join_units(
     inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch
 ) -> dict[str, UnitPlan]:
     start, before = inputs.brief.from_period, inputs.past.thermal
-    retired = [name for name, unit in before.items() if unit.on[:start].any()]
+    retired = [name for name, unit in before.items() if start and unit.on[:start].any()]
     names = (*inputs.file.thermal_generators, *retired)
-    joined = {name: UnitPlan.off(inputs.brief.periods) for name in names}
-    for name in joined.keys() & before.keys():
-        joined[name].on[:start] = before[name].on[:start]
-        joined[name].output_mw[:start] = before[name].output_mw[:start]
-        joined[name].reserve_mw[:start] = before[name].reserve_mw[:start]
-    on = dispatch.on > 0.5
-    output_mw, reserve_mw = (
-        np.where(on, table.round(DECIMALS), 0) + 0.0
-        for table in (dispatch.output_mw, dispatch.reserve_mw)
-    )
-    for row, unit in enumerate(problem.units):
-        joined[unit.name].on[start:] = on[row]
-        joined[unit.name].output_mw[start:] = output_mw[row]
-        joined[unit.name].reserve_mw[start:] = reserve_mw[row]
-    return joined
+    row_of = {name: row for row, name in enumerate(dict.fromkeys(names))}
+    shape = len(row_of), inputs.brief.periods
+    on, output_mw, reserve_mw = np.zeros(shape, bool), np.zeros(shape), np.zeros(shape)
+    for name in row_of.keys() & before.keys() if start else ():
+        on[row_of[name], :start] = before[name].on[:start]
+        output_mw[row_of[name], :start] = before[name].output_mw[:start]
+        reserve_mw[row_of[name], :start] = before[name].reserve_mw[:start]
+    rows, is_on = [row_of[unit.name] for unit in problem.units], dispatch.on > 0.5
+    on[rows, start:] = is_on
+    output_mw[rows, start:] = np.where(is_on, dispatch.output_mw.round(DECIMALS), 0) + 0.0
+    reserve_mw[rows, start:] = np.where(is_on, dispatch.reserve_mw.round(DECIMALS), 0) + 0.0
+    return dict(zip(row_of, map(UnitPlan, on, output_mw, reserve_mw), strict=True))

@@ -2,7 +2,8 @@
 
 Most what-ifs change one or two areas, and all start from the same version at the same prices. So
 their first calls in the other areas are the same work: read the files, build the model, and solve
-it from nothing. A worker keeps a few models as they were after that call. It keeps no answers.
+it from nothing. A worker keeps a few models as they were after that call, each with its answer.
+Every later call is solved.
 """
 
 from tieline.area.tasks.responder import Responder

@@ -1,7 +1,7 @@
 """An area's side of a run: one answer for each job, whatever goes wrong."""
 
 import traceback
-from copy import copy
+from copy import copy, deepcopy
 from functools import cached_property
 from typing import Self
 
@@ -19,7 +19,7 @@ from tieline.common.engine_error import EngineError
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.study import InputError
 from tieline.study.meshed import meshed_ties
-from tieline.v1.border_pb2 import Answer
+from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
 
 _BUILT_IN_PLANNERS = {BIDS_ONLY: DivingPlanner, BIDS_ONLY_MILP: BranchingPlanner}
@@ -36,6 +36,8 @@ class Responder:
     ) -> None:
         self._message, self._solver_name, self._settings = inputs, solver, settings
         self._builtin: BuiltinEngine | None = None
+        # The last task and its reply, if that was a run's first and searched for nothing.
+        self._opening: tuple[Task, FinishJobRequest] | None = None
 
     def twin(self) -> Self | None:
         """A responder for another run on the same inputs, whose solver starts where this one's is.
@@ -52,7 +54,7 @@ class Responder:
     def answer(self, job: Job) -> FinishJobRequest:
         """Do the job. An error becomes a bare status; its text goes only to the gateway."""
         try:
-            reply = self._do(job)
+            reply = self._do_or_repeat(job)
         except InputError as error:
             reply = _failure(Answer.STATUS_BAD_INPUT, str(error))
         except InfeasibleAreaError as error:
@@ -66,6 +68,19 @@ class Responder:
             reply = _failure(Answer.STATUS_SOLVER_FAILED, reply.failure)
         reply.job = job.id
         return reply
+
+    def _do_or_repeat(self, job: Job) -> FinishJobRequest:
+        """A twin's first task is often the very one that its original has just solved."""
+        opening, self._opening = self._opening, None
+        is_opening = not job.state and job.task.WhichOneof("kind") in ("keep", "price")
+        if not (is_opening and self._message.brief.what_if):
+            return self._do(job)
+        task = deepcopy(job.task)
+        task.ClearField("search_seconds")
+        reply = opening[1] if opening and opening[0] == task else self._do(job)
+        if self._builtin:
+            self._opening = task, reply
+        return deepcopy(reply)
 
     def _do(self, job: Job) -> FinishJobRequest:
         if meshed_ties(self._inputs.brief):

@@ -2,12 +2,14 @@
 
 import math
 from collections.abc import Iterator
+from functools import lru_cache
 from itertools import pairwise
 
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import RESERVE_SHORT, SHED, Plan, UnitPlan
+from tieline.common.arrays import Floats
 from tieline.study.area_file import ThermalGenerator
 
 
@@ -31,27 +33,39 @@ def shortage_cost(inputs: AreaInputs, plan: Plan) -> float:
 
 
 def _production(generator: ThermalGenerator, plan: UnitPlan, start: int) -> float:
-    """(21)-(23) let a unit mix its points, so it pays their lower convex envelope."""
     outputs = plan.output_mw[start:][plan.on[start:]]
     if outputs.size == 0:
         return 0.0
-    points = [(point.mw, point.cost) for point in generator.piecewise_production]
-    envelope = [min(points)]
-    while ahead := [point for point in points if point[0] > envelope[-1][0]]:
-        mw, cost = envelope[-1]
-        envelope.append(min(((c - cost) / (x - mw), (x, c)) for x, c in ahead)[1])
-    corners, costs = np.array(envelope).T
-    # The first point stands for the unit's minimum, whatever output it names.
+    points = tuple((point.mw, point.cost) for point in generator.piecewise_production)
+    corners, costs, last_slope = _envelope(points)
     above = outputs - generator.power_output_minimum
-    corners -= corners[0]
-    last_slope = (costs[-1] - costs[-2]) / (corners[-1] - corners[-2]) if len(costs) > 1 else 0.0
     beyond = np.maximum(above - corners[-1], 0)  # a curve that ends short gives no free energy
     return float((np.interp(above, corners, costs) + last_slope * beyond).sum())
 
 
+@lru_cache(maxsize=4096)  # Every plan of an area has the same units.
+def _envelope(points: tuple[tuple[float, float], ...]) -> tuple[Floats, Floats, float]:
+    """(21)-(23) let a unit mix its points, so it pays their lower envelope: gift-wrap it.
+
+    Return its corners in MW above the minimum, their costs, and its last slope.
+    """
+    envelope = [min(points)]
+    while ahead := [point for point in points if point[0] > envelope[-1][0]]:
+        mw, cost = envelope[-1]
+        envelope.append(min(((c - cost) / (x - mw), (x, c)) for x, c in ahead)[1])
+    corners, costs = np.array(envelope).T.copy()
+    # The first point stands for the unit's minimum, whatever output it names.
+    corners -= corners[0]
+    last_slope = (costs[-1] - costs[-2]) / (corners[-1] - corners[-2]) if len(costs) > 1 else 0.0
+    return corners, costs, last_slope
+
+
 def _starts(generator: ThermalGenerator, plan: UnitPlan, start: int) -> Iterator[float]:
     stops: list[int] = []
-    for period, (was_on, on) in enumerate(pairwise([generator.unit_on_t0, *plan.on.tolist()])):
+    states = [generator.unit_on_t0, *plan.on.tolist()]
+    if len(set(states)) == 1:  # Most units never switch.
+        return
+    for period, (was_on, on) in enumerate(pairwise(states)):
         if was_on and not on:
             stops.append(period)
         elif on and not was_on and period >= start:

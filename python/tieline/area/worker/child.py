@@ -19,6 +19,8 @@ from tieline.area.worker.priority import Priority, assume
 STARTED, READY = "started", "ready"
 
 _PR_SET_PDEATHSIG = 1
+# Reading a file or writing a plan makes tens of thousands of objects, and none of them is garbage.
+_OBJECTS_BETWEEN_COLLECTIONS = 100_000
 
 
 def main(descriptor: int, solver: str, priority: Priority) -> None:
@@ -36,6 +38,7 @@ def main(descriptor: int, solver: str, priority: Priority) -> None:
     load_solver(solver)
     # Or each full collection would spend a tenth of a second on what has been imported.
     gc.freeze()
+    gc.set_threshold(_OBJECTS_BETWEEN_COLLECTIONS)
     warm: dict[str, Responder] = {}
     models = RecentModels(solver)
     worker.send(READY)

@@ -24,6 +24,11 @@ log = logging.getLogger(__name__)
 ONE_THREAD = dict.fromkeys(
     ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS"), "1"
 )
+# Otherwise glibc returns a large array's pages at once, and the next solve faults them in again.
+_KEEP_FREED_MEMORY = {
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
+}
 _EXIT_S = 1.0
 
 ReadInputs = Callable[[pb.Job], pb.GetInputsResponse]
@@ -49,7 +54,7 @@ class SolverProcess:
             self._process = subprocess.Popen(
                 [sys.executable, "-Pm", child.__name__, str(theirs.fileno()), solver, priority],
                 pass_fds=[theirs.fileno()],
-                env=os.environ | ONE_THREAD,
+                env=_KEEP_FREED_MEMORY | dict(os.environ) | ONE_THREAD,
                 start_new_session=True,
             )
         # For each run that the process is warm for, the name of its inputs.

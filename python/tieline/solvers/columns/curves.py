@@ -88,20 +88,47 @@ class Curves:
         This is infimal convolution: the variable becomes the cheapest sum of itself and another.
         Costs are then known only up to a constant.
         """
-        variable = np.append(self.variable, variables.repeat(width.shape[1]))
-        slope = np.append(self.slope, slope)
-        order = np.lexsort((slope, variable))
-        variable, width = variable[order], np.append(self.end - self.start, width)[order]
-        lowest = self.start[self.first]
-        lowest[variables] -= below
-        passed = np.cumsum(width) - width
-        start = lowest[variable] + passed - passed[np.searchsorted(variable, variable)]
-        # Rounding must leave no gap between two segments, or a simplex can cycle in it.
-        end = np.where(np.roll(begins_group(variable), -1), start + width, np.roll(start, -1))
-        # The others stay exactly as they were: a tie may have to ramp at its very limit.
-        same, was = ~np.isin(variable, variables), ~np.isin(self.variable, variables)
-        start[same], end[same] = self.start[was], self.end[was]
-        return Curves(variable, start, end, slope[order], start)
+        added = np.zeros(len(self), np.int64)
+        added[variables] = width.shape[1]
+        row = np.zeros_like(added)
+        row[variables] = np.arange(len(variables))
+        variable = np.arange(len(self)).repeat(self.last + 1 - self.first + added)
+        start, end, merged_slope = np.empty((3, len(variable)))
+        old, new = (self.start, self.end, self.slope), (start, end, merged_slope)
+        _merge(self.first, self.last, old, added, row, width, slope, below, new)
+        return Curves(variable, start, end, merged_slope, start)
+
+
+@compiled
+def _merge(
+    first: Ints,
+    last: Ints,
+    old: tuple[Floats, Floats, Floats],
+    added: Ints,
+    row: Ints,
+    width: Floats,
+    slope: Floats,
+    below: Floats,
+    new: tuple[Floats, Floats, Floats],
+) -> None:
+    """Segments are (start, end, slope). Variable j gains `added[j]`, which are in `row[j]`."""
+    at = 0
+    for j in range(len(first)):
+        s, k = first[j], 0
+        end = old[0][s] - (below[row[j]] if added[j] else 0.0)
+        while s <= last[j] or k < added[j]:
+            # Rounding must leave no gap between two segments, or a simplex can cycle in it.
+            new[0][at] = end
+            if k < added[j] and (s > last[j] or slope[row[j], k] < old[2][s]):
+                end, new[2][at] = end + width[row[j], k], slope[row[j], k]
+                k += 1
+            else:
+                # The others stay exactly as they were: a tie may have to ramp at its very limit.
+                end = end + old[1][s] - old[0][s] if added[j] else old[1][s]
+                new[2][at] = old[2][s]
+                s += 1
+            new[1][at] = end
+            at += 1
 
 
 @compiled
