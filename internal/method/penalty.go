@@ -26,6 +26,9 @@ func (m *market) setPenalty(a *area, weights func(t int) (net, split float64)) {
 	for t := range p.Net {
 		net, split := weights(t)
 		p.Net[t] = table.Clamp(net, s.Softest*opening, s.Stiffest*opening)
+		if a.Ties == 1 { // It has no split, so no secant would ever bring this weight down again.
+			split = s.OpeningSplitShare * p.Net[t]
+		}
 		p.Split[t] = table.Clamp(split, s.LeastSplitShare*p.Net[t], s.Stiffest*opening)
 	}
 	if a.Penalty = p; a.meshed() && a.Steering == nil {

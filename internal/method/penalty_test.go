@@ -33,3 +33,16 @@ func TestSecantFactors(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAreaWithOneTieForgetsAPriceSpike(t *testing.T) {
+	m := hubMarket(1, 500)
+	m.openPenalties()
+	a := m.Areas[1]
+	opening := a.Penalty.Split[0]
+	for _, factor := range []float64{1e4, 1e-4} {
+		m.setPenalty(a, func(t int) (net, split float64) { return factor * a.Penalty.Net[t], a.Penalty.Split[t] })
+	}
+	if a.Penalty.Split[0] > 1.01*opening {
+		t.Errorf("the weight on its tie opened at %g, and is left at %g", opening, a.Penalty.Split[0])
+	}
+}

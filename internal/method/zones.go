@@ -44,7 +44,7 @@ func (m *market) provingPrices(spread float64, byTangent func(*area) bool) table
 	for t := range m.coupling.Periods {
 		allowed, scaled := table.Identity(len(prices)), make([]float64, len(prices))
 		for _, a := range m.Areas {
-			for _, transit := range append(m.zoneTransits(a, prices, t, spread), a.Unlimited...) {
+			for _, transit := range append(m.zoneTransits(a, prices, t, spread), m.freeUnlimited(a, t)...) {
 				byTie := make([]float64, len(prices))
 				for i, end := range a.Ends {
 					byTie[end.Tie] = transit[i] * leeway[end.Tie]
@@ -93,6 +93,17 @@ func unlimitedTransits(c *coupling.Coupling, area int) table.Table {
 		}
 	}
 	transits.Exclude(slices.Repeat([]float64{1}, len(ends)), 0)
+	return table.Table(transits)
+}
+
+// freeUnlimited leaves out the transits over a tie that is full after all, since its price has a rent.
+func (m *market) freeUnlimited(a *area, t int) table.Table {
+	transits := table.Projector(a.Unlimited.Map(func(i, j int) float64 { return a.Unlimited[i][j] }))
+	for i, alone := range table.Identity(len(a.Ends)) {
+		if k := a.Ends[i].Tie; !m.coupling.Ties[k].IsFree(m.FlowsMW[k], t) {
+			transits.Exclude(alone, m.settings.Price.SamePrice)
+		}
+	}
 	return table.Table(transits)
 }
 

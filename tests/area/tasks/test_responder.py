@@ -169,3 +169,14 @@ def test_no_loaded_file_makes_a_worker_import_a_module(
     assert not (tmp_path / "ran").exists()
     assert reply.answer.status == Answer.STATUS_BAD_INPUT
     assert "node.json" in reply.failure
+
+
+@pytest.mark.parametrize("offered", [-1e6, 1e6])
+def test_an_area_that_can_do_nothing_does_not_raise_the_offered_price(offered: float) -> None:
+    closed = Tie(name="ab", from_area="a", to_area="b", limit_mw=[0, 0], reverse_limit_mw=[0, 0])
+    document = {"time_periods": PERIODS, "demand": 0, "reserves": 0, "thermal_generators": {}}
+    brief, area_json = Brief(periods=PERIODS, ties=[closed]), json.dumps(document).encode()
+    area = Responder(GetInputsResponse(area="a", brief=brief, area_json=area_json), "default")
+    task = Task(typical_price=10, price=PriceTask(terms=terms(0)))
+    task.price.terms.multipliers[:] = [offered] * PERIODS
+    assert max(map(abs, area.answer(Job(task=task)).answer.multipliers)) <= abs(offered)

@@ -13,7 +13,7 @@ from tieline.area.tasks.standing import standing_plan
 from tieline.area.tasks.state import State
 from tieline.area.validator import validate
 from tieline.common.arrays import Floats
-from tieline.solvers.relaxation import FREE, Fixings, ImpossibleFixingsError
+from tieline.solvers.relaxation import FREE, Fixings, ImpossibleFixingsError, Terms
 from tieline.v1.border_pb2 import Answer, FixTask, KeepTask, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
@@ -53,7 +53,8 @@ class Tasks:
 
     def _price(self, task: Task, state: State) -> FinishJobRequest:
         state = replace(state, fixings=_nothing_fixed(state))
-        optimum = self._engine.solve(self._terms.quadratic(task, task.price.terms), state.fixings)
+        terms = self._terms.quadratic(task, task.price.terms)
+        optimum = _without_degenerate_prices(self._engine.solve(terms, state.fixings), terms)
         return solved(_after(state, optimum), _offer(optimum))
 
     def _bound(self, task: Task, state: State) -> FinishJobRequest:
@@ -201,6 +202,16 @@ def _released(state: State, task: FixTask) -> Fixings:
     if state.on.any():  # An operator's solver may not know the commitment of a plan that it kept.
         fixings[:, kept] = state.on[:, kept]
     return fixings
+
+
+def _without_degenerate_prices(optimum: Optimum, terms: Terms) -> Optimum:
+    """An area that is exactly at the edge of what it can do, such as one with no units whose
+    ties are closed, may quote the price of a shortfall that it does not have. That price follows
+    the multipliers, so the two would raise each other without end. The area accepts the offered
+    price instead."""
+    degenerate = (np.abs(optimum.multipliers) >= 0.99 * terms.shortfall_price) & ~optimum.shortfall
+    multipliers = np.where(degenerate, terms.multipliers, optimum.multipliers)
+    return replace(optimum, multipliers=multipliers)
 
 
 def _after(state: State, optimum: Optimum) -> State:
