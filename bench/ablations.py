@@ -43,7 +43,6 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "plans-in-moves": {"Improve.PlanAgain": False},
     "cutoff": {"Improve.Cutoff": NEVER},
     "kept-stiffness": {"Improve.KeptStiffness": 1},
-    "move-tempering": {"Improve.TemperedPrices": 4},
     "side-attempts": {"Improve.SideAttempts": 0},
     "keeping": {"Warm.WorthwhileSaving": -1},
     "trial-premium": {"Warm.TrialPremium": NEVER},

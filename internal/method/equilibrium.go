@@ -41,9 +41,7 @@ func pricesHaveConverged(b *branch) bool {
 // tempered returns an area's latest multipliers, kept within a few times their usual size.
 func (b *branch) tempered(a *area) table.Table {
 	e, most := b.run.Equilibrium, b.run.Settings.Fix.TemperedPrices
-	if b.Attempt.Move != nil {
-		most = b.run.Settings.Improve.TemperedPrices
-	} else if b.Market.steers(a) {
+	if b.Market.steers(a) {
 		most = b.run.Settings.Kirchhoff.TemperedPrices
 	}
 	return a.Latest.Multipliers.Map(func(i, t int) float64 {

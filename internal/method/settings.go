@@ -173,8 +173,6 @@ type ImproveSettings struct {
 	// A move may price again so often after each rung, and is given up at this multiple of the best gap.
 	MostRepricing int
 	Cutoff        float64
-	// It can afford to fail, so its prices are tempered less than in the fix stage's own setting.
-	TemperedPrices float64
 	// Between agreements, a MW of mismatch counts as this many typical prices.
 	MismatchPrices float64
 }
@@ -360,7 +358,7 @@ func DefaultSettings() *Settings {
 			NarrowGap: 3e-3, SettleAgain: true, WideGap: 5e-3, OwnShare: 0.75, SideAttempts: 5, MostFailures: 400, Patience: 12, WorthwhileGain: 0.01,
 			MostTime: -1, UsualTime: 2 * time.Minute, UsualRounds: 85, UsualShare: 0.25, MostShare: 0.57,
 			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, PlanAgain: true, KeptStiffness: 10,
-			MostRepricing: 10, Cutoff: 1.05, TemperedPrices: 30, MismatchPrices: 100,
+			MostRepricing: 10, Cutoff: 1.05, MismatchPrices: 100,
 		},
 		Warm: WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4},
 		Time: TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
