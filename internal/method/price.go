@@ -60,10 +60,15 @@ func (p *pricing) step(b *branch) event {
 	priced := p.Rounds > 0 && test == nil && certificate == nil && m.every(func(a *area) bool { return a.StandIn || p.Heard[a.Index] })
 	testable := priced && p.Rounds >= p.NextTest && p.worthTesting(b)
 	// Prices can converge on a shortfall, since it is only a cost. Short of that, a slow call is too dear.
-	suspect := testable && m.anywhere((*area).shortIn) || !testable && m.every(called) && m.mayBeInfeasible()
+	// An integer-only area answers without calling its engine.
+	cheap := m.every(func(a *area) bool { return called(a) || a.IntegerOnly })
+	suspect := testable && m.anywhere((*area).shortIn) || !testable && cheap && m.mayBeInfeasible()
 	switch {
 	case priced && suspect && p.Rounds >= p.NextCertificate:
 		p.Certificate, p.NextCertificate = askForCertificate(b), p.Rounds+s.CertificatePause+p.Rounds/s.CertificatePauseDivisor
+		if !m.every(called) { // Its direction changes little until the slow areas are heard again.
+			p.NextCertificate = max(p.NextCertificate, m.settings.SlowAreas.MostStaleness)
+		}
 	case testable:
 		p.Test = askForBounds(b, p.FailedTests, nil)
 	case priced && p.readyForPlans(b):

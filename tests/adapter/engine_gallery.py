@@ -39,6 +39,11 @@ class GivesUp(Mistaken):
         return None
 
 
+class NeedsAMinute(Harbour):
+    def plan(self, call: Call) -> Result | None:
+        return super().plan(call) if call.time_limit_s >= 60 else None
+
+
 class WritesWords(Mistaken):
     def misreport(self, result: Result) -> Result:
         return replace(result, plan={"on": ["yes"] * 8})

@@ -49,6 +49,7 @@ def test_a_broken_solver_is_told_what_is_wrong(
     [
         ("Hangs", "answers", "no answer in 0.2 s"),
         ("GivesUp", "answers", "found no plan"),
+        ("NeedsAMinute", "answers", "found no plan"),
         ("WritesWords", "answers", "not a list of numbers"),
         (
             "ExceedsLimits",

@@ -79,6 +79,12 @@ def test_a_study_whose_relaxation_cannot_agree_is_refused_with_the_periods(
     assert "period" in run.reason
 
 
+def test_a_shortage_among_integer_only_areas_is_proven(negotiator: Path, tmp_path: Path) -> None:
+    study = written(INFEASIBLE_IN_RELAXATION["transit-blocked"](QUICK), tmp_path)
+    setting = Setting(negotiator, floor=lambda _area, _seconds: 40, bids_only=tuple(study.areas))
+    assert "no agreement exists" in (rehearse(study, setting).reason or "")
+
+
 @pytest.mark.parametrize("kind", INFEASIBLE_WITH_INTEGERS)
 def test_a_study_whose_commitments_cannot_agree_is_never_published(
     kind: str, negotiator: Path, tmp_path: Path

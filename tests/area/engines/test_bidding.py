@@ -49,6 +49,13 @@ def test_an_area_with_ordinary_costs_keeps_ramps_that_it_knows_nothing_of() -> N
         assert np.abs(changes_mw).max() <= RAMP_MW + 1e-9
 
 
+def test_an_engines_own_prices_count_only_as_far_as_the_steps_taken_bear_them_out() -> None:
+    own_price = np.full((2, 3), 43.0)
+    answer = WholePlan(Plan("", {}, {}, {}), best_exports_mw(own_price), own_price)
+    assert (BIDDING.prices(answer, has_network=True) == own_price).all()
+    assert BIDDING.prices(replace(answer, prices=0 * own_price), has_network=True)[0, 0] > PRICE
+
+
 @pytest.mark.parametrize("own_price", [30.0, 39.5, 43.0])
 def test_the_steps_taken_show_one_price_on_all_ties(own_price: float) -> None:
     answer = WholePlan(Plan("", {}, {}, {}), best_exports_mw(np.full((2, 3), own_price)))

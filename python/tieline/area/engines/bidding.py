@@ -56,18 +56,20 @@ class Bidding:
     def prices(self, answer: WholePlan, *, has_network: bool) -> Floats:
         """What one more MW of export would cost the area, [tie, period].
 
-        Without the engine's word for it, that lies between the prices of the last step that it
-        took and of the first that it refused. Steps are coarse, so the ties are given one price
-        as far as their ranges allow: a difference would be taken for congestion.
+        That lies between the prices of the last step that it took and of the first that it
+        refused, whatever the engine says. If it says nothing, the ties are given one price as far
+        as their ranges allow, because steps are coarse and a difference looks like congestion.
         """
-        if answer.prices is not None or not answer.exports_mw.size:
-            return np.zeros_like(answer.exports_mw) if answer.prices is None else answer.prices
+        if not answer.exports_mw.size:
+            return np.zeros_like(answer.exports_mw)
         prices, at_mw = self.bids.prices, answer.exports_mw[..., None]
         starts_mw, ends_mw = self.bids.edges_mw[..., :-1], self.bids.edges_mw[..., 1:]
         taken = starts_mw < np.minimum(at_mw, ends_mw) - TOLERANCE_MW
         refused = ends_mw > np.maximum(at_mw, starts_mw) + TOLERANCE_MW
         most = np.where(taken, prices, np.inf).min(axis=-1)
         least = np.where(refused, prices, -np.inf).max(axis=-1)
+        if answer.prices is not None:
+            return answer.prices.clip(least, most)
         # The median of the ranges' ends is the price that is nearest to all of them together.
         offered = self._price_at(answer.exports_mw).clip(least, most).mean(axis=0)
         common = np.median([*least, *most, offered], axis=0)

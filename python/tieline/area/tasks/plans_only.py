@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from tieline.area.engines.bidding import Bidding, limits_mw, without_ramps
+from tieline.area.engines.builtin_engine import BuiltinEngine
 from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.engines.planner import Bids, Planner, WholePlan
 from tieline.area.engines.search_settings import SearchSettings
@@ -14,6 +15,7 @@ from tieline.area.tasks.standing import standing_plan
 from tieline.area.tasks.state import State
 from tieline.area.validator import validate
 from tieline.common.arrays import Floats
+from tieline.common.engine_error import EngineError
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import Terms
 from tieline.v1.border_pb2 import Answer, Task
@@ -71,7 +73,7 @@ class PlansOnlyTasks:
     def _planned(self, task: Task, terms: Terms, state: PlanState) -> FinishJobRequest:
         ties = [without_ramps(tie) if task.plan.exploring else tie for tie in self._planner.ties]
         bidding = Bidding(ties, terms, task.typical_price, self._settings)
-        found = self._call(task, bidding.bids)
+        found = self._call(task, bidding.bids, state)
         prices = bidding.prices(found, has_network=self._planner.has_network)
         answer = Answer(exports_mw=found.exports_mw.flat, multipliers=(-prices).flat)
         verdict = validate(self._inputs, found.plan)
@@ -104,9 +106,15 @@ class PlansOnlyTasks:
         )
 
     def _certify(self, task: Task, state: PlanState) -> FinishJobRequest:
-        """The engine proves nothing of what it can export, but the ties' limits do."""
+        """The engine proves nothing of what it can export. The relaxation of a pglib-uc file does,
+        since every valid plan lies within it. For any other file there are only the ties' limits.
+        """
         direction = self._reader.table(task.certify.direction)
-        least = float((direction[..., None] * self._limits_mw()).min(axis=-1).sum())
+        if self._inputs.own:
+            least = float((direction[..., None] * self._limits_mw()).min(axis=-1).sum())
+        else:
+            relaxed = BuiltinEngine(self._inputs, "default", self._settings)
+            least = relaxed.least_exports(direction, relaxed.terms.shortfall_price(task))
         excess_mw = least - float(np.vdot(direction, self._reader.table(task.certify.targets_mw)))
         return solved(state, Answer(excess_mw=excess_mw, no_solver_call=True))
 
@@ -122,15 +130,17 @@ class PlansOnlyTasks:
         """A proven lower bound on cost + multipliers * exports, if the engine gives one."""
         limits_mw = self._limits_mw()
         base_mw = state.exports_mw.clip(limits_mw[..., 0], limits_mw[..., 1])
-        bound = self._call(task, Bids(limits_mw, -multipliers[..., None], base_mw)).bound
+        bound = self._call(task, Bids(limits_mw, -multipliers[..., None], base_mw), state).bound
         return None if bound is None else bound + float(np.vdot(multipliers, base_mw))
 
     def _limits_mw(self) -> Floats:
         """[tie, period, (least, most)]"""
         return np.moveaxis(limits_mw(self._planner.ties, self._reader.shape[1]), 0, -1)
 
-    def _call(self, task: Task, bids: Bids) -> WholePlan:
+    def _call(self, task: Task, bids: Bids, state: PlanState) -> WholePlan:
         try:
             return self._planner.plan(bids, task.search_seconds or np.inf)
         except NoSolutionError:  # Every bid spans all the flows that its tie allows.
+            if state.cost < np.inf:  # A heuristic may give up, but there is a plan.
+                raise EngineError("the engine finds no plan, though it has found one") from None
             raise InfeasibleAreaError("its engine finds no plan at any flows") from None

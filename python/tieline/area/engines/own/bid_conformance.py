@@ -24,6 +24,7 @@ from tieline.common.arrays import Floats
 from tieline.solvers.relaxation import prices_only
 
 _FIRM_IN_TYPICAL_PRICES = 3000  # what a run pays for a target that must be met
+_TIME_LIMIT_S = 28.0  # the least that a run with a deadline of 15 minutes gives a call
 _NARROW_STEP_MW = 1.0
 _WIDEST_MW = 10_000  # a higher limit is a way to write that there is none
 # Shares of the money at stake: a solver's noise, and how much dearer a heuristic's plan may be.
@@ -91,7 +92,7 @@ class BidConformance(Examination):
             return self._at(price).plan
         bids, start = self._flat(price), later.brief.from_period
         bids = Bids(bids.edges_mw[:, start:], bids.prices[:, start:], bids.base_mw[:, start:])
-        return OwnPlanner(later).plan(bids, np.inf).plan
+        return OwnPlanner(later).plan(bids, _TIME_LIMIT_S).plan
 
     def _answers(self) -> Iterator[str]:
         for price in (BUYING, 1.0, SELLING):
@@ -179,7 +180,7 @@ class BidConformance(Examination):
 
     def _ask(self, bids: Bids) -> WholePlan:
         started = time.monotonic()
-        answer = self._planner.plan(bids, np.inf)
+        answer = self._planner.plan(bids, _TIME_LIMIT_S)
         seconds = time.monotonic() - started
         self._calls.append(_Call(bids, answer, validate(self._inputs, answer.plan), seconds))
         return answer
