@@ -53,7 +53,6 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "planning-again": {"SlowAreas.WideGap": NEVER},
     "late-quotes": {"SlowAreas.LagFactor": NEVER},
     "first-softening": {"SlowAreas.FirstSoftening": 1},
-    "swing-growth": {"SlowAreas.SwingGrowth": 1},
     "rest-share": {"SlowAreas.RestShare": 0},
     "slow-premium": {"SlowAreas.Premium": 1},
     "held-flows": {"SlowAreas.HeldRounds": 0},

@@ -30,9 +30,6 @@ type plan struct {
 	State, BoundState uint64
 	// Bounded says that the call also proved a bound, at the area's own multipliers.
 	Bounded bool
-	// Stiffness has the factor on its next terms in each period, and MovedMW how far its net export
-	// moved from the targets of its last.
-	Stiffness, MovedMW []float64
 }
 
 // slowCalls is the history of a run's calls to its slow areas.
@@ -108,16 +105,6 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	if a.IntegerOnly {
 		m.temper(a, asked)
 	}
-	for t := range m.coupling.Periods {
-		movedMW, stiffness := a.Latest.ExportsMW.Net(t)-asked.ExportsMW.Net(t), 1.0
-		if a.Plan != nil {
-			stiffness = a.Plan.Stiffness[t]
-			if was := a.Plan.MovedMW[t]; math.Abs(movedMW) > max(math.Abs(was)/2, m.noiseMW(a)) {
-				stiffness *= math.Pow(m.settings.SlowAreas.SwingGrowth, math.Copysign(1, -movedMW*was))
-			}
-		}
-		p.Stiffness, p.MovedMW = append(p.Stiffness, stiffness), append(p.MovedMW, movedMW)
-	}
 	if a.ByRounds && a.Known {
 		m.learnByRounds(a, earlier, asked, b.run.SlowCalls.Count)
 	} else {
@@ -140,8 +127,6 @@ func (m *market) planTerms(a *area) *pb.Terms {
 		stiffness := 1.0
 		if !a.Known {
 			stiffness = s.FirstSoftening
-		} else if a.Plan != nil {
-			stiffness = a.Plan.Stiffness[t]
 		}
 		return stiffness * table.Clamp(slope, m.settings.Penalty.Softest*m.openingWeight(a), m.steepest(a, multipliers, t))
 	}

@@ -241,9 +241,8 @@ type SlowAreaSettings struct {
 	// Although the prices have converged, it is called again while its part of the gap is over this share of
 	// the value traded, and each call has cut that part to the second share.
 	WideGap, WorthwhileShare float64
-	// Its first terms are this much softer than the others' curve, since it may have far to go. After
-	// that they grow by SwingGrowth where its answers swing, and shrink by it where they creep.
-	FirstSoftening, SwingGrowth float64
+	// Its first terms are this much softer than the others' curve, since it may have far to go.
+	FirstSoftening float64
 	// Neither its stand-in nor its terms let a price double within less than this share of its ties'
 	// capacity, and each tie has at least the second share of the weight on net export.
 	SteepestShare, SplitShare float64
@@ -364,7 +363,7 @@ func DefaultSettings() *Settings {
 		Time: TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
-			MostDistance: 2e-3, MostSetbacks: 4, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SwingGrowth: 1.6, SteepestShare: 0.02, SplitShare: 0.1,
+			MostDistance: 2e-3, MostSetbacks: 4, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
 			Premium: 30, HeldRounds: 8, ManyTies: 9, LongCall: 20 * time.Second,
 		},
 		IntegerOnly: IntegerOnlySettings{
