@@ -12,4 +12,4 @@ product as it stands are in [docs/performance.md](../docs/performance.md).
 | **The service** | [Architecture](architecture.md) · [Publication](publication.md) · [Rejoining](rejoining.md) · [An orderly restart](orderly-restart.md) · [One flipped bit](damage.md) · [Failover](failover.md) · [Partial partitions](partial-partitions.md) · [Wrong clocks](clocks.md) · [Scheduling](scheduling.md) · [What-ifs that finish](what-ifs.md) · [Several calls to an area](branches.md) · [A run's trace](trace.md) · [The service's share](service-share.md) · [A cluster on one machine](local-cluster.md) · [Compiling on first start](first-start.md) · [The control room](control-room.md) · [Acting from the page](acting-from-the-page.md) |
 | **Daily operation** | [The timetable and the rolling horizon](timetable.md) · [Outages and the past](outages.md) · [The audit log](audit-log.md) · [The gate in a time zone](time-zones.md) · [Unknown fields](unknown-fields.md) · [Keeping versions](archive.md) · [A full store](full-store.md) · [Overtaken runs and revised files](overtaken-runs.md) · [Scenarios as patches](scenarios.md) · [What a restore must not do](after-a-restore.md) · [Holding an area](holding-an-area.md) · [Metrics](monitoring.md) · [Growing to 60 areas](growth.md) · [Many machines](many-machines.md) · [The client, exports and reports](client.md) |
 | **Deployment** | [Trust across organisations](trust.md) · [Accepted ties, and what answers reveal](acceptance.md) · [Adding an area](adding-an-area.md) · [An area that leaves](leaving.md) · [Replacing a replica](replacing-a-replica.md) · [One wheel](wheel.md) · [Following the runbook](runbook.md) · [Cards and expiry](cards-and-expiry.md) · [Overload](overload.md) · [Mixed versions](upgrades.md) |
-| **Bugs, and what found them** | [Simulation](bugs-found-by-simulation.md) · [Faults on real processes](fault-testing.md) · [Attacks on the border](border-testing.md) · [Review](review.md) · [Stalls](stalls.md) · [Tidying](tidying.md) · [Folders and names](layout.md) · [Plain documentation](documentation.md) |
+| **Bugs, and what found them** | [Simulation](bugs-found-by-simulation.md) · [Faults on real processes](fault-testing.md) · [Attacks on the border](border-testing.md) · [Review](review.md) · [Stalls](stalls.md) · [The time and failures of the tests](test-time.md) · [Tidying](tidying.md) · [Folders and names](layout.md) · [Plain documentation](documentation.md) |

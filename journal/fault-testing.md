@@ -427,7 +427,7 @@ The repeat found something else. A tenth of a second after a bit was flipped in 
 exited with status 1 and logged nothing. It should have repaired itself. Started again, it copied the group's state and caught up within 4 s.
 We then found one way in which that can happen. etcd's messages were sampled, fatal ones included, and its logging library ends the process silently, with status 1,
 for a fatal message that it drops. Three readers of one damaged record are enough. `TestEveryFatalErrorOfEtcdReachesTheReplica` ended in the same way, and
-fatal messages are no longer sampled. That fits what was seen, but we have not shown that it was the cause. This run too ended before anything was read back.
+fatal messages are no longer sampled. That fits what was seen, and we have since [reproduced such an exit](damage.md#an-exit-without-a-reason). This run too ended before anything was read back.
 
 Two more runs were made at cd202cb. The one with a slow area kept 19 promises and broke *survives* again, by a what-if that missed its deadline. The one of the first kind
 was stopped before anything was read back, after 535 faults. The second validator passed all 322 of their results. **No complete run has been made since.**

@@ -81,3 +81,22 @@ These were read last. We expected dead options in the benchmarks, and found none
 
 **Citations** had been written from memory, and were compared with other projects' reference lists and publishers' pages, not with the
 papers. All agree but one: the only list with Knueven's matching formulation has another DOI than ours, so we now give the journal instead.
+
+## A second reading
+
+After the tree had grown by another 28,000 lines, we read the coordinator, the gateway, the servers, the client and the operations code again, and the
+comments of most other packages. We had expected dead code and copies. `deadcode` and vulture found none that tests or frameworks do not call, and a search
+for repeated blocks found nothing worth merging. Reading found the following.
+
+| Found | Now |
+|---|---|
+| Seven copies of the choice between a gateway's client and the coordinator's | `group_client` |
+| "Census" for both a checksum of a database and the figures for monitoring | `manifest` and `Stats`. The stored key keeps its name. |
+| "Main line" in the code for what the glossary calls the main branch | One term |
+| Names such as `excuse`, `heed`, `shaken` and `frugalCodec`, and about 80 comments that had to be decoded | Plain words |
+| The gateway's `run.go` held both solving and voting | `vote.go` |
+| Installing a wheel over one with the same release number did nothing, so the runbook's upgrade kept the old code | The runbook forces the installation. |
+
+The first renaming of "census" also changed the key under which stores keep the manifest. We noticed that in the diff, before it was committed.
+
+**Left as it is.** `Shelf`, and the receiver `d` of `Frontend`, are quoted by the patches that plant bugs for the fault tests.
