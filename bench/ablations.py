@@ -14,6 +14,7 @@ from tieline.area.engines.search_settings import SearchSettings
 NEVER = 10**6
 ABLATIONS: dict[str, dict[str, Any]] = {
     "over-relaxation": {"Price.Step": 0.5},
+    "plain-steps": {"Price.OverRelaxedTests": NEVER},
     "secants": {"Penalty.Trust": 0},
     "fading": {"Penalty.FadingAnswers": NEVER},
     "stuck-stiffening": {"Penalty.StuckShare": NEVER},

@@ -104,10 +104,19 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		earlier, asked := a.Latest, m.asked(a, task.GetPrice().GetTerms())
 		m.record(a, answer)
 		p.Heard[a.Index] = true
-		a.Curve, a.Known, a.Plan = asked.toward(a.Latest, m.settings.Price.Step), true, nil
+		a.Curve, a.Known, a.Plan = asked.toward(a.Latest, p.relaxation(m.settings.Price)), true, nil
 		m.followSecants(a, earlier, b.run.Solves[a.Index])
 		m.stiffenWhereStuck(a, earlier, asked)
 	}
+}
+
+// relaxation is the step of an area's curve. Over-relaxation is quicker, but can go round in circles where ramps
+// leave the prices of single periods undetermined. So pricing that keeps failing its test goes on as plain ADMM.
+func (p *pricing) relaxation(s PriceSettings) float64 {
+	if p.FailedTests >= s.OverRelaxedTests {
+		return admmStep
+	}
+	return s.Step
 }
 
 // misled reports whether a run with a warm start would do better to start cold.

@@ -115,3 +115,16 @@ func TestPricingEndsAlthoughAFullTieLacksAFractionOfAMW(t *testing.T) {
 		t.Errorf("it took %d rounds", m.traders["east"].calls("price"))
 	}
 }
+
+func TestPricingThatKeepsFailingItsTestGoesOnAsPlainADMM(t *testing.T) {
+	m := hubMarket(1, 500)
+	m.quote([]float64{-30}, []float64{-30})
+	m.openPenalties()
+	a, b := m.Areas[0], &branch{Market: m, run: &Run{}}
+	b.run.Solves = make([]uint32, 2)
+	p := &pricing{FailedTests: 3, Heard: map[int]bool{}}
+	p.learn(b, a, priceTask(a), &pb.Answer{ExportsMw: []float64{100}, Multipliers: []float64{-30}})
+	if mw := a.Curve.ExportsMW[0][0]; mw != 50 {
+		t.Errorf("the curve moved %g MW of the 100 to the answer", mw)
+	}
+}

@@ -45,8 +45,9 @@ type PenaltySettings struct {
 // journal/stopping-test.md.
 type PriceSettings struct {
 	// An area's curve moves this share of the way from its terms to its answer. One half is ADMM,
-	// and more is over-relaxation (Eckstein and Bertsekas 1992).
-	Step float64
+	// and more is over-relaxation (Eckstein and Bertsekas 1992), which ends once so many stopping tests have failed.
+	Step             float64
+	OverRelaxedTests int
 	// The stopping test: on the primal residual, and on the sum of the areas' optimality residuals.
 	MismatchTolerance, ResidualTolerance float64
 	// The optimality residuals take a call, so they are asked for only when an estimate of them is this
@@ -337,7 +338,7 @@ func DefaultSettings() *Settings {
 			NoiseDivisor: 200, LeastNoiseMW: 0.05, MostNoiseMW: 2,
 		},
 		Price: PriceSettings{
-			Step: 0.75, MismatchTolerance: 2e-2, ResidualTolerance: 1e-3, EstimateTolerance: 1e-4,
+			Step: 0.75, OverRelaxedTests: 2, MismatchTolerance: 2e-2, ResidualTolerance: 1e-3, EstimateTolerance: 1e-4,
 			PatientRounds: 20, Stiffening: 2, Softening: 0.5, MostLeniency: 4, SamePrice: 1e-6, ZoneSpreads: []float64{0.01, 0},
 			RunawayPrices: 20, OrdinaryPrices: 5, OrdinaryShare: 0.05, CertificatePause: 2, CertificatePauseDivisor: 2, FeasibilityRounds: 40,
 			TestPause: 3, TestPauseDivisor: 5, ValuationRange: 10, LeastTradedShare: 0.05, TangentLeeway: 1e-3,
