@@ -6,7 +6,7 @@ from functools import cached_property
 from typing import Self
 
 from tieline.common.arrays import Floats
-from tieline.solvers.columns import ColumnRelaxation
+from tieline.solvers.columns.hybrid import HybridRelaxation
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import Fixings, ImpossibleFixingsError, Solution, Tangent, Terms
@@ -19,7 +19,7 @@ class BackedRelaxation:
     to the plain model, which is far slower but shares none of that code. The next starts afresh."""
 
     def __init__(self, problem: AreaProblem) -> None:
-        self._problem, self._fast = problem, ColumnRelaxation(problem)
+        self._problem, self._fast = problem, HybridRelaxation(problem)
         self._failed = False  # in the last solve
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
@@ -55,4 +55,4 @@ class BackedRelaxation:
 
     def _start_afresh(self) -> None:
         log.exception("the column solver failed, and the plain model takes this call")
-        self._fast = ColumnRelaxation(self._problem)
+        self._fast = HybridRelaxation(self._problem)

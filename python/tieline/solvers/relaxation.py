@@ -1,12 +1,13 @@
 """The one interface behind which every solver of an AreaProblem sits."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple, Protocol, runtime_checkable
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tieline.common.arrays import Floats
+from tieline.common.arrays import Bools, Floats
 
 Fixings = NDArray[np.int8]
 """[unit, period]: ON, OFF or FREE. They apply on top of the units' own must-be-on and -off."""
@@ -40,6 +41,10 @@ class Terms:
     # the target, and whose slope is step_slopes[tie, period, k] between edges k and k + 1.
     step_edges_mw: Floats | None = None
     step_slopes: Floats | None = None
+    # A solver may charge this price for each MW by which a line comes within this margin of its
+    # limit. The charge is part of the objective, and is no shortfall.
+    line_margin_mw: float = 0
+    line_margin_price: float = 0
 
     @property
     def pin_prices(self) -> Floats:
@@ -88,6 +93,9 @@ class Solution:
     renewable_mw: Floats  # [renewable, period]
     shortfall_mw: Floats  # [period]: all imbalance and missing reserve that no relief covers
     relief_mw: Floats = field(default_factory=lambda: np.zeros((0, 0)))  # [relief, period]
+    # If the solver can tell: the commitment within some fixings that each unit would choose at
+    # this optimum's prices, [unit, period], and what it would gain by that, [unit].
+    best_responses: Callable[[Fixings], tuple[Bools, Floats]] | None = None
 
 
 class Relaxation(Protocol):

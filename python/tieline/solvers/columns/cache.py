@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
 from tieline.solvers.columns.relaxation import ColumnRelaxation
 from tieline.solvers.columns.take_turns import compile_in_turn
 from tieline.solvers.problem import AreaProblem, Startup, Unit
@@ -36,3 +37,4 @@ def _solve_smallest_area() -> None:
     area = AreaProblem(1, one, 0 * one, one, lines=(), units=(unit,), renewables=(), ties=())
     for compact in (False, True):
         ColumnRelaxation(area, compact=compact).bound(np.zeros((0, 1)), shortfall_price=100)
+    FirstOrderRelaxation(area).bound(np.zeros((0, 1)), shortfall_price=100)

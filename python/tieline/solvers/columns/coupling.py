@@ -57,6 +57,9 @@ class Coupling:
         self._shortfall_price = price = terms.shortfall_price
         demand_mw, reserve_mw = self.problem.demand_mw, self.problem.reserve_mw
         ample_mw = self._ample_mw
+        self._lines = replace(
+            self._lines, margin_mw=terms.line_margin_mw, margin_price=terms.line_margin_price
+        )
         on_market = []
         if self._market:
             terms, rest = terms.split(len(self.problem.ties))
@@ -135,9 +138,8 @@ class Coupling:
     def harden_lines(self, factor: float) -> bool:
         """Make overloads dearer if there are any that are too cheap. Return whether there were."""
         flows_mw = self.vertex.values[len(self._sources) + self._first_line :]
-        if self._overload_price >= self._shortfall_price or not self._lines.any_overloaded(
-            flows_mw
-        ):
+        price = self._overload_price
+        if price >= self._shortfall_price or not self._lines.any_undercharged(flows_mw, price):
             return False
         self._overload_price *= factor
         self._assemble_curves()

@@ -1,6 +1,6 @@
 """A DC network as shift factors, so that a line needs a row only when it is found overloaded."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -11,6 +11,7 @@ from tieline.solvers.columns.network import Network
 from tieline.solvers.columns.sparse import Block
 
 _OVERLOAD_IN_SHORTFALLS = 2  # as if the excess were spilt at one end and missing at the other
+_MOST_MARGIN = 0.02  # of the limit
 _WORTH_WATCHING = 0.9  # of the limit
 _ROUNDING_FACTOR = 1e-10
 _ROUNDING_MW = 1e-6
@@ -24,6 +25,8 @@ class WatchedLines:
     line: Ints
     period: Ints
     factors: Floats  # [row, site]
+    margin_mw: float = 0  # as in Terms
+    margin_price: float = 0
 
     @staticmethod
     def none_of(network: Network) -> "WatchedLines":
@@ -37,6 +40,16 @@ class WatchedLines:
     def limit_mw(self) -> Floats:
         return self.network.limits_mw[self.line, self.period]
 
+    @property
+    def free_mw(self) -> Floats:
+        """The flows that cost nothing."""
+        return self._less_margin(self.limit_mw)
+
+    def _less_margin(self, limits_mw: Floats) -> Floats:
+        if not self.margin_mw:
+            return limits_mw
+        return np.maximum(limits_mw - self.margin_mw, (1 - _MOST_MARGIN) * limits_mw)
+
     def rows(self) -> Block:
         """Return the watched flows in terms of a flat [site, period] of injections."""
         row, site = np.nonzero(self.factors)
@@ -47,8 +60,12 @@ class WatchedLines:
         return np.asarray((self.factors**2).mean(axis=1))
 
     def curves(self, shortfall_price: float, ample_mw: float) -> Curves:
-        slopes = _OVERLOAD_IN_SHORTFALLS * shortfall_price * np.array([-1, 0, 1])
-        return Curves.table(np.outer(self.limit_mw, [-1, 1]), slopes, -ample_mw, ample_mw, 0)
+        kinks_mw, slopes = [self.limit_mw], [_OVERLOAD_IN_SHORTFALLS * shortfall_price]
+        if self.margin_mw:
+            kinks_mw.insert(0, self.free_mw)
+            slopes.insert(0, min(self.margin_price, slopes[0]))
+        kinks = np.column_stack([*np.negative(kinks_mw[::-1]), *kinks_mw])
+        return Curves.table(kinks, [*np.negative(slopes[::-1]), 0, *slopes], -ample_mw, ample_mw, 0)
 
     def shortfall_mw(self, flows_mw: Floats) -> Floats:
         """Return what the overloads of the watched flows count as, [period]."""
@@ -58,7 +75,7 @@ class WatchedLines:
     def with_overloads(self, injections_mw: Floats, at_once: int) -> tuple["WatchedLines", Floats]:
         """Also watch the worst overloads of injections [site, period]. Return their flows."""
         flows_mw = self.network.flows_mw(injections_mw)
-        excess_mw = np.abs(flows_mw) - self.network.limits_mw
+        excess_mw = np.abs(flows_mw) - self._less_margin(self.network.limits_mw)
         excess_mw[self.line, self.period] = 0
         lines = np.flatnonzero((excess_mw > _ROUNDING_MW).any(axis=1))
         worst = lines[np.argsort(-excess_mw[lines], axis=0)[:at_once]]
@@ -66,19 +83,24 @@ class WatchedLines:
         line = worst[rank, period]
         if len(line) == 0:
             return self, np.zeros(0)
-        more = WatchedLines(
-            self.network,
-            np.append(self.line, line),
-            np.append(self.period, period),
-            np.vstack([self.factors, self.network.shift_factors(line)]),
+        more = replace(
+            self,
+            line=np.append(self.line, line),
+            period=np.append(self.period, period),
+            factors=np.vstack([self.factors, self.network.shift_factors(line)]),
         )
         return more, flows_mw[line, period]
 
-    def any_overloaded(self, flows_mw: Floats) -> bool:
-        return bool((np.abs(flows_mw) > self.limit_mw + _ROUNDING_MW).any())
+    def any_undercharged(self, flows_mw: Floats, shortfall_price: float) -> bool:
+        """Whether curves with this price, which is lower than the true one, understate a cost."""
+        is_margin_cheap = _OVERLOAD_IN_SHORTFALLS * shortfall_price < self.margin_price
+        most_mw = self.free_mw if is_margin_cheap else self.limit_mw
+        return bool((np.abs(flows_mw) > most_mw + _ROUNDING_MW).any())
 
     def are_loaded(self, flows_mw: Floats) -> Bools:
         return np.abs(flows_mw) >= _WORTH_WATCHING * self.limit_mw
 
     def only(self, kept: Bools) -> "WatchedLines":
-        return WatchedLines(self.network, self.line[kept], self.period[kept], self.factors[kept])
+        return replace(
+            self, line=self.line[kept], period=self.period[kept], factors=self.factors[kept]
+        )

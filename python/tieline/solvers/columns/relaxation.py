@@ -3,6 +3,7 @@
 from collections import deque
 from copy import copy, deepcopy
 from dataclasses import fields
+from functools import partial
 from itertools import count
 from typing import NamedTuple, Self
 
@@ -95,10 +96,11 @@ class ColumnRelaxation:
         self._best = self._optimise(terms, fixings)
         coupling, mixture = self._coupling, self._master.mixture
         cost = float(mixture.cost.sum()) - self._overcharge(mixture.on)
-        relief_mw, prices = coupling.relief_mw(), [each.price for each in self._problem.reliefs]
+        relief_mw, tariffs = coupling.relief_mw(), [each.price for each in self._problem.reliefs]
+        prices = coupling.prices(coupling.vertex.duals)
         return Solution(
             objective=cost + coupling.cost(),
-            cost=cost + float(np.dot(prices, relief_mw.sum(axis=1))),
+            cost=cost + float(np.dot(tariffs, relief_mw.sum(axis=1))),
             exports_mw=coupling.exports_mw(),
             marginal_cost=coupling.marginal_cost(coupling.vertex.duals),
             on=mixture.on.copy(),
@@ -107,7 +109,21 @@ class ColumnRelaxation:
             renewable_mw=coupling.renewable_mw(),
             shortfall_mw=coupling.shortfall_mw(),
             relief_mw=relief_mw,
+            best_responses=partial(self._best_responses, prices, self._mixture_values(prices)),
         )
+
+    def _best_responses(
+        self, prices: Prices, known: Floats, fixings: Fixings
+    ) -> tuple[Bools, Floats]:
+        cutoffs = known - _LEAST_GAIN_MW * self._price
+        found, values = cheapest_schedules(self._fleet, prices, self._masks(fixings), cutoffs)
+        on = fixings == ON
+        on[found.unit] = found.on
+        return on, cutoffs - values
+
+    def _masks(self, fixings: Fixings) -> Masks:
+        own = self._own_masks
+        return Masks(own.may_be_on & (fixings != OFF), own.may_be_off & (fixings != ON))
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         """Return the Lagrangian bound at the best duals found, which trusts no simplex."""
@@ -127,6 +143,18 @@ class ColumnRelaxation:
         duals = coupling.without_tie_duals(coupling.vertex.duals)
         return Tangent(multipliers, self._dual_value(coupling, duals))
 
+    def is_congested(self, terms: Terms) -> bool:
+        """Predict whether many lines will bind. The next solve goes on from that prediction."""
+        if self._congested_from == np.inf:
+            return False
+        if not self._snapshots:
+            self._set_price(terms)
+            self._start_cold(terms, self._own_masks)
+            nothing_fixed = np.full(self._own_masks.may_be_on.shape, FREE, np.int8)
+            self._snapshots.append(_Snapshot(nothing_fixed, self._master, self._coupling))
+            self._terms = deepcopy(terms)
+        return isinstance(self._master, CompactMaster)
+
     def twin(self) -> Self:
         """Return a solver with the same snapshots, which every solve copies before it starts."""
         twin = copy(self)
@@ -136,17 +164,15 @@ class ColumnRelaxation:
     def _dual_value(self, coupling: Coupling, duals: Floats) -> float:
         prices = coupling.prices(duals)
         known = self._mixture_values(prices)
-        if isinstance(self._master, CompactMaster):  # its mixture may beat every true schedule
+        if not isinstance(self._master, Master):  # its mixture may beat every true schedule
             known = np.full_like(known, np.inf)
         _, values = cheapest_schedules(self._fleet.optimistic(), prices, self._own_masks, known)
         return coupling.least_value(duals) + float(values.sum())
 
     def _optimise(self, terms: Terms, fixings: Fixings) -> Coupling:
         """Leave an optimum in the master and the coupling. Return the latter at its best bound."""
-        own = self._own_masks
-        masks = Masks(own.may_be_on & (fixings != OFF), own.may_be_off & (fixings != ON))
-        # An area without costs of its own takes its scale of money from the terms.
-        self._price = self._own_price or terms.shortfall_price / 100 or 1.0
+        masks = self._masks(fixings)
+        self._set_price(terms)
         if self._snapshots:
             is_same = _are_equal(terms, self._terms)
             self._start_warm(terms, fixings, masks, is_same)
@@ -159,6 +185,10 @@ class ColumnRelaxation:
             self._terms = deepcopy(terms)
         self._snapshots.append(_Snapshot(fixings.copy(), self._master, self._coupling))
         return best
+
+    def _set_price(self, terms: Terms) -> None:
+        """An area without costs of its own takes its scale of money from the terms."""
+        self._price = self._own_price or terms.shortfall_price / 100 or 1.0
 
     def _start_cold(self, terms: Terms, masks: Masks) -> None:
         """Feed a new master with the units' answers to predicted prices."""
@@ -277,7 +307,7 @@ class ColumnRelaxation:
 
     def _overcharge(self, on: Floats) -> float:
         """Return what whole schedules were charged too much, by counting only their last stops."""
-        if isinstance(self._master, CompactMaster):
+        if not isinstance(self._master, Master):
             return 0
         return sum(
             start_cost(self._units[u], on[u] > 0, stops_counted=1)

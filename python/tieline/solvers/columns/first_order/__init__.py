@@ -1,0 +1,1 @@
+"""An approximate relaxation for congested networks, by a first-order method."""

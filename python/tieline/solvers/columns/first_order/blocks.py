@@ -1,0 +1,48 @@
+"""The inverse of a block-diagonal matrix."""
+
+from collections.abc import Iterable
+
+import numpy as np
+from scipy.linalg.lapack import dpotrf, dpotri
+
+from tieline.common.arrays import Floats, Ints
+from tieline.solvers.columns.compiled import compiled, summing_helper
+from tieline.solvers.columns.first_order.diagonals import Singles
+
+
+class InverseBlocks:
+    """The blocks must be positive definite. Their rows may lie anywhere in the matrix."""
+
+    def __init__(self, blocks: Iterable[tuple[Ints, Floats]]) -> None:
+        rows, matrices = zip(*blocks, strict=True)
+        self._rows, self._first = np.concatenate(rows), np.cumsum([0, *map(len, rows)])
+        self._entries = np.concatenate([_inverse(each).ravel() for each in matrices], dtype="f4")
+
+    def times(self, vector: Singles) -> Singles:
+        product = np.zeros_like(vector)
+        _multiply(self._entries, self._first, self._rows, vector[self._rows], product)
+        return product
+
+
+def _inverse(matrix: Floats) -> Floats:
+    upper = dpotri(dpotrf(matrix.T)[0], overwrite_c=True)[0]
+    upper.flat[:: len(upper) + 1] /= 2
+    return np.asarray(upper + upper.T)
+
+
+@compiled
+def _multiply(entries: Singles, first: Ints, rows: Ints, vector: Singles, product: Singles) -> None:
+    entry = 0
+    for block in range(len(first) - 1):
+        part = vector[first[block] : first[block + 1]]
+        for row in rows[first[block] : first[block + 1]]:
+            product[row] = _dot(entries[entry : entry + len(part)], part)
+            entry += len(part)
+
+
+@summing_helper
+def _dot(row: Singles, vector: Singles) -> np.float32:
+    total = np.float32(0)
+    for i in range(len(vector)):
+        total += row[i] * vector[i]
+    return total

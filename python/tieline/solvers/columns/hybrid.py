@@ -1,0 +1,51 @@
+"""The simplex where it is fast or a plan is wanted, and a first-order method elsewhere."""
+
+from copy import copy
+from typing import Self
+
+import numpy as np
+
+from tieline.common.arrays import Floats
+from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
+from tieline.solvers.columns.relaxation import ColumnRelaxation
+from tieline.solvers.problem import AreaProblem
+from tieline.solvers.relaxation import FREE, Fixings, Solution, Tangent, Terms, prices_only
+
+_FEW_UNITS = 12  # with no more that are free, the simplex is fast in any network
+
+
+class HybridRelaxation:
+    """In a congested network a fractional optimum may be approximate. An integral one never is."""
+
+    def __init__(self, problem: AreaProblem) -> None:
+        self._problem, self._exact = problem, ColumnRelaxation(problem)
+        self._rough: FirstOrderRelaxation | None = None
+        self._has_chosen = False
+
+    def solve(self, terms: Terms, fixings: Fixings) -> Solution:
+        self._choose(terms)
+        if self._rough and (fixings == FREE).any(axis=1).sum() > _FEW_UNITS:
+            solution = self._rough.solve(terms, fixings)
+            if (solution.on % 1).any():
+                return solution
+            fixings = solution.on.astype(np.int8)
+        return self._exact.solve(terms, fixings)
+
+    def bound(self, multipliers: Floats, shortfall_price: float) -> float:
+        self._choose(prices_only(multipliers, shortfall_price))
+        return (self._rough or self._exact).bound(multipliers, shortfall_price)
+
+    def tangent(self) -> Tangent:
+        return (self._rough or self._exact).tangent()
+
+    def twin(self) -> Self:
+        twin = copy(self)
+        twin._exact, twin._rough = self._exact.twin(), self._rough and self._rough.twin()
+        return twin
+
+    def _choose(self, terms: Terms) -> None:
+        """The first terms decide for good."""
+        has_many_units = len(self._problem.units) > _FEW_UNITS
+        if not self._has_chosen and has_many_units and self._exact.is_congested(terms):
+            self._rough = FirstOrderRelaxation(self._problem)
+        self._has_chosen = True

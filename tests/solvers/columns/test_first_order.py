@@ -1,0 +1,88 @@
+"""The first-order method against the plain model, and its place beside the simplex."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from tieline.solvers.columns import ColumnRelaxation, relaxation
+from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
+from tieline.solvers.columns.hybrid import HybridRelaxation
+from tieline.solvers.plain import PlainRelaxation
+from tieline.solvers.problem import AreaProblem, Line, MarketFlows, Need, Relief, Renewable, TieEnd
+from tieline.solvers.relaxation import Terms, prices_only
+
+from tests.solvers.columns.cases import random_unit
+from tests.solvers.columns.test_relaxation import nothing_fixed
+
+BUSES, PERIODS = 8, 6
+
+
+def congested_area(seed: int) -> tuple[AreaProblem, Terms]:
+    """A ring with full lines, a tie's ramp, wind, reliefs and a market flow."""
+    rng, ones = np.random.default_rng(seed), np.ones(PERIODS)
+    units = [random_unit(rng, PERIODS, bus=index % BUSES) for index in range(24)]
+    units = [replace(unit, initially_on=False, initial_mw=0, must_be_on=ones < 0) for unit in units]
+    demand_mw = rng.uniform(300, 500, PERIODS)
+    problem = AreaProblem(
+        periods=PERIODS,
+        demand_mw=demand_mw,
+        reserve_mw=0.03 * demand_mw,
+        load_share=np.full(BUSES, 1 / BUSES),
+        lines=tuple(Line(bus, (bus + 1) % BUSES, 0.1, 60 * ones) for bus in range(BUSES)),
+        units=tuple(units),
+        renewables=(Renewable("wind", 2, 0 * ones, 80 * ones),),
+        ties=(
+            TieEnd("a", 0, -100 * ones, 100 * ones, 10 * ones, 0),
+            TieEnd("b", 4, -100 * ones, 100 * ones, None, None),
+        ),
+        reliefs=(
+            Relief("shed", Need.DEMAND, demand_mw, 200),
+            Relief("short", Need.RESERVE, demand_mw, 100),
+        ),
+        market_flows=MarketFlows(
+            np.array([[0.3, 0.1, 0, -0.1, -0.3, -0.1, 0, 0.1]]), np.array([[0.2, -0.2]])
+        ),
+    )
+    multipliers = np.vstack([-rng.uniform(15, 50, (2, PERIODS)), rng.uniform(-5, 5, PERIODS)])
+    targets_mw = rng.uniform(-30, 30, (3, PERIODS))
+    return problem, Terms(targets_mw, multipliers, np.full((3, PERIODS), 0.2), 0.1 * ones, 0, 1e4)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_it_comes_near_the_plain_model_and_its_bound_is_never_too_high(seed: int) -> None:
+    problem, terms = congested_area(seed)
+    rough, plain, free = (
+        FirstOrderRelaxation(problem),
+        PlainRelaxation(problem),
+        nothing_fixed(problem),
+    )
+    found, exact = rough.solve(terms, free), plain.solve(terms, free)
+    assert found.objective == pytest.approx(exact.objective, rel=2e-3)
+    assert np.abs(found.exports_mw - exact.exports_mw).mean() < 1
+    assert found.shortfall_mw.max() == 0
+
+    at_prices = prices_only(terms.multipliers, terms.shortfall_price)
+    highest = ColumnRelaxation(problem, 1e-9).solve(at_prices, free).objective
+    lowest = plain.solve(at_prices, free).objective
+    bound = rough.bound(terms.multipliers, terms.shortfall_price)
+    assert lowest - 2e-3 * abs(lowest) <= bound <= highest + 1e-7 * abs(highest)
+
+
+def test_an_integral_answer_is_an_exact_plan(monkeypatch: pytest.MonkeyPatch) -> None:
+
+    problem, terms = congested_area(0)
+    monkeypatch.setattr(relaxation, "_LARGE_NETWORK_BUSES", BUSES)
+    monkeypatch.setattr(relaxation, "_MANY_LINES", 0)
+    monkeypatch.setattr("tieline.solvers.columns.first_order.master._FRACTIONS", 1)
+    found = HybridRelaxation(problem).solve(terms, nothing_fixed(problem))
+    assert not (found.on % 1).any()
+    exact = ColumnRelaxation(problem).solve(terms, found.on.astype(np.int8))
+    assert found.objective == pytest.approx(exact.objective, rel=1e-7)
+
+
+def test_a_whole_commitment_that_breaks_a_rule_is_replaced() -> None:
+    problem, terms = congested_area(0)
+    rough, free = FirstOrderRelaxation(problem), nothing_fixed(problem)
+    rough.solve(terms, free)
+    flickering = np.resize([0.0, 1.0], free.shape)
+    ColumnRelaxation(problem).solve(terms, rough._lawful(flickering, free).astype(np.int8))
