@@ -52,6 +52,11 @@ func (a *area) withNetOf(exportsMW table.Table, netMW func(t int) float64) table
 // steers reports whether the area's dispatch can change its market flows.
 func (m *market) steers(a *area) bool { return a.meshed() && !m.coupling.Meshes[a.Index].OneBus }
 
+// joinsNetworks reports whether both ends of a tie steer.
+func (m *market) joinsNetworks(tie coupling.Tie) bool {
+	return m.steers(m.Areas[tie.Sides[0].Area]) && m.steers(m.Areas[tie.Sides[1].Area])
+}
+
 // onTies leaves out the market flows.
 func (a *area) onTies(p point) point {
 	if p.ExportsMW == nil {
@@ -93,9 +98,9 @@ func (m *market) tradedMW(a *area, t int) float64 {
 
 // stillSteering reports whether settling should go on for the sake of the networks on loops. They can be held
 // back by many lines at once, and ADMM finds a way between those in quicker rounds than the pump does.
-func (m *market) stillSteering(rounds int) bool {
+func (m *market) stillSteering(rounds int, haste float64) bool {
 	s := m.settings.Kirchhoff
-	return rounds < s.SettleRounds && !m.every(func(a *area) bool { return a.StandIn || !m.steers(a) || a.within(s.SettledMW) })
+	return float64(rounds)*math.Sqrt(haste) < float64(s.SettleRounds) && !m.every(func(a *area) bool { return a.StandIn || !m.steers(a) || a.within(s.SettledMW) })
 }
 
 // meets reports whether the area's latest answer is at all of a period's targets.

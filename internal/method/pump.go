@@ -86,10 +86,11 @@ func (p *pump) inVain(b *branch) bool {
 }
 
 // jumpMW goes either way, by at least the mismatch. Its size grows with each jump, to the tie's range.
+// Between networks on a loop it would only overload their lines.
 func (p *pump) jumpMW(m *market, k, t int, mismatchMW float64, random *rand.Rand) float64 {
 	s, tie := m.settings.Confirm, m.coupling.Ties[k]
 	late := p.Misses[t] - s.RoundsBeforeJumps
-	if late < 0 || late%s.RoundsPerTry != 0 || mismatchMW <= exactMW {
+	if late < 0 || late%s.RoundsPerTry != 0 || mismatchMW <= exactMW || m.joinsNetworks(tie) {
 		return 0
 	}
 	largest := min(math.Exp2(float64(2+late)), (tie.HighMW[t]-tie.LowMW[t])/mismatchMW)

@@ -306,7 +306,7 @@ type KirchhoffSettings struct {
 	// price, so theirs are tempered less than in FixSettings.
 	FixStiffness, TemperedPrices float64
 	// Settling goes on for up to SettleRounds until such areas are within SettledMW of all their targets, and
-	// the weights grow by SettleGrowth in each further round.
+	// the weights grow by SettleGrowth in each further round. It gets fewer rounds where they are dear.
 	SettleRounds            int
 	SettledMW, SettleGrowth float64
 	// While confirming, the premium on a market flow is this share of that on an export.
@@ -376,7 +376,7 @@ func DefaultSettings() *Settings {
 			OpeningSteering: 2, LeastSteering: 0.03, MostSteering: 100, Noise: 5,
 			StuckMW: 1, StuckGrowth: 1.5, MostFirmness: 1e4, Easing: 1.5, StrainingFirmness: 8, StrainingMW: 2,
 			ProvingSplit: 1e-3, ProvingClearings: 3, StrainingRounds: 160, FixStiffness: 5, TemperedPrices: 30,
-			SettleRounds: 30, SettledMW: 1, SettleGrowth: 1.05, PremiumShare: 0.1, NearMW: 4, MarketFirmness: 4, Firming: 4,
+			SettleRounds: 80, SettledMW: 0.3, SettleGrowth: 1.05, PremiumShare: 0.1, NearMW: 4, MarketFirmness: 4, Firming: 4,
 			MostCuts: 12, MissesBeforeCuts: 2, CutMarginMW: 0.05, CutFirmness: 1e4, PlanSplit: 5, PlanSteering: 0.5, PlanFirmness: 3,
 			ImprovingTime: 50 * time.Second, ImprovingFactor: 3,
 		},

@@ -52,7 +52,7 @@ func (s *settling) step(b *branch) event {
 	near := m.estimatedGap(called) <= settings.Tolerance*math.Pow(r.Budget.haste(), 2)*r.Equilibrium.ValueTraded
 	stalled := s.Residual > settings.StalledShare*was
 	done := rounds > 0 && near || rounds > 1 && stalled || rounds >= settings.MostRounds
-	if done && m.stillSteering(rounds) {
+	if done && m.stillSteering(rounds, r.Budget.haste()) {
 		done = false
 		m.stiffen(r.Settings.Kirchhoff.SettleGrowth)
 		m.clear()

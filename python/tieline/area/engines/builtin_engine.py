@@ -10,6 +10,7 @@ import numpy as np
 from tieline.area.engines.dive import Diver, Node
 from tieline.area.engines.engine import NOISE_MW, Bounds, Optimum
 from tieline.area.engines.recommit import (
+    follow_prices,
     polish,
     recommit,
     recommit_exactly,
@@ -66,6 +67,16 @@ class BuiltinEngine:
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
         return self._optimum(terms, self._solver.solve(terms, fixings))
 
+    def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
+        """Where the commitments on a loop do not fit together, the prices rise without end. They
+        then show better than any later stage can which unit is lacking."""
+        diver = self._diver(terms, 0, np.inf)
+        node = diver.solve(on.astype(np.int8))
+        if terms.line_margin_mw and (hopeless := _hopeless(diver, node, converged)).any():
+            released = to_release(hopeless, self._settings.hopeless_margin_periods)
+            node = follow_prices(diver, node, released, steps=1)
+        return self._optimum(terms, node.solution)
+
     def tangent(self) -> Tangent | None:
         return self._solver.tangent() if isinstance(self._solver, ProvesTangents) else None
 
@@ -87,7 +98,12 @@ class BuiltinEngine:
             node = diver.lean(node, task.least_unit_mw, state)
         if task.share:
             node = diver.advance(node, task.least_unit_mw)
-        if task.polish and not diver.large:
+        polishes = task.polish and len(self._problem.load_share) < self._settings.unpolished_buses
+        if diver.has_large_network and (polishes or (node.integral and node.has_shortfall)):
+            node = follow_prices(
+                diver, node, np.ones(self._problem.periods, bool), self._settings.regret_steps
+            )
+        elif task.polish and not diver.large:
             node = polish(diver, node)
         return node.fixings, self._optimum(terms, node.solution)
 
@@ -107,11 +123,8 @@ class BuiltinEngine:
             )
         if (missed := _worth_a_search(diver, node, task)).any():
             released = to_release(missed, task.margin_periods)
-            thorough = task.thorough or not diver.large
-            node = recommit(diver, node, released, thorough=thorough)
-            if diver.left_s and (node.has_shortfall or (task.exact and thorough)):
-                on = recommit_exactly(diver, node.solution, released, task.seed)
-                node = diver.solve(on.astype(np.int8))
+            search = _search_large_network if diver.has_large_network else _search
+            node = search(diver, node, released, task)
         return self._optimum(terms, node.solution)
 
     @cached_property
@@ -142,6 +155,35 @@ class BuiltinEngine:
             shortfall=solution.shortfall_mw > NOISE_MW,
             plan=lambda: assemble_plan(self._inputs, self._problem, solution),
         )
+
+
+def _hopeless(diver: Diver, node: Node, converged: Floats) -> Bools:
+    """The periods in which the area is short, or is off its targets at a very high price."""
+    settings, solution = diver.settings, node.solution
+    off_mw = solution.exports_mw - diver.terms.targets_mw
+    off_mw = np.vstack([off_mw, off_mw[: len(diver.problem.ties)].sum(axis=0)])
+    is_off = np.abs(off_mw).max(axis=0) > settings.hopeless_mw
+    dear = settings.hopeless_share * diver.terms.line_margin_price
+    dear += settings.hopeless_factor * np.abs(converged).max(axis=0)
+    is_dear = np.abs(solution.marginal_cost).max(axis=0) > dear
+    return np.asarray((is_off & is_dear) | (solution.shortfall_mw > NOISE_MW))
+
+
+def _search(diver: Diver, node: Node, released: Bools, task: ConfirmTask) -> Node:
+    thorough = task.thorough or not diver.large
+    node = recommit(diver, node, released, thorough=thorough)
+    if diver.left_s and (node.has_shortfall or (task.exact and thorough)):
+        on = recommit_exactly(diver, node.solution, released, task.seed)
+        node = diver.solve(on.astype(np.int8))
+    return node
+
+
+def _search_large_network(diver: Diver, node: Node, released: Bools, task: ConfirmTask) -> Node:
+    """To free all units there takes minutes, so that is the last resort."""
+    node = follow_prices(diver, node, released, diver.settings.regret_steps)
+    if task.thorough and node.has_shortfall:
+        node = recommit(diver, node, released, thorough=False)
+    return node
 
 
 def _worth_a_search(diver: Diver, node: Node, task: ConfirmTask) -> Bools:

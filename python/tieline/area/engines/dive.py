@@ -62,9 +62,8 @@ class Diver:
         self._solver = solver
         self.sizes_mw = np.array([unit.maximum_mw for unit in problem.units])
         self._random, self._spread = np.random.default_rng(seed), 0.5 * bool(seed)
-        self._priorities = self.sizes_mw * self._random.lognormal(
-            0, self._spread, len(problem.units)
-        )
+        self.luck = self._random.lognormal(0, self._spread, len(problem.units))
+        self._priorities = self.sizes_mw * self.luck
         self.has_large_network = len(problem.load_share) >= settings.large_network_buses
         self.large = len(problem.units) >= settings.large_fleet_units or self.has_large_network
         self.solves = 0

@@ -51,6 +51,11 @@ class Engine(Protocol):
         """Solve the convex relaxation under the fixings."""
         ...
 
+    def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
+        """Solve with this unit commitment, or one that differs only where its multipliers are
+        hopelessly far from those to which pricing `converged`."""
+        ...
+
     def tangent(self) -> Tangent | None:
         """Return the bound that the last solve has proven on the way, if the solver can tell."""
         ...

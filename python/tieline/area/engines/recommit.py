@@ -6,6 +6,7 @@ from itertools import compress
 import numpy as np
 
 from tieline.area.engines.dive import Diver, Node
+from tieline.area.engines.engine import NOISE_MW
 from tieline.area.model.stretch import NOISE, Stretch, stretches, windows
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.plain import PlainRelaxation
@@ -26,6 +27,37 @@ def polish(diver: Diver, best: Node) -> Node:
             continue  # an earlier reversal has seen to it
         if root := diver.fix(_released_around(regret, best, free), [(regret, wanted)]):
             best = diver.search(root, best.objective - diver.negligible(best), solves=0) or best
+    return best
+
+
+def follow_prices(diver: Diver, best: Node, released: Bools, steps: int) -> Node:
+    """Decide afresh only what a few units would change at the prices of their own buses.
+
+    In a large network it takes long to solve with many units free. But the prices of a fixed
+    commitment already say which few would relieve a full line, or could be spared.
+    """
+    settings, tried = diver.settings, np.zeros(len(best.fixings), bool)
+    started, most_solves = diver.solves, settings.patient_bus_solves / len(diver.problem.load_share)
+    for _ in range(steps):
+        on = best.solution.on > 0.5
+        if not (
+            best.solution.best_responses and diver.left_s and diver.solves - started < most_solves
+        ):
+            break
+        wanted, gains = best.solution.best_responses(fixed_except(on, released))
+        gains = np.where((wanted != on).any(axis=1) & ~tried, gains, 0)
+        # A large unit gains the most, but a small one may be all that is needed.
+        ranks = gains * diver.luck, gains * diver.luck / np.maximum(diver.sizes_mw, NOISE_MW)
+        units = np.unique([np.argsort(-rank)[: settings.regretful_units] for rank in ranks])
+        if gains[units].sum() <= diver.negligible(best):
+            break
+        units, fixings = units[gains[units] > 0], on.astype(np.int8)
+        fixings[units] = np.where(wanted != on, FREE, fixings)[units]
+        found = diver.search(
+            diver.solve(fixings), best.objective - diver.negligible(best), solves=0
+        )
+        tried[units] = found is None
+        best = found or best
     return best
 
 

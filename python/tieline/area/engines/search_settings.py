@@ -29,7 +29,23 @@ class SearchSettings:
     # In a fleet of so many units, searching gains little and takes long.
     large_fleet_units: int = 200
     # The same holds in a network of so many buses.
-    large_network_buses: int = 600
+    large_network_buses: int = 150
+    # There a search frees only the units that the prices most ask to change: so many by their gain,
+    # and as many by their gain for each MW. It ends after so many steps.
+    regretful_units: int = 3
+    regret_steps: int = 4
+    # With market flows, such a network fixes and settles as if its lines' last MW cost so many
+    # typical prices. That leaves room for the mismatch that remains, and for the physical flows.
+    line_margin_mw: float = 1
+    line_margin_prices: float = 30
+    # It changes units while settling if it is so far off a target at this share of that price,
+    # plus this multiple of the price to which pricing converged.
+    hopeless_mw: float = 0.3
+    hopeless_share: float = 0.3
+    hopeless_factor: float = 3
+    hopeless_margin_periods: int = 2
+    # From so many buses it does not polish.
+    unpolished_buses: int = 600
     # A solve takes longer the more buses there are. Once a call's solves times its buses reach the
     # first number, the two shares above double with every so many more.
     patient_bus_solves: float = 30_000

@@ -30,7 +30,9 @@ class TermsReader:
         settings: SearchSettings = DEFAULT_SETTINGS,
         least_shortfall_price: float = 0.0,
         market_flows: int = 0,
+        line_margin_mw: float = 0,
     ) -> None:
+        self._line_margin_mw = line_margin_mw
         self._is_tie = np.arange(len(ties) + market_flows)[:, None] < np.full(periods, len(ties))
         self._least_shortfall_price = least_shortfall_price
         self.shape, self.has_own_price = self._is_tie.shape, own_price is not None
@@ -44,8 +46,17 @@ class TermsReader:
         own_price = typical_price(problem.units)
         least_price = least_shortfall_price(problem, settings)
         flows = len(problem.market_flows.by_bus) if problem.market_flows else 0
+        needs_margin = flows and len(problem.load_share) >= settings.large_network_buses
+        margin_mw = settings.line_margin_mw if needs_margin else 0
         return cls(
-            problem.ties, problem.periods, own_price, dearest_price, settings, least_price, flows
+            problem.ties,
+            problem.periods,
+            own_price,
+            dearest_price,
+            settings,
+            least_price,
+            flows,
+            margin_mw,
         )
 
     def table(self, values: Sequence[float]) -> Floats:
@@ -76,6 +87,7 @@ class TermsReader:
 
     def quadratic(self, task: Task, terms: border_pb2.Terms) -> Terms:
         """Terms under which the area weighs its own cost against its distance from the targets."""
+        keeps_margin = task.HasField("fix") or task.HasField("settle")
         return Terms(
             targets_mw=self.table(terms.targets_mw),
             multipliers=self.table(terms.multipliers),
@@ -83,6 +95,8 @@ class TermsReader:
             net_weights=np.array(terms.net_weights),
             pin_price=0,
             shortfall_price=self.shortfall_price(task),
+            line_margin_mw=keeps_margin * self._line_margin_mw,
+            line_margin_price=keeps_margin * self._settings.line_margin_prices * self._price(task),
         )
 
     def exact(self, task: Task) -> Terms:

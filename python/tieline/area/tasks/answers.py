@@ -84,7 +84,7 @@ class Tasks:
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.quadratic(task, task.settle.terms)
-        optimum = self._engine.solve(terms, state.on.astype(np.int8))
+        optimum = self._engine.settle(terms, state.on, state.bound_multipliers)
         return solved(_after(state, optimum), _offer(optimum))
 
     def _confirm(self, task: Task, state: State) -> FinishJobRequest:

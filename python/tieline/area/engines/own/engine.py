@@ -33,6 +33,9 @@ class OwnEngine:
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
         return self._optimum(terms, self._solve(terms, fixings))
 
+    def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
+        return self.solve(terms, on.astype(np.int8))
+
     def tangent(self) -> None:
         """The solver reports no duals."""
 
