@@ -296,10 +296,10 @@ func missedDeadline(progress *pb.Progress, stuck string) string {
 	return reason
 }
 
-// save checkpoints the run if it has moved on and a checkpoint is due.
-func (l *Leader) save(r *run, interval time.Duration) {
+// save checkpoints the run if it has moved on and a checkpoint is due. It returns how much it is writing.
+func (l *Leader) save(r *run, interval time.Duration) (bytes int) {
 	if !r.unsaved || !r.saving.Due(l.Host.Now()) {
-		return
+		return 0
 	}
 	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier, Held: r.held}
 	interval = max(interval, interval*time.Duration(len(checkpoint.Negotiation))/usualCheckpointBytes)
@@ -313,4 +313,5 @@ func (l *Leader) save(r *run, interval time.Duration) {
 		}
 		return func() { r.pagedLines = checkpoint.PagedLines }
 	})
+	return len(checkpoint.Negotiation)
 }

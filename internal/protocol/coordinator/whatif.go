@@ -15,6 +15,8 @@ const (
 	// The pause between any two what-ifs' checkpoints, and that while a run publishes.
 	whatIfWritePause         = 100 * time.Millisecond
 	yieldingWhatIfWritePause = time.Second
+	// whatIfBytesPerSecond lengthens it after a large checkpoint, which stays in every replica's memory for a while.
+	whatIfBytesPerSecond = 1 << 20
 	// turnRounds is more than most runs need. A what-if that has had so many goes behind those that
 	// have not, so that a few that never converge cannot hold every worker.
 	turnRounds = 150
@@ -81,9 +83,10 @@ func (l *Leader) saveWhatIf() {
 	if next == nil {
 		return
 	}
-	next.saved, l.nextWhatIfWrite = now, now.Add(whatIfWritePause)
+	pause, bytes := whatIfWritePause, 0
 	if slices.ContainsFunc(l.runs, func(r *run) bool { return !isWhatIf(r) }) {
-		l.nextWhatIfWrite = now.Add(yieldingWhatIfWritePause)
+		pause = yieldingWhatIfWritePause
 	}
-	l.guard(next, func() { l.save(next, whatIfCheckpointInterval) })
+	l.guard(next, func() { bytes = l.save(next, whatIfCheckpointInterval) })
+	next.saved, l.nextWhatIfWrite = now, now.Add(max(pause, time.Duration(bytes)*time.Second/whatIfBytesPerSecond))
 }

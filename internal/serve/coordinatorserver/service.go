@@ -181,6 +181,12 @@ func (s *Service) GetRun(ctx context.Context, request *pb.GetRunRequest) (*pb.Ge
 	waiting, cancel := context.WithTimeout(ctx, rpc.Wait(request))
 	defer cancel()
 	changed := s.replica.Watch(waiting, publish.OpenKey(request.Run))
+	if s.replica.Ready() == nil {
+		select { // A watch signals as it begins, so a read before that would only be repeated.
+		case <-changed:
+		case <-waiting.Done():
+		}
+	}
 	for {
 		last := waiting.Err() != nil
 		run, err := s.frontend.Ledger.Run(ctx, request.Run)

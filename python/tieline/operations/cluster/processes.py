@@ -18,6 +18,9 @@ from tieline.operations.cluster.layout import Node
 _STOP_S = 3.0
 _KILL_S = 30.0
 _REAP_S = 2.0
+# Go wakes a spare thread for every message. Dozens of gateways on one machine have no processors to
+# spare, and with one thread each they use a quarter less.
+_GATEWAY_THREADS = {"GOMAXPROCS": "1"}
 
 
 def program(name: str) -> Path:
@@ -44,6 +47,7 @@ def start(node: Node) -> psutil.Process:
             stdout=log,
             stderr=log,
             cwd=node.folder,
+            env=(_GATEWAY_THREADS if node.role == "gateway" else {}) | dict(os.environ),
             start_new_session=True,
         )
 
