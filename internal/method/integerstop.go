@@ -17,7 +17,7 @@ func plansHaveSettled(b *branch) bool {
 	r, m, s := b.run, b.Market, b.run.Settings.IntegerOnly
 	leniency := r.Settings.Price.MostLeniency
 	if !r.Budget.hurried() {
-		leniency = table.Clamp(float64(r.SlowCalls.Count)/s.PatientCalls, 1, leniency)
+		leniency = table.Clamp(float64(r.SlowCalls.Count)/s.StrictCalls, 1, leniency)
 	}
 	return m.estimatedGap(integerOnly) <= leniency*r.toleratedLoss(m) && m.relativeDualResidual() <= leniency*s.DualTolerance
 }

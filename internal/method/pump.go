@@ -25,13 +25,15 @@ type pump struct {
 	HeldUntil int
 	// Rerouting is nil unless ties have reactances.
 	Rerouting *rerouting
+	// Sharing is nil unless several engines confirm together.
+	Sharing *sharing
 }
 
 func startPump(b *branch) pump {
 	m, c := b.Market, b.run.Coupling
 	p := pump{
 		Misses: make([]int, c.Periods), Pushes: table.Zeros(len(c.Ties), c.Periods),
-		Fewest: c.Periods + 1, HeldUntil: b.run.Settings.SlowAreas.HeldRounds, Rerouting: startRerouting(m),
+		Fewest: c.Periods + 1, HeldUntil: b.run.Settings.SlowAreas.HeldRounds, Rerouting: startRerouting(m), Sharing: startSharing(m),
 	}
 	p.moveFlows(b, func(k, t int) float64 {
 		return m.shiftToEndMW(k, t, func(a *area) bool { return a.Confirmed && (a.Pinned || c.Ties[k].Market) })
@@ -48,6 +50,15 @@ func (p *pump) stroke(b *branch) {
 	}
 	random := rand.New(rand.NewPCG(uint64(b.Round), uint64(b.Number)))
 	p.countMisses(b, mismatchesMW)
+	if p.Sharing != nil {
+		othersHaveFailed := b.StageRounds > p.HeldUntil
+		if p.Sharing.noteMisses(m, othersHaveFailed); p.Sharing.isDue(m, othersHaveFailed) {
+			sharedMW := p.Sharing.share(m)
+			p.HeldUntil = b.StageRounds + b.run.Settings.SlowAreas.HeldRounds
+			p.moveFlows(b, func(k, t int) float64 { return sharedMW[k][t] - m.FlowsMW[k][t] })
+			return
+		}
+	}
 	p.moveFlows(b, func(k, t int) float64 {
 		if sides := m.coupling.Ties[k].Sides; b.StageRounds <= p.HeldUntil && (pinned(m.Areas[sides[0].Area]) || pinned(m.Areas[sides[1].Area])) {
 			return m.shiftToEndMW(k, t, pinned)

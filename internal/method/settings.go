@@ -17,6 +17,7 @@ type Settings struct {
 	SlowAreas SlowAreaSettings
 
 	IntegerOnly IntegerOnlySettings
+	Sharing     SharingSettings
 	Kirchhoff   KirchhoffSettings
 }
 
@@ -272,8 +273,8 @@ type IntegerOnlySettings struct {
 	MostLumps, RoundsShare float64
 	// The mean dual residual must be within this share of the usual price.
 	DualTolerance float64
-	// After so many calls the weights grow faster, and the tolerances begin to widen.
-	PatientCalls float64
+	// After so many calls the weights grow faster, and after StrictCalls the tolerances begin to widen.
+	PatientCalls, StrictCalls float64
 	// An area confirms first under SoftPremium, in typical prices. The next makes the remaining mismatch worth
 	// FirmShare of the value traded, but is at most MostPremium, since an engine may lose its accuracy.
 	SoftPremium, FirmShare, MostPremium float64
@@ -284,6 +285,19 @@ type IntegerOnlySettings struct {
 	ReplanEvery int
 	// A gap of this share of the value traded is worth such an attempt even where calls are dear.
 	LostGap float64
+}
+
+// SharingSettings are for sharing a mismatch among several engines while they confirm. See sharing.go.
+type SharingSettings struct {
+	// After so many strokes the pump takes over, since only its jumps find a unit commitment that is hard to hit.
+	MostStrokes int
+	// An area's reluctance to change its net export is this power of its weight over the softest, up to
+	// MostStiffness. On one tie it is TieShare. Each miss multiplies them by NetFirming and TieFirming.
+	WeightPower, MostStiffness, TieShare, NetFirming, TieFirming float64
+	// An engine whose calls are dear is this many times as reluctant as another area.
+	EngineSlope float64
+	// An area that missed is eased by this share of its miss.
+	Beyond float64
 }
 
 // KirchhoffSettings are for ties that have a reactance. See journal/loop-law.md.
@@ -369,9 +383,10 @@ func DefaultSettings() *Settings {
 		},
 		IntegerOnly: IntegerOnlySettings{
 			NetShare: 0.7, BlindStiffness: 15, TemperedPrices: 3, RestShare: 0.09, Step: 0.75, Growth: 0.1, CongestedSplitShare: 1,
-			MostLumps: 0.01, RoundsShare: 0.5, DualTolerance: 0.04, PatientCalls: 10, SoftPremium: 1, FirmShare: 1e-3, MostPremium: 3000,
+			MostLumps: 0.01, RoundsShare: 0.5, DualTolerance: 0.04, PatientCalls: 10, StrictCalls: 5, SoftPremium: 1, FirmShare: 4e-3, MostPremium: 3000,
 			ReplanningRounds: 2, Stiffness: []float64{0.1, 2, 0.5, 1, 0.25, 4}, ReplanEvery: 3, LostGap: 0.1,
 		},
+		Sharing: SharingSettings{MostStrokes: 9, WeightPower: 3, MostStiffness: 100, TieShare: 0.1, NetFirming: 1000, TieFirming: 100, EngineSlope: 30, Beyond: 0.1},
 		Kirchhoff: KirchhoffSettings{
 			OpeningSteering: 2, LeastSteering: 0.03, MostSteering: 100, Noise: 5,
 			StuckMW: 1, StuckGrowth: 1.5, MostFirmness: 1e4, Easing: 1.5, StrainingFirmness: 8, StrainingMW: 2,
