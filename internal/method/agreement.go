@@ -27,7 +27,7 @@ type agreement struct {
 // opened a round.
 func (r *Run) consider(b *branch, m *market) bool {
 	found := &agreement{GapBound: m.gap(), MismatchMW: m.mismatchMW(), Held: holding(b)}
-	found.Score = found.GapBound + r.Settings.Improve.MismatchPrices*m.TypicalPrice*m.totalMismatchMW()
+	found.Score = m.refinedGap() + r.Settings.Improve.MismatchPrices*m.TypicalPrice*m.totalMismatchMW()
 	found.FlowsMW = m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] * a.share(i) })
 	for _, a := range m.Areas {
 		found.States = append(found.States, a.confirmedState())
@@ -53,7 +53,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 		beforeSettling = r.Equilibrium.Market.Areas
 	}
 	found.Areas = m.withCurvesOf(beforeSettling).Areas
-	if r.Best == nil || found.Score < (1-r.Settings.Improve.WorthwhileGain)*r.Best.Score {
+	if r.Best == nil || r.Best.Score-found.Score > min(r.Settings.Improve.WorthwhileGain*r.Best.Score, r.goodEnoughGap()) {
 		r.LastGainAt = r.Attempts
 	}
 	if r.Best == nil || found.GapBound < r.LeastGap {

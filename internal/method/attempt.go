@@ -12,6 +12,8 @@ type attempt struct {
 	FirstPremium float64
 	// Move is set if it starts from the best agreement.
 	Move *move
+	// Traded says that its unit commitments were chosen against offers.
+	Traded bool
 	// Replanned says that it began with new plans from the integer-only areas.
 	Replanned bool
 	// Fixed has the areas as settling found them.
@@ -33,16 +35,30 @@ func startAttempt(b *branch) stage {
 
 // startCommitting pins the plans that stay, and has the other areas fix their units.
 func startCommitting(b *branch) stage {
-	r := b.run
 	if pinPlans(b); b.Market.every(standIn) {
 		b.Attempt.SettledAgain = true // There is nobody to fix or to settle.
 		return startConfirming(b)
 	}
-	if b.Attempt.Number > 0 && !b.Attempt.Replanned && r.canMove() {
+	if b.departs() {
+		if next := startTrading(b); next != nil {
+			return next
+		}
+	}
+	return startDiving(b)
+}
+
+// departs reports whether the attempt starts from the best agreement.
+func (b *branch) departs() bool {
+	return b.Attempt.Number > 0 && !b.Attempt.Replanned && b.run.canMove()
+}
+
+// startDiving leads into the fix stage.
+func startDiving(b *branch) stage {
+	r := b.run
+	if b.Attempt.Traded = false; b.departs() {
 		startMove(b)
 	}
-	stiffness := r.Settings.Fix.Stiffness
-	b.Market.stiffen(stiffness[b.Attempt.Number%len(stiffness)])
+	b.Market.stiffen(r.Settings.Fix.Stiffness)
 	for _, a := range b.Market.Areas {
 		if b.Market.steers(a) {
 			b.Market.stiffenArea(a, r.Settings.Kirchhoff.FixStiffness)

@@ -51,7 +51,8 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 	}
 	if answer.GetStatus() != pb.Answer_STATUS_STATE_LOST && !answer.GetNoSolverCall() {
 		r.Solves[a.Index]++
-		if b.isMain() { // A side branch's call may have waited for a worker.
+		// A side branch's call may have waited for a worker, and an offer is as much work as dozens of other calls.
+		if b.isMain() && open.Task.task.GetOffer() == nil {
 			r.Budget.record(a.Index, open.Task.task, open.Left-left)
 		}
 	}
@@ -61,7 +62,8 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 			b.learnLineCheck(a, answer)
 			break
 		}
-		a.State, a.Residual = answer.GetState(), answer.GetResidual()
+		a.State = answer.GetState()
+		a.noteResidual(open.Task.task, answer)
 		b.noteKind(a, open.Task.task, answer)
 		b.Stage.learn(b, a, open.Task.task, answer)
 	case pb.Answer_STATUS_PLANS_ONLY:
@@ -128,12 +130,16 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 
 	periods := m.coupling.Periods
 	size := len(a.Ends) * periods
-	if task.GetBound() != nil || task.GetCertify() != nil || task.GetSurvey() != nil || task.GetCheck() != nil {
+	if task.GetBound() != nil || task.GetCertify() != nil || task.GetSurvey() != nil || task.GetCheck() != nil || task.GetOffer() != nil {
 		size = 0
 	}
 	theveninSize := 0
 	if task.GetSurvey() != nil && len(answer.GetThevenin()) > 0 {
 		theveninSize = (len(a.Ends) - a.Ties) * (len(a.Ends) - a.Ties)
+	}
+	offeredSize := 0
+	if len(answer.GetOfferedMw()) > 0 {
+		offeredSize = len(task.GetOffer().GetShifts())
 	}
 	relaxedSize := 0
 	if task.GetPlan() != nil || task.GetKeep().GetTerms() != nil {
@@ -150,6 +156,8 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 		checkNumbers("relaxed_exports_mw", answer.GetRelaxedExportsMw(), relaxedSize),
 		checkNumbers("multipliers", answer.GetMultipliers(), size),
 		checkNumbers("thevenin", answer.GetThevenin(), theveninSize),
+		checkNumbers("offered_mw", answer.GetOfferedMw(), offeredSize),
+		checkNumbers("residual_change", []float64{answer.GetResidualChange()}, 1),
 		checkNumbers("residual", []float64{answer.GetResidual()}, 1),
 		checkNumbers("typical_price", []float64{answer.GetTypicalPrice()}, 1),
 		checkNumbers("excess_mw", []float64{answer.GetExcessMw()}, 1),

@@ -13,10 +13,10 @@ import (
 
 // checkpointFormat begins every checkpoint. Change it when a field changes its meaning: gob would
 // otherwise read an old checkpoint as far as the names match.
-const checkpointFormat = "tieline method 3\n"
+const checkpointFormat = "tieline method 4\n"
 
 func init() {
-	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &settling{}, &confirming{}, &feasibilityCheck{}} {
+	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &feasibilityCheck{}} {
 		gob.Register(s)
 	}
 }

@@ -27,8 +27,8 @@ type day struct {
 	call, slowCall time.Duration
 	// quoteError is the share by which the areas' solvers may misstate a price.
 	quoteError float64
-	// spikes is as in fleet.
-	spikes bool
+	// spikes and offers are as in fleet.
+	spikes, offers bool
 	// lineMW, if set, gives the ties reactances, and each area a network whose lines have about this limit.
 	lineMW float64
 	// engines counts the areas that are integer-only.
@@ -45,7 +45,7 @@ func (d day) withMoves(moves int) day {
 }
 
 func (d day) fleet(random *rand.Rand) *fleet {
-	f := &fleet{limitsMW: []float64{d.limitMW, d.limitMW}, quoteError: d.quoteError, spikes: d.spikes, states: make([]fleetState, 1)}
+	f := &fleet{limitsMW: []float64{d.limitMW, d.limitMW}, quoteError: d.quoteError, spikes: d.spikes, offers: d.offers, states: make([]fleetState, 1)}
 	level, capacityMW := 20+25*random.Float64(), 0.0
 	for range d.units {
 		mw, price := d.largestMW*math.Pow(0.05, random.Float64()), level*math.Exp(d.spread*random.NormFloat64())

@@ -56,7 +56,7 @@ func (b *branch) returnToEquilibrium() {
 	m := b.run.Equilibrium.Market.copy()
 	for i, a := range m.Areas {
 		if called(a) {
-			a.State = b.Market.Areas[i].State
+			a.State, a.ConfirmedResidual = b.Market.Areas[i].State, b.Market.Areas[i].ConfirmedResidual
 		}
 	}
 	b.Market = m

@@ -21,6 +21,8 @@ type fleet struct {
 	quoteError float64
 	// spikes says that some of its whole commitments quote the price of a shortfall in one period.
 	spikes bool
+	// offers says that it makes offers, as a small area does.
+	offers bool
 	// network is nil unless its ties have reactances.
 	network *network
 
@@ -301,7 +303,7 @@ func (f *fleet) answer(task *pb.Task) *pb.Answer {
 	if s.multipliers != nil {
 		answer.Residual = max(f.value(s)-s.bound, 0)
 	}
-	if kind == "bound" || kind == "certify" {
+	if kind == "bound" || kind == "certify" || kind == "offer" {
 		return answer
 	}
 	exportsMW, multipliers := f.tables(s.periods)
@@ -341,6 +343,10 @@ func (f *fleet) do(task *pb.Task, s *fleetState, answer *pb.Answer) {
 		answer.ExcessMw = -1e9 // Every day of these tests has a schedule.
 	case "fix":
 		s.periods = f.each(task.GetFix().GetTerms(), nil, func(t int, terms periodTerms) dispatch { return f.fixed(t, terms, was[t], task.GetFix()) })
+	case "offer":
+		if f.offers {
+			f.offer(task.GetOffer(), s, answer)
+		}
 	case "settle":
 		s.periods = f.each(task.GetSettle().GetTerms(), nil, func(t int, terms periodTerms) dispatch { return f.solve(t, terms, was[t].fixings) })
 	case "confirm":

@@ -1,6 +1,11 @@
 package method
 
-import "tieline/internal/method/table"
+import (
+	"math"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
+)
 
 // roundingFactor is the most by which an area raises a residual when it rounds it up to two digits.
 const roundingFactor = 1.1
@@ -21,4 +26,27 @@ func (m *market) gap() float64 {
 		multipliers[i] = a.BoundMultipliers
 	}
 	return max(gap+m.coupling.Bound(multipliers), 0)
+}
+
+// noteResidual takes the residual from an answer. Where the relaxation is weak, its last digit can be worth more
+// than an attempt gains. So plans are ranked by adding up the changes from each to the next, unless that would
+// differ from the residual by more than its rounding can explain.
+func (a *area) noteResidual(task *pb.Task, answer *pb.Answer) {
+	a.Residual = answer.GetResidual()
+	a.Refinement = a.ConfirmedResidual + answer.GetResidualChange() - a.Residual
+	if answer.ResidualChange == nil || math.Abs(a.Refinement) > (roundingFactor-1)*a.Residual {
+		a.Refinement = 0
+	}
+	if (task.GetConfirm() != nil || task.GetPlan() != nil) && answer.GetStatus() == pb.Answer_STATUS_SOLVED {
+		a.ConfirmedResidual = a.Residual + a.Refinement
+	}
+}
+
+// refinedGap ranks agreements more finely than the gap does, but proves nothing.
+func (m *market) refinedGap() float64 {
+	gap := m.gap()
+	for _, a := range m.Areas {
+		gap += a.Refinement
+	}
+	return max(gap, 0)
 }

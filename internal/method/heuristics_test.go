@@ -17,6 +17,8 @@ const brisk, dearCall = time.Second / 4, 2 * time.Second
 var (
 	// Few units, whose prices lie far apart: a wrong rounding is dear.
 	lumpyDay = day{areas: 3, units: 5, periods: 3, largestMW: 400, limitMW: 400, spread: 1.5, load: 0.8, call: brisk}
+	// Such areas make offers, and the search for a cheaper agreement is short.
+	tradingDay = day{areas: 3, units: 5, periods: 1, largestMW: 400, limitMW: 400, spread: 0.4, load: 0.8, call: brisk, offers: true, moves: 6}
 	// Large units of nearly the same price compete across the borders.
 	rivalsDay = day{areas: 6, units: 10, periods: 1, largestMW: 1200, limitMW: 400, spread: 0.05, load: 0.6, call: brisk}
 	// Small units can make up for the rounding of large ones.
@@ -60,6 +62,8 @@ func TestHeuristicsThatMakeSchedulesCheaper(t *testing.T) {
 		{"tempering", spikyDay, 12, func(s *Settings) { s.Fix.TemperedPrices = 1e6 }},
 		{"settling-again", lumpyDay, 20, func(s *Settings) { s.Improve.SettleAgain = false }},
 		{"kept-stiffness", lumpyDay.withMoves(8), 80, func(s *Settings) { s.Improve.KeptStiffness = 1 }},
+		{"offers", tradingDay, 12, func(s *Settings) { s.Offers.SoloTurns, s.Offers.Share = false, 0 }},
+		{"joint-turns", tradingDay, 12, func(s *Settings) { s.Offers.Share = 0 }},
 		{"soft-premium", fourEnginesDay, 8, func(s *Settings) { s.IntegerOnly.SoftPremium = s.IntegerOnly.MostPremium }},
 	})
 }

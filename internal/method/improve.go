@@ -34,6 +34,9 @@ func worthAnotherAttempt(b *branch) bool {
 		return true
 	}
 	patience := min(s.Patience*r.Best.GapBound/r.goodEnoughGap(), float64(s.MostFailures))
+	if traders := len(r.traders()); traders == len(r.Names) {
+		patience = min(patience, float64(traders*r.Settings.Offers.FailuresAnArea))
+	}
 	return float64(r.Attempts-r.LastGainAt) < patience && r.Budget.mayImprove()
 }
 

@@ -49,6 +49,9 @@ type area struct {
 	OffMW     table.Table // from the targets that it was asked for
 	Shortfall []bool
 	Residual  float64
+	// Refinement, added to Residual, makes that comparable with ConfirmedResidual, which is the same sum for the
+	// last plan that it confirmed: see gap.go.
+	Refinement, ConfirmedResidual float64
 	// State names the private state that its next task continues from. That holds a lower bound,
 	// proven at BoundMultipliers, against which the residual is measured.
 	State            uint64

@@ -37,8 +37,10 @@ type shared struct {
 	// Attempts counts the times that the fix stage has been entered.
 	// LastGainAt is that count when an agreement was last clearly the best so far.
 	Attempts, LastGainAt int
-	FeasibilityChecked   bool
-	Surveyed             bool
+	// NoOffer marks the areas that have declined to make an offer.
+	NoOffer            []bool
+	FeasibilityChecked bool
+	Surveyed           bool
 
 	// Branches are those that are under way, the main one first. The run is over when there are none.
 	Branches []*branch
@@ -59,6 +61,7 @@ func New(problem Problem) *Run {
 		Settings: settings, Names: grid.GetAreas(), Coupling: coupling.New(grid, problem.FromPeriod, problem.Base...),
 		FromPeriod: problem.FromPeriod, PastMW: table.Zeros(len(grid.GetTies()), problem.FromPeriod),
 		Budget: &budget{Paces: make([]pace, len(grid.GetAreas()))}, Solves: make([]uint32, len(grid.GetAreas())),
+		NoOffer: make([]bool, len(grid.GetAreas())),
 	}}
 	for k, tie := range r.Coupling.RealTies() {
 		copy(r.PastMW[k], tie.FlowIn(problem.Base))
@@ -131,6 +134,9 @@ func (r *Run) StatesInUse(name string) (states []uint64) {
 		states = append(states, r.Equilibrium.Market.Areas[i].Plan.State, r.Equilibrium.Market.Areas[i].Plan.BoundState)
 	}
 	for _, b := range r.Branches {
+		if b.Attempt.Traded { // An area may wait several rounds for its turn, in the state of an earlier best agreement.
+			states = append(states, b.Market.Areas[i].State)
+		}
 		if f, ok := b.Stage.(*fixing); ok {
 			states = append(states, f.statesInUse(i)...)
 		}

@@ -12,6 +12,7 @@ type Settings struct {
 	Settle    SettleSettings
 	Confirm   ConfirmSettings
 	Improve   ImproveSettings
+	Offers    OfferSettings
 	Warm      WarmSettings
 	Time      TimeSettings
 	SlowAreas SlowAreaSettings
@@ -97,9 +98,8 @@ type FixSettings struct {
 	// Then, unless their residuals are small, the areas take turns to reconsider their decisions. That needs
 	// time for the second number of rounds.
 	PolishRounds, RoundsForPolishing int
-	// Successive attempts start from these multiples of pricing's penalties, so that they end in
-	// different unit commitments.
-	Stiffness []float64
+	// The stage starts from this multiple of pricing's penalties.
+	Stiffness float64
 	// As units are fixed the system responds less to prices, and an area that rounds should count on
 	// it less. So the penalties grow by this factor over the rungs. To be stiff sooner makes an area
 	// start a unit for what its neighbours could spare.
@@ -177,6 +177,25 @@ type ImproveSettings struct {
 	Cutoff        float64
 	// Between agreements, a MW of mismatch counts as this many typical prices.
 	MismatchPrices float64
+}
+
+// OfferSettings are for the attempts in which areas commit their units against the others' offers. See
+// journal/offers.md.
+type OfferSettings struct {
+	// An area offers at so many levels of price on each side of its own. The highest is HighestFactor times that,
+	// and the lowest is LowestPrices typical prices below zero.
+	Levels                      int
+	HighestFactor, LowestPrices float64
+	// Every area gets a turn alone whenever the gap has narrowed by this share of the good-enough gap.
+	SoloTurns bool
+	// Of the other attempts, this share are turns of two to MostInTurn areas.
+	Share      float64
+	MostInTurn int
+	// Stiffness multiplies the penalties with which settling then begins.
+	Stiffness                     float64
+	KeptRounds, Sweeps            int
+	FirstPremium, RampShare, Bias float64
+	FailuresAnArea                int
 }
 
 // WarmSettings govern a run that follows a version. See journal/warm-starts.md.
@@ -360,7 +379,7 @@ func DefaultSettings() *Settings {
 		Fix: FixSettings{
 			RungsMW: []float64{1000, 600, 400, 250, 150, 100, 50, 25}, MostRepricing: 6, CalmTolerance: 1e-4, ClashTolerance: 0.01,
 			RoundsPerRepricing: 20, RoundsPerRung: 4, PolishRounds: 8, RoundsForPolishing: 24,
-			Stiffness: []float64{0.6, 4, 1, 0.2}, RungStiffening: 3, TemperedPrices: 4,
+			Stiffness: 0.6, RungStiffening: 3, TemperedPrices: 4,
 		},
 		Settle: SettleSettings{Tolerance: 1e-5, StalledShare: 0.8, MostRounds: 10},
 		Confirm: ConfirmSettings{
@@ -374,8 +393,9 @@ func DefaultSettings() *Settings {
 			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, PlanAgain: true, KeptStiffness: 10,
 			MostRepricing: 10, Cutoff: 1.05, MismatchPrices: 100,
 		},
-		Warm: WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4},
-		Time: TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
+		Offers: OfferSettings{Levels: 16, HighestFactor: 200, LowestPrices: 3, SoloTurns: true, Share: 0.85, MostInTurn: 4, Stiffness: 3, KeptRounds: 8, Sweeps: 4, FirstPremium: 3, RampShare: 0.5, FailuresAnArea: 25},
+		Warm:   WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4},
+		Time:   TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
 			MostDistance: 2e-3, MostSetbacks: 4, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,

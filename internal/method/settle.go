@@ -22,7 +22,10 @@ func startSettling(b *branch) stage {
 // flows to where they fit, not to where they are cheapest.
 func worthSettlingAgain(b *branch) bool {
 	r := b.run
-	return r.Settings.Improve.SettleAgain && b.StageRounds > 1 && !b.Attempt.SettledAgain &&
+	if b.Attempt.Traded && b.Market.refinedGap() > r.Settings.Improve.Cutoff*r.Best.Score+r.goodEnoughGap() {
+		return false
+	}
+	return r.Settings.Improve.SettleAgain && (b.StageRounds > 1 || b.Attempt.Traded) && !b.Attempt.SettledAgain &&
 		!r.within(r.Best.GapBound, r.Settings.Improve.NarrowGap) && r.Budget.affords(2*r.Settings.Settle.MostRounds)
 }
 

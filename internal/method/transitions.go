@@ -26,6 +26,7 @@ const (
 	priceStage                 // find prices at which the areas' convex relaxations agree
 	planStage                  // have the slow areas solve their whole problems
 	fixStage                   // fix the units on or off, a few at a time
+	tradeStage                 // have areas choose their unit commitments in turn, against the others' offers
 	settleStage                // bring the flows together with every unit fixed
 	confirmStage               // close what is left, and have each area validate its plan
 	feasibilityStage           // find out whether even the relaxations can agree exactly
@@ -41,6 +42,7 @@ const (
 	needsPlans              // the slow areas must be heard, or the base version's flows need new plans
 	replanned               // the integer-only areas have new plans for an attempt
 	slowed                  // an area has turned slow
+	declined                // no area makes an offer
 	stuck                   // these unit commitments cannot be brought to agree
 	infeasible              // it is proven that no agreement exists
 	stateLost               // an area no longer has something that it computed for this run
@@ -81,6 +83,11 @@ var transitions = []transition{
 	{fixStage, stuck, worthAnotherAttempt, startMoreAttempts},
 	{fixStage, stuck, always, endBranch},
 	{fixStage, finished, always, startSettling},
+
+	{tradeStage, declined, always, startDiving},
+	{tradeStage, stuck, worthAnotherAttempt, startMoreAttempts},
+	{tradeStage, stuck, always, endBranch},
+	{tradeStage, finished, always, confirmTrades},
 
 	{settleStage, finished, always, startConfirming},
 
@@ -140,6 +147,7 @@ var publicStages = map[stageName]pb.Progress_Stage{
 	planStage:        pb.Progress_STAGE_PRICE,
 	priceStage:       pb.Progress_STAGE_PRICE,
 	fixStage:         pb.Progress_STAGE_FIX,
+	tradeStage:       pb.Progress_STAGE_FIX,
 	feasibilityStage: pb.Progress_STAGE_FIX,
 	settleStage:      pb.Progress_STAGE_SETTLE,
 	confirmStage:     pb.Progress_STAGE_CONFIRM,

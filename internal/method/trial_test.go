@@ -210,6 +210,8 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 		lumpLoss = 0
 	}
 	switch KindOf(task) {
+	case "offer":
+		return answer
 	case "bound":
 		a.prices = task.GetBound().GetMultipliers()
 		answer.Residual = a.residual()

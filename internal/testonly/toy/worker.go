@@ -53,7 +53,7 @@ func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
 	}
 	result := &pb.FinishJobRequest{Job: job.Id, State: inputs.AreaJson, Answer: &pb.Answer{Status: pb.Answer_STATUS_SOLVED}}
 	targetsMW, _ := Terms(task)
-	if task.GetBound() == nil && task.GetCertify() == nil {
+	if task.GetBound() == nil && task.GetCertify() == nil && task.GetOffer() == nil {
 		result.Answer.ExportsMw, result.Answer.Multipliers = targetsMW, slices.Repeat([]float64{price}, len(targetsMW))
 		result.Answer.ExcessMw = float64(crc32.ChecksumIEEE([]byte(job.Run)) % 997) // Only the toy negotiation reads it.
 	}

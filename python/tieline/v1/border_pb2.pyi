@@ -260,6 +260,7 @@ class Task(_message.Message):
     PLAN_FIELD_NUMBER: _builtins.int
     SURVEY_FIELD_NUMBER: _builtins.int
     CHECK_FIELD_NUMBER: _builtins.int
+    OFFER_FIELD_NUMBER: _builtins.int
     from_state: _builtins.int
     """The `state` of the earlier Answer to continue from, or 0 to start with nothing."""
     typical_price: _builtins.float
@@ -290,6 +291,8 @@ class Task(_message.Message):
     def survey(self) -> Global___SurveyTask: ...
     @_builtins.property
     def check(self) -> Global___CheckTask: ...
+    @_builtins.property
+    def offer(self) -> Global___OfferTask: ...
     def __init__(
         self,
         *,
@@ -307,12 +310,13 @@ class Task(_message.Message):
         plan: Global___PlanTask | None = ...,
         survey: Global___SurveyTask | None = ...,
         check: Global___CheckTask | None = ...,
+        offer: Global___OfferTask | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "keep", b"keep", "kind", b"kind", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "keep", b"keep", "kind", b"kind", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "plan", b"plan", "price", b"price", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "survey", b"survey", "typical_price", b"typical_price"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "survey", b"survey", "typical_price", b"typical_price"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan", "survey", "check"]  # noqa: Y015
+    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan", "survey", "check", "offer"]  # noqa: Y015
     _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_kind) -> _WhichOneofReturnType_kind | None: ...
 
@@ -535,6 +539,82 @@ class FixTask(_message.Message):
 Global___FixTask: _TypeAlias = FixTask  # noqa: Y015
 
 @_typing.final
+class OfferTask(_message.Message):
+    """OfferTask asks for the area's offer: its net export at each of several prices, in Answer.offered_mw. The area
+    keeps the unit commitment of its latest plan, except in the free periods, where a unit may be on by any fraction.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    MULTIPLIERS_FIELD_NUMBER: _builtins.int
+    SHIFTS_FIELD_NUMBER: _builtins.int
+    FREE_PERIODS_FIELD_NUMBER: _builtins.int
+    BIDS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def multipliers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """A table."""
+
+    @_builtins.property
+    def shifts(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """A row for each level of price, in rising order, and a column for each period. At a level, every one of the
+        period's multipliers is lower by so much.
+        """
+
+    @_builtins.property
+    def free_periods(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
+    @_builtins.property
+    def bids(self) -> Global___NetBids:
+        """If given, the area first chooses the whole unit commitment for the free periods that is cheapest when it trades
+        with these, and makes its offer with that one.
+        """
+
+    def __init__(
+        self,
+        *,
+        multipliers: _abc.Iterable[_builtins.float] | None = ...,
+        shifts: _abc.Iterable[_builtins.float] | None = ...,
+        free_periods: _abc.Iterable[_builtins.int] | None = ...,
+        bids: Global___NetBids | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["bids", b"bids"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bids", b"bids", "free_periods", b"free_periods", "multipliers", b"multipliers", "shifts", b"shifts"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___OfferTask: _TypeAlias = OfferTask  # noqa: Y015
+
+@_typing.final
+class NetBids(_message.Message):
+    """NetBids are what all the other areas together would pay for an area's net export, as far as the ties reach them."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    EDGES_MW_FIELD_NUMBER: _builtins.int
+    SHIFTS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def edges_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """Each has a column for each period. Between the net exports in rows k and k + 1 of the first, a MW earns
+        what is in row k of the second, besides what the multipliers pay.
+        """
+
+    @_builtins.property
+    def shifts(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    def __init__(
+        self,
+        *,
+        edges_mw: _abc.Iterable[_builtins.float] | None = ...,
+        shifts: _abc.Iterable[_builtins.float] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["edges_mw", b"edges_mw", "shifts", b"shifts"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___NetBids: _TypeAlias = NetBids  # noqa: Y015
+
+@_typing.final
 class SettleTask(_message.Message):
     """SettleTask has the area solve again with its latest integral unit commitment fixed."""
 
@@ -574,6 +654,7 @@ class ConfirmTask(_message.Message):
     FROM_BASE_FIELD_NUMBER: _builtins.int
     BOUND_MULTIPLIERS_FIELD_NUMBER: _builtins.int
     TRIAL_PREMIUMS_FIELD_NUMBER: _builtins.int
+    KEEP_COMMITMENT_FIELD_NUMBER: _builtins.int
     margin_periods: _builtins.int
     """The area may change its unit commitment within so many periods of a target that it would miss."""
     seed: _builtins.int
@@ -586,6 +667,8 @@ class ConfirmTask(_message.Message):
     """The area starts from the base version's unit commitment. Unless its state has a bound, it first proves one
     at these multipliers, as for a BoundTask.
     """
+    keep_commitment: _builtins.bool
+    """The area keeps its unit commitment, whatever it then misses."""
     @_builtins.property
     def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables. A premium is the price of a MW off target, in either direction."""
@@ -615,10 +698,11 @@ class ConfirmTask(_message.Message):
         from_base: _builtins.bool = ...,
         bound_multipliers: _abc.Iterable[_builtins.float] | None = ...,
         trial_premiums: _abc.Iterable[_builtins.float] | None = ...,
+        keep_commitment: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound_multipliers", b"bound_multipliers", "exact", b"exact", "from_base", b"from_base", "margin_periods", b"margin_periods", "multipliers", b"multipliers", "premiums", b"premiums", "seed", b"seed", "targets_mw", b"targets_mw", "thorough", b"thorough", "trial_premiums", b"trial_premiums"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound_multipliers", b"bound_multipliers", "exact", b"exact", "from_base", b"from_base", "keep_commitment", b"keep_commitment", "margin_periods", b"margin_periods", "multipliers", b"multipliers", "premiums", b"premiums", "seed", b"seed", "targets_mw", b"targets_mw", "thorough", b"thorough", "trial_premiums", b"trial_premiums"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -810,6 +894,9 @@ class Answer(_message.Message):
     UNPROVEN_FIELD_NUMBER: _builtins.int
     NO_SOLVER_CALL_FIELD_NUMBER: _builtins.int
     THEVENIN_FIELD_NUMBER: _builtins.int
+    OFFERED_MW_FIELD_NUMBER: _builtins.int
+    RECOMMITTED_FIELD_NUMBER: _builtins.int
+    RESIDUAL_CHANGE_FIELD_NUMBER: _builtins.int
     status: Global___Answer.Status.ValueType
     state: _builtins.int
     """The gateway's random name for the private state that this call left behind."""
@@ -829,6 +916,12 @@ class Answer(_message.Message):
     """For a BoundTask: nothing is proven. Later residuals are measured against the area's latest plan."""
     no_solver_call: _builtins.bool
     """The answer took no optimisation, so it says nothing of the area's pace."""
+    recommitted: _builtins.bool
+    """For an OfferTask with bids: they have led to another unit commitment."""
+    residual_change: _builtins.float
+    """For a ConfirmTask: the optimality residual less that of the last plan that the area confirmed on the way to
+    this state, rounded to two digits. Two similar plans often have the same rounded residual.
+    """
     @_builtins.property
     def exports_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables: the area's exports, and the multipliers at which they are its best answer."""
@@ -849,6 +942,12 @@ class Answer(_message.Message):
         less the means of its rows and columns. It is empty if they are all one bus.
         """
 
+    @_builtins.property
+    def offered_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """For an OfferTask: the net export at each level of price, laid out as the shifts are. An area that makes no
+        offer leaves it empty.
+        """
+
     def __init__(
         self,
         *,
@@ -866,12 +965,17 @@ class Answer(_message.Message):
         unproven: _builtins.bool = ...,
         no_solver_call: _builtins.bool = ...,
         thevenin: _abc.Iterable[_builtins.float] | None = ...,
+        offered_mw: _abc.Iterable[_builtins.float] | None = ...,
+        recommitted: _builtins.bool = ...,
+        residual_change: _builtins.float | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "residual_change", b"residual_change"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bounded", b"bounded", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_solver_call", b"no_solver_call", "plans_only", b"plans_only", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "shortfall", b"shortfall", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "bounded", b"bounded", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "recommitted", b"recommitted", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shortfall", b"shortfall", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__residual_change: _TypeAlias = _typing.Literal["residual_change"]  # noqa: Y015
+    _WhichOneofArgType__residual_change: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__residual_change) -> _WhichOneofReturnType__residual_change | None: ...
 
 Global___Answer: _TypeAlias = Answer  # noqa: Y015
 

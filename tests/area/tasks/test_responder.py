@@ -16,6 +16,8 @@ from tieline.v1.border_pb2 import (
     CertifyTask,
     ConfirmTask,
     FixTask,
+    NetBids,
+    OfferTask,
     PlanTask,
     PriceTask,
     QuoteTask,
@@ -87,6 +89,40 @@ def test_confirming_starts_a_unit_only_where_the_premium_pays_for_it() -> None:
     reply = ask(fix(5), confirm=confirming(50, price=6, premiums=[3, 5]))
     assert list(reply.answer.exports_mw) == pytest.approx([0, 50])
     assert json.loads(reply.plan_json)["thermal"]["g"]["on"] == [0, 1]
+
+
+def test_confirming_can_be_told_to_keep_the_commitment() -> None:
+    task = confirming(50, price=6, premiums=[5, 5])
+    task.keep_commitment = True
+    assert list(ask(fix(5), confirm=task).answer.exports_mw) == pytest.approx([0, 0])
+
+
+def offering(**fields: Any) -> OfferTask:
+    """At prices of 7 and 12."""
+    return OfferTask(multipliers=[-10, -10], shifts=[-3, -3, 2, 2], **fields)
+
+
+def test_an_offer_keeps_the_commitment_except_in_the_free_periods() -> None:
+    answer = ask(fix(50), offer=offering(free_periods=[1])).answer
+    assert list(answer.offered_mw) == pytest.approx([20, 0, 80, 80])
+
+
+@pytest.mark.parametrize(("rest", "starts"), [(-3, True), (-5, False)])
+def test_a_unit_starts_if_the_bids_pay_for_all_of_its_minimum(rest: float, starts: bool) -> None:
+    bids = NetBids(edges_mw=[0, 0, 10, 10, 80, 80], shifts=[4, 4, rest, rest])
+    reply = ask(fix(5), offer=offering(free_periods=[1], bids=bids))
+    assert reply.answer.recommitted == starts
+    settled = ask(reply, settle=SettleTask(terms=terms(50))).answer
+    assert list(settled.exports_mw) == pytest.approx([0, 50 * starts])
+
+
+def test_two_plans_with_the_same_rounded_residual_can_still_be_ranked() -> None:
+    bounded = ask(ask(price=PriceTask(terms=terms(50))), bound=BoundTask(multipliers=[-12, -12]))
+    first = ask(fix(50, bounded), confirm=confirming(47, price=10, premiums=[10, 10]))
+    second = ask(first, confirm=confirming(47.123, price=10, premiums=[10, 10]))
+    assert first.answer.residual == second.answer.residual
+    assert not first.answer.HasField("residual_change")
+    assert second.answer.residual_change == -0.49
 
 
 def test_the_residual_is_the_distance_from_the_best_answer_to_the_prices() -> None:

@@ -267,7 +267,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Decline_Cause int32
@@ -345,7 +345,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -395,7 +395,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -726,6 +726,7 @@ type Task struct {
 	//	*Task_Plan
 	//	*Task_Survey
 	//	*Task_Check
+	//	*Task_Offer
 	Kind          isTask_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -888,6 +889,15 @@ func (x *Task) GetCheck() *CheckTask {
 	return nil
 }
 
+func (x *Task) GetOffer() *OfferTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Offer); ok {
+			return x.Offer
+		}
+	}
+	return nil
+}
+
 type isTask_Kind interface {
 	isTask_Kind()
 }
@@ -936,6 +946,10 @@ type Task_Check struct {
 	Check *CheckTask `protobuf:"bytes,31,opt,name=check,proto3,oneof"`
 }
 
+type Task_Offer struct {
+	Offer *OfferTask `protobuf:"bytes,50,opt,name=offer,proto3,oneof"`
+}
+
 func (*Task_Quote) isTask_Kind() {}
 
 func (*Task_Price) isTask_Kind() {}
@@ -957,6 +971,8 @@ func (*Task_Plan) isTask_Kind() {}
 func (*Task_Survey) isTask_Kind() {}
 
 func (*Task_Check) isTask_Kind() {}
+
+func (*Task_Offer) isTask_Kind() {}
 
 // Terms are what the coordinator adds to an area's cost. With exports x and d = x - targets_mw:
 //
@@ -1339,6 +1355,136 @@ func (x *FixTask) GetPolish() bool {
 	return false
 }
 
+// OfferTask asks for the area's offer: its net export at each of several prices, in Answer.offered_mw. The area
+// keeps the unit commitment of its latest plan, except in the free periods, where a unit may be on by any fraction.
+type OfferTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A table.
+	Multipliers []float64 `protobuf:"fixed64,1,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
+	// A row for each level of price, in rising order, and a column for each period. At a level, every one of the
+	// period's multipliers is lower by so much.
+	Shifts      []float64 `protobuf:"fixed64,2,rep,packed,name=shifts,proto3" json:"shifts,omitempty"`
+	FreePeriods []uint32  `protobuf:"varint,3,rep,packed,name=free_periods,json=freePeriods,proto3" json:"free_periods,omitempty"`
+	// If given, the area first chooses the whole unit commitment for the free periods that is cheapest when it trades
+	// with these, and makes its offer with that one.
+	Bids          *NetBids `protobuf:"bytes,4,opt,name=bids,proto3" json:"bids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferTask) Reset() {
+	*x = OfferTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferTask) ProtoMessage() {}
+
+func (x *OfferTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferTask.ProtoReflect.Descriptor instead.
+func (*OfferTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *OfferTask) GetMultipliers() []float64 {
+	if x != nil {
+		return x.Multipliers
+	}
+	return nil
+}
+
+func (x *OfferTask) GetShifts() []float64 {
+	if x != nil {
+		return x.Shifts
+	}
+	return nil
+}
+
+func (x *OfferTask) GetFreePeriods() []uint32 {
+	if x != nil {
+		return x.FreePeriods
+	}
+	return nil
+}
+
+func (x *OfferTask) GetBids() *NetBids {
+	if x != nil {
+		return x.Bids
+	}
+	return nil
+}
+
+// NetBids are what all the other areas together would pay for an area's net export, as far as the ties reach them.
+type NetBids struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has a column for each period. Between the net exports in rows k and k + 1 of the first, a MW earns
+	// what is in row k of the second, besides what the multipliers pay.
+	EdgesMw       []float64 `protobuf:"fixed64,1,rep,packed,name=edges_mw,json=edgesMw,proto3" json:"edges_mw,omitempty"`
+	Shifts        []float64 `protobuf:"fixed64,2,rep,packed,name=shifts,proto3" json:"shifts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NetBids) Reset() {
+	*x = NetBids{}
+	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetBids) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetBids) ProtoMessage() {}
+
+func (x *NetBids) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetBids.ProtoReflect.Descriptor instead.
+func (*NetBids) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *NetBids) GetEdgesMw() []float64 {
+	if x != nil {
+		return x.EdgesMw
+	}
+	return nil
+}
+
+func (x *NetBids) GetShifts() []float64 {
+	if x != nil {
+		return x.Shifts
+	}
+	return nil
+}
+
 // SettleTask has the area solve again with its latest integral unit commitment fixed.
 type SettleTask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1349,7 +1495,7 @@ type SettleTask struct {
 
 func (x *SettleTask) Reset() {
 	*x = SettleTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[10]
+	mi := &file_tieline_v1_border_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1507,7 @@ func (x *SettleTask) String() string {
 func (*SettleTask) ProtoMessage() {}
 
 func (x *SettleTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[10]
+	mi := &file_tieline_v1_border_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1520,7 @@ func (x *SettleTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleTask.ProtoReflect.Descriptor instead.
 func (*SettleTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SettleTask) GetTerms() *Terms {
@@ -1407,13 +1553,15 @@ type ConfirmTask struct {
 	// If given, the area first searches under these lower premiums. That finds the periods in which its
 	// unit commitment could still meet the targets, but only at a high price.
 	TrialPremiums []float64 `protobuf:"fixed64,42,rep,packed,name=trial_premiums,json=trialPremiums,proto3" json:"trial_premiums,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The area keeps its unit commitment, whatever it then misses.
+	KeepCommitment bool `protobuf:"varint,50,opt,name=keep_commitment,json=keepCommitment,proto3" json:"keep_commitment,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConfirmTask) Reset() {
 	*x = ConfirmTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1573,7 @@ func (x *ConfirmTask) String() string {
 func (*ConfirmTask) ProtoMessage() {}
 
 func (x *ConfirmTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1586,7 @@ func (x *ConfirmTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTask.ProtoReflect.Descriptor instead.
 func (*ConfirmTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ConfirmTask) GetTargetsMw() []float64 {
@@ -1511,6 +1659,13 @@ func (x *ConfirmTask) GetTrialPremiums() []float64 {
 	return nil
 }
 
+func (x *ConfirmTask) GetKeepCommitment() bool {
+	if x != nil {
+		return x.KeepCommitment
+	}
+	return false
+}
+
 // KeepTask has the area's validator check its plan of the base version against today's files. The
 // answer has that plan's residual. Unless the state has a bound, the area proves one as for a BoundTask.
 // A ConfirmTask that continues from this answer starts from that plan's unit commitment.
@@ -1529,7 +1684,7 @@ type KeepTask struct {
 
 func (x *KeepTask) Reset() {
 	*x = KeepTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1696,7 @@ func (x *KeepTask) String() string {
 func (*KeepTask) ProtoMessage() {}
 
 func (x *KeepTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1709,7 @@ func (x *KeepTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepTask.ProtoReflect.Descriptor instead.
 func (*KeepTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeepTask) GetTargetsMw() []float64 {
@@ -1596,7 +1751,7 @@ type PlanTask struct {
 
 func (x *PlanTask) Reset() {
 	*x = PlanTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1763,7 @@ func (x *PlanTask) String() string {
 func (*PlanTask) ProtoMessage() {}
 
 func (x *PlanTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1776,7 @@ func (x *PlanTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTask.ProtoReflect.Descriptor instead.
 func (*PlanTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PlanTask) GetTerms() *Terms {
@@ -1661,7 +1816,7 @@ type SurveyTask struct {
 
 func (x *SurveyTask) Reset() {
 	*x = SurveyTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1828,7 @@ func (x *SurveyTask) String() string {
 func (*SurveyTask) ProtoMessage() {}
 
 func (x *SurveyTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1841,7 @@ func (x *SurveyTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyTask.ProtoReflect.Descriptor instead.
 func (*SurveyTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
 }
 
 // CheckTask has a meshed area's validator check its lines at the flows that its confirmed plan would really
@@ -1703,7 +1858,7 @@ type CheckTask struct {
 
 func (x *CheckTask) Reset() {
 	*x = CheckTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1870,7 @@ func (x *CheckTask) String() string {
 func (*CheckTask) ProtoMessage() {}
 
 func (x *CheckTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1883,7 @@ func (x *CheckTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTask.ProtoReflect.Descriptor instead.
 func (*CheckTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckTask) GetExportsMw() []float64 {
@@ -1775,14 +1930,22 @@ type Answer struct {
 	NoSolverCall bool `protobuf:"varint,23,opt,name=no_solver_call,json=noSolverCall,proto3" json:"no_solver_call,omitempty"`
 	// For a SurveyTask: the Thevenin matrix between the buses of the ties that have market flows, row by row,
 	// less the means of its rows and columns. It is empty if they are all one bus.
-	Thevenin      []float64 `protobuf:"fixed64,30,rep,packed,name=thevenin,proto3" json:"thevenin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Thevenin []float64 `protobuf:"fixed64,30,rep,packed,name=thevenin,proto3" json:"thevenin,omitempty"`
+	// For an OfferTask: the net export at each level of price, laid out as the shifts are. An area that makes no
+	// offer leaves it empty.
+	OfferedMw []float64 `protobuf:"fixed64,50,rep,packed,name=offered_mw,json=offeredMw,proto3" json:"offered_mw,omitempty"`
+	// For an OfferTask with bids: they have led to another unit commitment.
+	Recommitted bool `protobuf:"varint,51,opt,name=recommitted,proto3" json:"recommitted,omitempty"`
+	// For a ConfirmTask: the optimality residual less that of the last plan that the area confirmed on the way to
+	// this state, rounded to two digits. Two similar plans often have the same rounded residual.
+	ResidualChange *float64 `protobuf:"fixed64,52,opt,name=residual_change,json=residualChange,proto3,oneof" json:"residual_change,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1957,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1970,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Answer) GetStatus() Answer_Status {
@@ -1908,6 +2071,27 @@ func (x *Answer) GetThevenin() []float64 {
 	return nil
 }
 
+func (x *Answer) GetOfferedMw() []float64 {
+	if x != nil {
+		return x.OfferedMw
+	}
+	return nil
+}
+
+func (x *Answer) GetRecommitted() bool {
+	if x != nil {
+		return x.Recommitted
+	}
+	return false
+}
+
+func (x *Answer) GetResidualChange() float64 {
+	if x != nil && x.ResidualChange != nil {
+		return *x.ResidualChange
+	}
+	return 0
+}
+
 // PlanKey names the plans that the areas prepare for one set of agreed flows.
 type PlanKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1928,7 +2112,7 @@ type PlanKey struct {
 
 func (x *PlanKey) Reset() {
 	*x = PlanKey{}
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2124,7 @@ func (x *PlanKey) String() string {
 func (*PlanKey) ProtoMessage() {}
 
 func (x *PlanKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2137,7 @@ func (x *PlanKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanKey.ProtoReflect.Descriptor instead.
 func (*PlanKey) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PlanKey) GetRun() string {
@@ -2025,7 +2209,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2221,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2234,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -2152,7 +2336,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2348,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2361,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Agenda) GetLatestVersion() uint64 {
@@ -2228,7 +2412,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2424,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2437,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Order) GetBrief() *Brief {
@@ -2357,7 +2541,7 @@ type HoldQuestion struct {
 
 func (x *HoldQuestion) Reset() {
 	*x = HoldQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2553,7 @@ func (x *HoldQuestion) String() string {
 func (*HoldQuestion) ProtoMessage() {}
 
 func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2566,7 @@ func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldQuestion.ProtoReflect.Descriptor instead.
 func (*HoldQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
 }
 
 // Prepare asks the area to store the plan that it confirmed, until the run is decided.
@@ -2399,7 +2583,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2595,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2608,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -2468,7 +2652,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2664,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2677,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -2609,7 +2793,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2805,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2818,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -2671,7 +2855,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2867,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2880,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -2751,7 +2935,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2947,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2960,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -2822,7 +3006,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +3018,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +3031,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -2891,7 +3075,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +3087,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +3100,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -2955,7 +3139,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3151,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3164,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -3029,7 +3213,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3225,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3238,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -3110,7 +3294,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3306,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3319,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -3164,7 +3348,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +3360,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +3373,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -3245,7 +3429,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3441,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3454,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -3298,7 +3482,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3494,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3507,7 @@ func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda_OpenOrder.ProtoReflect.Descriptor instead.
 func (*Agenda_OpenOrder) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Agenda_OpenOrder) GetRun() string {
@@ -3352,7 +3536,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3364,7 +3548,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3561,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -3433,7 +3617,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\rstart_unix_ms\x18\b \x01(\x03R\vstartUnixMs\x12\x1b\n" +
 	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\x12&\n" +
 	"\x0fback_to_version\x18\x0f \x01(\x04R\rbackToVersion\x12\x12\n" +
-	"\x04held\x18\x14 \x03(\tR\x04held\"\x96\x05\n" +
+	"\x04held\x18\x14 \x03(\tR\x04held\"\xc5\x05\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
@@ -3449,7 +3633,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04keep\x18\x17 \x01(\v2\x14.tieline.v1.KeepTaskH\x00R\x04keep\x12*\n" +
 	"\x04plan\x18\x18 \x01(\v2\x14.tieline.v1.PlanTaskH\x00R\x04plan\x120\n" +
 	"\x06survey\x18\x1e \x01(\v2\x16.tieline.v1.SurveyTaskH\x00R\x06survey\x12-\n" +
-	"\x05check\x18\x1f \x01(\v2\x15.tieline.v1.CheckTaskH\x00R\x05checkB\x06\n" +
+	"\x05check\x18\x1f \x01(\v2\x15.tieline.v1.CheckTaskH\x00R\x05check\x12-\n" +
+	"\x05offer\x182 \x01(\v2\x15.tieline.v1.OfferTaskH\x00R\x05offerB\x06\n" +
 	"\x04kindJ\x04\b\x01\x10\x02J\x04\b\x03\x10\aJ\x04\b\b\x10\x0f\"\x8a\x01\n" +
 	"\x05Terms\x12\x1d\n" +
 	"\n" +
@@ -3484,10 +3669,18 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bRounding\x12\x18\n" +
 	"\x14ROUNDING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rROUNDING_DOWN\x10\x01\x12\x0f\n" +
-	"\vROUNDING_UP\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"5\n" +
+	"\vROUNDING_UP\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x91\x01\n" +
+	"\tOfferTask\x12 \n" +
+	"\vmultipliers\x18\x01 \x03(\x01R\vmultipliers\x12\x16\n" +
+	"\x06shifts\x18\x02 \x03(\x01R\x06shifts\x12!\n" +
+	"\ffree_periods\x18\x03 \x03(\rR\vfreePeriods\x12'\n" +
+	"\x04bids\x18\x04 \x01(\v2\x13.tieline.v1.NetBidsR\x04bids\"<\n" +
+	"\aNetBids\x12\x19\n" +
+	"\bedges_mw\x18\x01 \x03(\x01R\aedgesMw\x12\x16\n" +
+	"\x06shifts\x18\x02 \x03(\x01R\x06shifts\"5\n" +
 	"\n" +
 	"SettleTask\x12'\n" +
-	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\xc8\x02\n" +
+	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\xf1\x02\n" +
 	"\vConfirmTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
@@ -3499,7 +3692,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x05exact\x18\a \x01(\bR\x05exact\x12\x1b\n" +
 	"\tfrom_base\x18( \x01(\bR\bfromBase\x12+\n" +
 	"\x11bound_multipliers\x18) \x03(\x01R\x10boundMultipliers\x12%\n" +
-	"\x0etrial_premiums\x18* \x03(\x01R\rtrialPremiums\"t\n" +
+	"\x0etrial_premiums\x18* \x03(\x01R\rtrialPremiums\x12'\n" +
+	"\x0fkeep_commitment\x182 \x01(\bR\x0ekeepCommitment\"t\n" +
 	"\bKeepTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
@@ -3517,7 +3711,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xa4\x05\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xa7\x06\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -3535,7 +3729,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\rtypical_price\x18\x15 \x01(\x01R\ftypicalPrice\x12\x1a\n" +
 	"\bunproven\x18\x16 \x01(\bR\bunproven\x12$\n" +
 	"\x0eno_solver_call\x18\x17 \x01(\bR\fnoSolverCall\x12\x1a\n" +
-	"\bthevenin\x18\x1e \x03(\x01R\bthevenin\"\xc2\x01\n" +
+	"\bthevenin\x18\x1e \x03(\x01R\bthevenin\x12\x1d\n" +
+	"\n" +
+	"offered_mw\x182 \x03(\x01R\tofferedMw\x12 \n" +
+	"\vrecommitted\x183 \x01(\bR\vrecommitted\x12,\n" +
+	"\x0fresidual_change\x184 \x01(\x01H\x00R\x0eresidualChange\x88\x01\x01\"\xc2\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATUS_SOLVED\x10\x01\x12\x14\n" +
@@ -3544,7 +3742,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x11STATUS_STATE_LOST\x10\x04\x12\x18\n" +
 	"\x14STATUS_NOT_CONFIRMED\x10\x05\x12\x15\n" +
 	"\x11STATUS_INFEASIBLE\x10\x06\x12\x15\n" +
-	"\x11STATUS_PLANS_ONLY\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"\x11STATUS_PLANS_ONLY\x10\aB\x12\n" +
+	"\x10_residual_changeJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
 	"\"\xc1\x01\n" +
 	"\aPlanKey\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
@@ -3695,7 +3894,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
@@ -3713,32 +3912,34 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*BoundTask)(nil),        // 13: tieline.v1.BoundTask
 	(*CertifyTask)(nil),      // 14: tieline.v1.CertifyTask
 	(*FixTask)(nil),          // 15: tieline.v1.FixTask
-	(*SettleTask)(nil),       // 16: tieline.v1.SettleTask
-	(*ConfirmTask)(nil),      // 17: tieline.v1.ConfirmTask
-	(*KeepTask)(nil),         // 18: tieline.v1.KeepTask
-	(*PlanTask)(nil),         // 19: tieline.v1.PlanTask
-	(*SurveyTask)(nil),       // 20: tieline.v1.SurveyTask
-	(*CheckTask)(nil),        // 21: tieline.v1.CheckTask
-	(*Answer)(nil),           // 22: tieline.v1.Answer
-	(*PlanKey)(nil),          // 23: tieline.v1.PlanKey
-	(*Instruction)(nil),      // 24: tieline.v1.Instruction
-	(*Agenda)(nil),           // 25: tieline.v1.Agenda
-	(*Order)(nil),            // 26: tieline.v1.Order
-	(*HoldQuestion)(nil),     // 27: tieline.v1.HoldQuestion
-	(*Prepare)(nil),          // 28: tieline.v1.Prepare
-	(*Report)(nil),           // 29: tieline.v1.Report
-	(*Decline)(nil),          // 30: tieline.v1.Decline
-	(*Receipt)(nil),          // 31: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 32: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 33: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 34: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 35: tieline.v1.Decisions
-	(*Version)(nil),          // 36: tieline.v1.Version
-	(*Recall)(nil),           // 37: tieline.v1.Recall
-	(*Recollection)(nil),     // 38: tieline.v1.Recollection
-	(*Holding)(nil),          // 39: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 40: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 41: tieline.v1.Decisions.Ending
+	(*OfferTask)(nil),        // 16: tieline.v1.OfferTask
+	(*NetBids)(nil),          // 17: tieline.v1.NetBids
+	(*SettleTask)(nil),       // 18: tieline.v1.SettleTask
+	(*ConfirmTask)(nil),      // 19: tieline.v1.ConfirmTask
+	(*KeepTask)(nil),         // 20: tieline.v1.KeepTask
+	(*PlanTask)(nil),         // 21: tieline.v1.PlanTask
+	(*SurveyTask)(nil),       // 22: tieline.v1.SurveyTask
+	(*CheckTask)(nil),        // 23: tieline.v1.CheckTask
+	(*Answer)(nil),           // 24: tieline.v1.Answer
+	(*PlanKey)(nil),          // 25: tieline.v1.PlanKey
+	(*Instruction)(nil),      // 26: tieline.v1.Instruction
+	(*Agenda)(nil),           // 27: tieline.v1.Agenda
+	(*Order)(nil),            // 28: tieline.v1.Order
+	(*HoldQuestion)(nil),     // 29: tieline.v1.HoldQuestion
+	(*Prepare)(nil),          // 30: tieline.v1.Prepare
+	(*Report)(nil),           // 31: tieline.v1.Report
+	(*Decline)(nil),          // 32: tieline.v1.Decline
+	(*Receipt)(nil),          // 33: tieline.v1.Receipt
+	(*LocateRequest)(nil),    // 34: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 35: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 36: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 37: tieline.v1.Decisions
+	(*Version)(nil),          // 38: tieline.v1.Version
+	(*Recall)(nil),           // 39: tieline.v1.Recall
+	(*Recollection)(nil),     // 40: tieline.v1.Recollection
+	(*Holding)(nil),          // 41: tieline.v1.Holding
+	(*Agenda_OpenOrder)(nil), // 42: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil), // 43: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
@@ -3748,59 +3949,61 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	13, // 4: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
 	14, // 5: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
 	15, // 6: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	16, // 7: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	17, // 8: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	18, // 9: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	19, // 10: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	20, // 11: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	21, // 12: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	10, // 13: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	10, // 14: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	2,  // 15: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	10, // 16: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	10, // 17: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	10, // 18: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	3,  // 19: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	25, // 20: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	26, // 21: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	35, // 22: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	37, // 23: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	40, // 24: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	8,  // 25: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	9,  // 26: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	28, // 27: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	27, // 28: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	23, // 29: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	7,  // 30: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	31, // 31: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	22, // 32: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 33: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	38, // 34: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	30, // 35: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	4,  // 36: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	5,  // 37: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	36, // 38: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	41, // 39: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	23, // 40: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	7,  // 41: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	39, // 42: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	39, // 43: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	36, // 44: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	6,  // 45: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	23, // 46: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	29, // 47: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	29, // 48: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	32, // 49: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	34, // 50: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	24, // 51: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	24, // 52: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	33, // 53: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	35, // 54: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	51, // [51:55] is the sub-list for method output_type
-	47, // [47:51] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	18, // 7: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	19, // 8: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	20, // 9: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	21, // 10: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	22, // 11: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	23, // 12: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	16, // 13: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	10, // 14: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	10, // 15: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	2,  // 16: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	17, // 17: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	10, // 18: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	10, // 19: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	10, // 20: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	3,  // 21: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	27, // 22: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	28, // 23: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	37, // 24: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	39, // 25: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	42, // 26: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	8,  // 27: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	9,  // 28: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	30, // 29: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	29, // 30: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	25, // 31: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	7,  // 32: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	33, // 33: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	24, // 34: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 35: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	40, // 36: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	32, // 37: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	4,  // 38: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	5,  // 39: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	38, // 40: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	43, // 41: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	25, // 42: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	7,  // 43: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	41, // 44: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	41, // 45: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	38, // 46: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	6,  // 47: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	25, // 48: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	31, // 49: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	31, // 50: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	34, // 51: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	36, // 52: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	26, // 53: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	26, // 54: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	35, // 55: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	37, // 56: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	53, // [53:57] is the sub-list for method output_type
+	49, // [49:53] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -3821,19 +4024,21 @@ func file_tieline_v1_border_proto_init() {
 		(*Task_Plan)(nil),
 		(*Task_Survey)(nil),
 		(*Task_Check)(nil),
+		(*Task_Offer)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[18].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[18].OneofWrappers = []any{}
+	file_tieline_v1_border_proto_msgTypes[20].OneofWrappers = []any{
 		(*Instruction_Agenda)(nil),
 		(*Instruction_Order)(nil),
 		(*Instruction_Decisions)(nil),
 		(*Instruction_Recall)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[20].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[22].OneofWrappers = []any{
 		(*Order_Task)(nil),
 		(*Order_Prepare)(nil),
 		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[23].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[25].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
@@ -3846,7 +4051,7 @@ func file_tieline_v1_border_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -7,9 +7,11 @@ from typing import Self
 
 import numpy as np
 
-from tieline.area.engines.dive import Diver, Node
-from tieline.area.engines.engine import NOISE_MW, Bounds, Optimum
+from tieline.area.engines.dive import Diver, Node, is_large
+from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum
+from tieline.area.engines.offers import commit_against_bids, net_exports_mw
 from tieline.area.engines.recommit import (
+    fixed_except,
     follow_prices,
     polish,
     recommit,
@@ -39,7 +41,7 @@ from tieline.solvers.relaxation import (
     Tangent,
     Terms,
 )
-from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask
+from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, Task
 
 # When costs are ignored, a MW of shortfall must count for more than any MW of export.
 _SHORTFALL_WITHOUT_COSTS = 100
@@ -110,6 +112,16 @@ class BuiltinEngine:
     def reverse(self, terms: Terms, fixings: Fixings, on: Bools, seed: int) -> Fixings:
         return reverse_one(self._diver(terms, seed, np.inf), fixings, on, seed)
 
+    def offer(self, task: Task, on: Bools) -> Offer:
+        if is_large(self._problem, self._settings):
+            return Offer(np.empty(0), on)
+        periods = np.arange(self._problem.periods)
+        fixings = fixed_except(on, np.isin(periods, task.offer.free_periods))
+        if task.offer.HasField("bids"):
+            on = commit_against_bids(self._problem, task, fixings, on, self._settings)
+            fixings = on.astype(np.int8)
+        return Offer(net_exports_mw(self._solver, self.terms, task, fixings), on)
+
     def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:
         diver = self._diver(terms, task.seed, search_s)
         try:
@@ -121,7 +133,7 @@ class BuiltinEngine:
             node = relieve(
                 diver, self._diver(lenient, task.seed, search_s), node, task.margin_periods
             )
-        if (missed := _worth_a_search(diver, node, task)).any():
+        if not task.keep_commitment and (missed := _worth_a_search(diver, node, task)).any():
             released = to_release(missed, task.margin_periods)
             search = _search_large_network if diver.has_large_network else _search
             node = search(diver, node, released, task)

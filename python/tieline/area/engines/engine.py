@@ -9,7 +9,7 @@ from tieline.area.model.plan import Plan
 from tieline.area.model.stretch import fractional
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.relaxation import Fixings, Tangent, Terms
-from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask
+from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, Task
 
 NOISE_MW = 1e-4  # a shortfall or a missed target of less than this is a solver's rounding
 
@@ -35,6 +35,13 @@ class Bounds(NamedTuple):
 
     relaxed: float  # over the relaxation that `solve` solves
     integral: float  # over all plans, so at least as high
+
+
+class Offer(NamedTuple):
+    """What an area would export at several prices."""
+
+    net_exports_mw: Floats  # [level of price, period]; empty if it makes no offer
+    on: Bools  # its latest integral unit commitment
 
 
 class Engine(Protocol):
@@ -80,6 +87,10 @@ class Engine(Protocol):
 
     def reverse(self, terms: Terms, fixings: Fixings, on: Bools, seed: int) -> Fixings:
         """Add a fixing that goes against the unit commitment `on`, if any is worth trying."""
+        ...
+
+    def offer(self, task: Task, on: Bools) -> Offer:
+        """Answer an OfferTask, starting from the unit commitment `on`."""
         ...
 
     def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:

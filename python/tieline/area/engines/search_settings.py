@@ -79,6 +79,10 @@ class SearchSettings:
     exact_search_s: float = 5
     exact_units: int = 150
 
+    # HiGHS has so long to answer the other areas' bids, and stops at this share of the objective.
+    bids_search_s: float = 1.5
+    bids_gap_share: float = 3e-4
+
     # The bid step next to the target ends where the terms' price has moved by this share of the
     # usual price. It is that fine because agreement is decided there.
     first_step: float = 0.005

@@ -136,7 +136,7 @@ class TermsReader:
 def _relaxed_multipliers(task: Task) -> Sequence[float]:
     """The multipliers at which a task solves with nothing fixed, if it does."""
     kind = task.WhichOneof("kind")
-    if kind is None or kind in ("fix", "settle", "confirm"):
+    if kind is None or kind in ("fix", "offer", "settle", "confirm"):
         return task.confirm.bound_multipliers
     body = getattr(task, kind)
     return getattr(body.terms if kind in ("price", "plan") else body, "multipliers", ())

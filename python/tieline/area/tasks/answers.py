@@ -37,6 +37,7 @@ class Tasks:
             "bound": self._bound,
             "certify": self._certify,
             "fix": self._fix,
+            "offer": self._offer,
             "settle": self._settle,
             "confirm": self._confirm,
             "keep": self._keep,
@@ -49,13 +50,13 @@ class Tasks:
         optimum = self._engine.solve(self._terms.of_quote(task), state.fixings)
         if not self._terms.has_own_price:  # Its multipliers would be in no particular currency.
             optimum = replace(optimum, multipliers=np.zeros_like(optimum.multipliers))
-        return solved(_after(state, optimum), _offer(optimum))
+        return solved(_after(state, optimum), _answer(optimum))
 
     def _price(self, task: Task, state: State) -> FinishJobRequest:
         state = replace(state, fixings=_nothing_fixed(state))
         terms = self._terms.quadratic(task, task.price.terms)
         optimum = _without_degenerate_prices(self._engine.solve(terms, state.fixings), terms)
-        return solved(_after(state, optimum), _offer(optimum))
+        return solved(_after(state, optimum), _answer(optimum))
 
     def _bound(self, task: Task, state: State) -> FinishJobRequest:
         """The stopping test compares a relaxed answer with the relaxation's own bound. Plans are
@@ -78,14 +79,21 @@ class Tasks:
             fixings = self._engine.reverse(terms, fixings, state.on, task.fix.seed)
         fixings, optimum = self._engine.fix(terms, fixings, task.fix, task.search_seconds or np.inf)
         state = _after(replace(state, fixings=fixings), optimum)
-        answer = _offer(optimum)
+        answer = _answer(optimum)
         answer.residual = round_up(state.residual())
         return solved(state, answer)
+
+    def _offer(self, task: Task, state: State) -> FinishJobRequest:
+        offer = self._engine.offer(task, state.on)
+        answer = Answer(offered_mw=offer.net_exports_mw.flat)
+        answer.no_solver_call = not answer.offered_mw
+        answer.recommitted = bool((offer.on != state.on).any())
+        return solved(replace(state, on=offer.on), answer)
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.quadratic(task, task.settle.terms)
         optimum = self._engine.settle(terms, state.on, state.bound_multipliers)
-        return solved(_after(state, optimum), _offer(optimum))
+        return solved(_after(state, optimum), _answer(optimum))
 
     def _confirm(self, task: Task, state: State) -> FinishJobRequest:
         if task.confirm.from_base:
@@ -118,14 +126,16 @@ class Tasks:
         state, plan = _after(state, optimum), optimum.plan()
         verdict = validate(self._inputs, plan)
         if verdict.violations or verdict.cost is None:
-            reply = solved(state, _offer(optimum))
+            reply = solved(state, _answer(optimum))
             reply.answer.status = self._engine.status_if_rejected
             reply.failure = "\n".join(map(str, verdict.violations))
             return reply
         # The validator's cost, not the solver's: the bound must hold for the plan as published.
         state = replace(state, cost=verdict.cost)
-        reply = solved(state, _offer(optimum))
+        reply = solved(replace(state, confirmed_residual=state.residual()), _answer(optimum))
         reply.answer.residual, reply.plan_json = round_up(state.residual()), plan.to_json()
+        if np.isfinite(change := state.residual() - state.confirmed_residual):
+            reply.answer.residual_change = float(f"{change:.2g}")
         return reply
 
     def _keep(self, task: Task, state: State) -> FinishJobRequest:
@@ -220,7 +230,7 @@ def _after(state: State, optimum: Optimum) -> State:
     return replace(state, cost=optimum.cost, exports_mw=optimum.exports_mw, on=on)
 
 
-def _offer(optimum: Optimum) -> Answer:
+def _answer(optimum: Optimum) -> Answer:
     """All of an optimum that may leave the area."""
     return Answer(
         exports_mw=_flat(optimum.exports_mw),

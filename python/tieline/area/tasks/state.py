@@ -25,6 +25,7 @@ class State:
     exports_mw: Floats  # of the latest answer
     bound: float  # proven, on cost + sum(bound_multipliers * exports)
     bound_multipliers: Floats
+    confirmed_residual: float  # of the latest plan that was confirmed
 
     @classmethod
     def blank(cls, units: int, ties: int, periods: int) -> Self:
@@ -36,6 +37,7 @@ class State:
             exports_mw=np.zeros(by_tie),
             bound=-np.inf,
             bound_multipliers=np.zeros(by_tie),
+            confirmed_residual=np.nan,
         )
 
     @classmethod

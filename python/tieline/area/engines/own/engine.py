@@ -7,7 +7,7 @@ notion of shortfall. journal/own-solver.md has the measurements.
 
 import numpy as np
 
-from tieline.area.engines.engine import NOISE_MW, Bounds, Optimum
+from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum
 from tieline.area.engines.own.model import NoSolutionError, OwnAnswer, OwnModel
 from tieline.area.engines.recommit import fixed_except, to_release
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
@@ -16,7 +16,7 @@ from tieline.area.model.stretch import fractional
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import FREE, Fixings, Terms, prices_only
-from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask
+from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, Task
 
 
 class OwnEngine:
@@ -78,6 +78,10 @@ class OwnEngine:
         """Nothing tells which of an operator's decisions are large, so none is singled out."""
         return fixings
 
+    def offer(self, task: Task, on: Bools) -> Offer:
+        """An offer takes dozens of solves, which an operator's solver is spared."""
+        return Offer(np.empty(0), on)
+
     def nearest_plan(
         self,
         terms: Terms,
@@ -93,7 +97,7 @@ class OwnEngine:
         off_mw, ties = np.abs(answer.exports_mw - terms.targets_mw), len(self._model.ties)
         missed = off_mw[:ties].sum(axis=0) > NOISE_MW
         missed |= (off_mw[ties:] > DEFAULT_SETTINGS.market_flow_miss_mw).any(axis=0)
-        if self.decisions and missed.any():
+        if self.decisions and missed.any() and not task.keep_commitment:
             fixings = fixed_except(on, to_release(missed, task.margin_periods))
             other = self._solve(terms, self._decide(terms, fixings))
             answer = min(answer, other, key=lambda candidate: candidate.objective)

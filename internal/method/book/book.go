@@ -1,0 +1,181 @@
+// Package book trades the areas' stepped offers over the ties, in one period. That is a minimum-cost flow with
+// convex costs at the nodes and none on the arcs, so it is solved by augmenting paths from the cheapest seller to the
+// dearest buyer. It knows nothing of ramps, or of the networks inside the areas.
+package book
+
+import (
+	"math"
+	"slices"
+)
+
+// noiseMW is less than any amount that is worth trading.
+const noiseMW = 1e-6
+
+// mostTrades is far more than a book needs, unless its numbers are so large that a trade is lost in rounding.
+const mostTrades = 10_000
+
+// An Offer has an area's marginal cost in steps. Prices[k] holds below the net export EdgesMW[k], and the last
+// price above all the edges. Both rise. An area with no prices neither buys nor sells, but power can pass through it.
+type Offer struct {
+	EdgesMW, Prices []float64
+}
+
+// A Tie carries power from one area to another.
+type Tie struct {
+	From, To              int
+	FlowMW, LowMW, HighMW float64
+}
+
+// A Book has an offer for each area, and the flows as they stand.
+type Book struct {
+	Offers []Offer
+	Ties   []Tie
+}
+
+// A Step is an amount at a price.
+type Step struct{ MW, Price float64 }
+
+// The directions in which an area's net export can change.
+const (
+	selling = 1.0
+	buying  = -1.0
+)
+
+// Clear trades until no area could sell to another at a profit.
+func (b *Book) Clear() {
+	for range mostTrades {
+		seller, buyer, widest := -1, -1, 0.0
+		for area := range b.Offers {
+			if own, offers := b.next(area, selling); offers {
+				if other, step := b.partner(area, selling); other >= 0 && step.Price-own.Price > widest {
+					seller, buyer, widest = area, other, step.Price-own.Price
+				}
+			}
+		}
+		if seller < 0 {
+			return
+		}
+		sold, _ := b.next(seller, selling)
+		bought, _ := b.next(buyer, buying)
+		b.send(seller, buyer, selling, min(sold.MW, bought.MW))
+	}
+}
+
+// Bids returns what the others would pay for an area's net export: the least that the ties allow, and the steps from
+// there up, in falling order of price. The area must have no offer, and the book must be cleared.
+func (b *Book) Bids(area int) (leastMW float64, steps []Step) {
+	steps, leastMW = b.walk(area, buying), b.netMW(area)
+	for _, step := range steps {
+		leastMW -= step.MW
+	}
+	slices.Reverse(steps)
+	return leastMW, append(steps, b.walk(area, selling)...)
+}
+
+// PriceRange has the prices in an area at which the cleared flows are an equilibrium.
+func (b *Book) PriceRange(area int) (low, high float64) {
+	_, bid := b.partner(area, selling)
+	_, asked := b.partner(area, buying)
+	return bid.Price, asked.Price
+}
+
+// walk has an area trade all that it can in one direction, in a copy of the book.
+func (b *Book) walk(area int, direction float64) (steps []Step) {
+	trial := Book{b.Offers, slices.Clone(b.Ties)}
+	for range mostTrades {
+		other, step := trial.partner(area, direction)
+		if other < 0 {
+			break
+		}
+		steps = append(steps, Step{trial.send(area, other, direction, step.MW), step.Price})
+	}
+	return steps
+}
+
+// partner finds the best step among the areas that an area can sell to, or buy from, itself included.
+func (b *Book) partner(area int, direction float64) (other int, best Step) {
+	other, best.Price = -1, math.Inf(int(-direction))
+	for reached, via := range b.paths(area, direction) {
+		if step, offers := b.next(reached, -direction); offers && via != unreached && direction*step.Price > direction*best.Price {
+			other, best = reached, step
+		}
+	}
+	return other, best
+}
+
+// next is the rest of the step on which an area's net export would move in a direction.
+func (b *Book) next(area int, direction float64) (step Step, offers bool) {
+	offer, netMW := b.Offers[area], b.netMW(area)
+	if len(offer.Prices) == 0 {
+		return Step{}, false
+	}
+	k, _ := slices.BinarySearch(offer.EdgesMW, netMW+direction*noiseMW)
+	step = Step{math.Inf(1), offer.Prices[k]}
+	if direction == buying && k > 0 {
+		step.MW = netMW - offer.EdgesMW[k-1]
+	} else if direction == selling && k < len(offer.EdgesMW) {
+		step.MW = offer.EdgesMW[k] - netMW
+	}
+	return step, true
+}
+
+func (b *Book) netMW(area int) (netMW float64) {
+	for _, tie := range b.Ties {
+		netMW += tie.outward(area) * tie.FlowMW
+	}
+	return netMW
+}
+
+const (
+	unreached = -1
+	origin    = -2
+)
+
+// paths searches breadth first along the ties that have room, and returns the one by which each area was reached.
+func (b *Book) paths(from int, direction float64) (via []int) {
+	via = slices.Repeat([]int{unreached}, len(b.Offers))
+	via[from] = origin
+	for queue := []int{from}; len(queue) > 0; queue = queue[1:] {
+		for k, tie := range b.Ties {
+			if sign := direction * tie.outward(queue[0]); sign != 0 && via[tie.beyond(queue[0])] == unreached && tie.roomMW(sign) > noiseMW {
+				via[tie.beyond(queue[0])] = k
+				queue = append(queue, tie.beyond(queue[0]))
+			}
+		}
+	}
+	return via
+}
+
+// send has an area trade with another along one path, and returns the amount that the path had room for.
+func (b *Book) send(from, to int, direction, mw float64) float64 {
+	via := b.paths(from, direction)
+	for area := to; area != from; area = b.Ties[via[area]].beyond(area) {
+		tie := b.Ties[via[area]]
+		mw = min(mw, tie.roomMW(-direction*tie.outward(area)))
+	}
+	for area := to; area != from; area = b.Ties[via[area]].beyond(area) {
+		tie := &b.Ties[via[area]]
+		tie.FlowMW -= direction * tie.outward(area) * mw
+	}
+	return mw
+}
+
+// outward is the sign that turns the flow into an area's export, or zero if the tie does not touch it.
+func (t Tie) outward(area int) float64 {
+	switch area {
+	case t.From:
+		return 1
+	case t.To:
+		return -1
+	}
+	return 0
+}
+
+func (t Tie) beyond(area int) int { return t.From + t.To - area }
+
+func (t Tie) roomMW(sign float64) float64 {
+	if sign > 0 {
+		return t.HighMW - t.FlowMW
+	}
+	return t.FlowMW - t.LowMW
+}
