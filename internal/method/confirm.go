@@ -98,7 +98,6 @@ func (c *confirming) task(b *branch, a *area) *pb.Task {
 		MarginPeriods: s.MarginPeriods[try%len(s.MarginPeriods)], Seed: uint32(try), Thorough: b.StageRounds >= s.ThoroughRound,
 		Exact: (b.StageRounds+1)%s.RoundsPerExactSearch == 0 && !b.run.Budget.hurried(),
 	}
-	task.KeepCommitment = b.Attempt.Traded && b.StageRounds < b.run.Settings.Offers.KeptRounds
 	if b.Attempt.FromBase[a.Index] {
 		startFromBase(b, a, task)
 	}

@@ -3,6 +3,8 @@ package method
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
@@ -40,5 +42,18 @@ func TestEachTermOfTheGapBoundIsNeeded(t *testing.T) {
 				t.Errorf("the schedule costs %g more than the optimum, and the bound is %g", excess, gap)
 			}
 		})
+	}
+}
+
+func TestChangesRankPlansWhoseRoundedResidualsAreEqual(t *testing.T) {
+	a, task := &area{}, &pb.Task{Kind: &pb.Task_Confirm{Confirm: &pb.ConfirmTask{}}}
+	for _, c := range []struct {
+		change *float64
+		want   float64
+	}{{nil, 1100}, {proto.Float64(-12), 1088}, {proto.Float64(-5), 1083}, {proto.Float64(-900), 1100}} {
+		a.noteResidual(task, &pb.Answer{Status: pb.Answer_STATUS_SOLVED, Residual: 1100, ResidualChange: c.change})
+		if got := a.Residual + a.Refinement; got != c.want {
+			t.Errorf("the plan ranks at %g, want %g", got, c.want)
+		}
 	}
 }

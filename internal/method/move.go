@@ -37,7 +37,7 @@ func startMove(b *branch) {
 	b.Attempt.Move = &move{Reverser: -1, Plans: slowAreasTasks(b)}
 	from, until := 0, r.Coupling.Periods
 	if len(b.Attempt.Move.Plans) == 0 {
-		from, until = r.drawWindow(random)
+		from, until = r.drawWindow(random, r.Equilibrium.Market.valuation)
 		if random.Float64() < s.ReverseShare {
 			b.Attempt.Move.Reverser = random.IntN(len(r.Names))
 		}
@@ -88,7 +88,7 @@ func (m *market) learnPlan(a *area, answer *pb.Answer) {
 }
 
 // drawWindow more often covers a period in which the best agreement is far from the relaxation.
-func (r *Run) drawWindow(random *rand.Rand) (from, until int) {
+func (r *Run) drawWindow(random *rand.Rand, valuation func(multiplier float64) float64) (from, until int) {
 	s, periods := r.Settings.Improve, r.Coupling.Periods
 	if random.Float64() < s.WholeShare {
 		return 0, periods
@@ -96,7 +96,7 @@ func (r *Run) drawWindow(random *rand.Rand) (from, until int) {
 	// The least of exponential times that are divided by weights is drawn in proportion to its weight.
 	middle, least := random.IntN(periods), math.Inf(1)
 	for t := range periods {
-		if time := random.ExpFloat64() / math.Pow(r.departure(t), s.Focus); time < least {
+		if time := random.ExpFloat64() / math.Pow(r.departure(t, valuation), s.Focus); time < least {
 			middle, least = t, time
 		}
 	}
@@ -106,10 +106,10 @@ func (r *Run) drawWindow(random *rand.Rand) (from, until int) {
 }
 
 // departure values the difference between the net exports of the best agreement and of the relaxation.
-func (r *Run) departure(t int) (value float64) {
+func (r *Run) departure(t int, valuation func(multiplier float64) float64) (value float64) {
 	m := r.Equilibrium.Market
 	for i, a := range m.Areas {
-		price := m.valuation(a.Terms.Multipliers.Net(t) / float64(max(a.Ties, 1)))
+		price := valuation(a.Terms.Multipliers.Net(t) / float64(max(a.Ties, 1)))
 		value += price * math.Abs(r.Best.Areas[i].Latest.ExportsMW.Net(t)-a.Terms.ExportsMW.Net(t))
 	}
 	return value

@@ -186,16 +186,14 @@ type OfferSettings struct {
 	// and the lowest is LowestPrices typical prices below zero.
 	Levels                      int
 	HighestFactor, LowestPrices float64
-	// Every area gets a turn alone whenever the gap has narrowed by this share of the good-enough gap.
+	// After each gain, every area takes a turn alone.
 	SoloTurns bool
-	// Of the other attempts, this share are turns of two to MostInTurn areas.
-	Share      float64
-	MostInTurn int
-	// Stiffness multiplies the penalties with which settling then begins.
-	Stiffness                     float64
-	KeptRounds, Sweeps            int
-	FirstPremium, RampShare, Bias float64
-	FailuresAnArea                int
+	// Of the other attempts, this share are turns of two to MostInTurn neighbours, if all the areas make offers.
+	// The run then stops once FailuresAnArea attempts for each of them have gained nothing.
+	Share                      float64
+	MostInTurn, FailuresAnArea int
+	// The periods are cleared one after another, within the ties' ramps, so many times over.
+	Sweeps int
 }
 
 // WarmSettings govern a run that follows a version. See journal/warm-starts.md.
@@ -393,7 +391,7 @@ func DefaultSettings() *Settings {
 			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, PlanAgain: true, KeptStiffness: 10,
 			MostRepricing: 10, Cutoff: 1.05, MismatchPrices: 100,
 		},
-		Offers: OfferSettings{Levels: 16, HighestFactor: 200, LowestPrices: 3, SoloTurns: true, Share: 0.85, MostInTurn: 4, Stiffness: 3, KeptRounds: 8, Sweeps: 4, FirstPremium: 3, RampShare: 0.5, FailuresAnArea: 25},
+		Offers: OfferSettings{Levels: 16, HighestFactor: 200, LowestPrices: 3, SoloTurns: true, Share: 0.85, MostInTurn: 4, FailuresAnArea: 25, Sweeps: 4},
 		Warm:   WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4},
 		Time:   TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{

@@ -22,6 +22,7 @@ func startSettling(b *branch) stage {
 // flows to where they fit, not to where they are cheapest.
 func worthSettlingAgain(b *branch) bool {
 	r := b.run
+	// Offers know nothing of an area's network, so their flows are settled too, if they come near to being the best.
 	if b.Attempt.Traded && b.Market.refinedGap() > r.Settings.Improve.Cutoff*r.Best.Score+r.goodEnoughGap() {
 		return false
 	}

@@ -1,6 +1,7 @@
 package method
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -18,17 +19,16 @@ type trading struct {
 	Order       []int
 	FreePeriods []uint32
 	// OfferedMW has, by area, the net export at each level of price in each period.
-	OfferedMW   []table.Table
-	Recommitted bool
-	Ramps       bool
-	Bias        float64
+	OfferedMW []table.Table
+	// WorthConfirming is false until some area has changed its unit commitment.
+	WorthConfirming bool
 }
 
-// startTrading returns nil if this attempt is to be of another kind.
+// startTrading returns nil if this attempt is to be of another kind. Beside a slow area, the main branch is kept
+// for that area's plans.
 func startTrading(b *branch) stage {
-	r, s := b.run, b.run.Settings.Offers
+	r, s, traders := b.run, b.run.Settings.Offers, b.run.traders()
 	best := b.Market.with(r.Best.Areas)
-	traders := r.traders()
 	if !pricesHaveConverged(b) || len(traders) < 2 || b.isMain() && !best.every(called) {
 		return nil
 	}
@@ -36,15 +36,15 @@ func startTrading(b *branch) stage {
 	next := &trading{OfferedMW: make([]table.Table, len(best.Areas))}
 	from, until := 0, r.Coupling.Periods
 	switch failures := b.Attempt.Number - r.LastGainAt; {
-	case s.SoloTurns && 0 <= failures && failures < len(traders):
-		// The first goes on even if nothing changes, since the offers may clear at cheaper flows.
-		next.Order, next.Recommitted = []int{traders[failures].Index}, failures == 0
+	case s.SoloTurns && failures < len(traders):
+		// Even if nothing changes in the first of these, the offers may clear at cheaper flows.
+		next.Order, next.WorthConfirming = []int{traders[failures].Index}, failures == 0
 	case random.Float64() < s.Share*float64(len(traders))/float64(len(best.Areas)):
 		next.Order = r.drawNeighbours(best, traders[random.IntN(len(traders))], 2+random.IntN(s.MostInTurn-1), random)
-		from, until = r.drawWindow(random)
-		next.Ramps = random.Float64() < s.RampShare
-		if random.IntN(2) == 0 {
-			next.Bias = s.Bias * random.NormFloat64()
+		// The cost of a scarce day lies in its dearest hours, so no price is capped here.
+		from, until = r.drawWindow(random, func(multiplier float64) float64 { return best.TypicalPrice + math.Abs(multiplier) })
+		for _, a := range best.Areas { // With many units free, the trade will be near the relaxation's prices.
+			a.Curve.Multipliers = r.ownMultipliers(a)
 		}
 	default:
 		return nil
@@ -60,7 +60,7 @@ func startTrading(b *branch) stage {
 // confirmTrades goes straight to the flows at which the offers clear. Those respect the limits of every area's
 // units to the MW, which a few rounds of ADMM do not.
 func confirmTrades(b *branch) stage {
-	b.Attempt.Fixed, b.Attempt.FirstPremium = b.Market.copy().Areas, b.run.Settings.Offers.FirstPremium
+	b.Attempt.Fixed = b.Market.copy().Areas
 	return startConfirming(b)
 }
 
@@ -71,7 +71,6 @@ func (r *Run) traders() []*area {
 
 // trades is false if ties have reactances, since a book knows nothing of the loop law.
 func (r *Run) trades(a *area) bool {
-
 	return !r.Coupling.Meshed() && called(a) && a.Ties > 0 && !r.isHeld(a.Index) && !r.NoOffer[a.Index]
 }
 
@@ -98,44 +97,45 @@ func (r *Run) drawNeighbours(m *market, first *area, most int, random *rand.Rand
 func (*trading) name() stageName { return tradeStage }
 
 func (s *trading) step(b *branch) event {
-	r := b.run
-	if len(s.Order) == 0 {
-		if !s.Recommitted {
-			return stuck
-		}
+	switch {
+	case b.StageRounds == 0:
+		b.ask(func(a *area) *pb.Task { return s.opening(b.run, a) })
+	case !slices.ContainsFunc(s.OfferedMW, func(offer table.Table) bool { return len(offer) > 0 }):
+		return declined
+	case len(s.Order) > 0:
+		s.giveTurn(b)
+	case s.WorthConfirming:
 		b.adoptTrades(s.OfferedMW)
 		return finished
+	default:
+		return stuck
 	}
-	if b.StageRounds == 0 {
-		b.ask(func(a *area) *pb.Task {
-			if !r.trades(a) || a.Index == s.Order[0] {
-				return nil
-			}
-			offer := r.offerTask(a)
-			if slices.Contains(s.Order, a.Index) {
-				offer.FreePeriods = s.FreePeriods
-			}
-			return &pb.Task{Kind: &pb.Task_Offer{Offer: offer}}
-		})
-		if len(b.Calls) > 0 {
-			return pending
-		}
+	return pending
+}
+
+// opening asks for the offers that the first turn needs.
+func (s *trading) opening(r *Run, a *area) *pb.Task {
+	if !r.trades(a) || a.Index == s.Order[0] {
+		return nil
 	}
-	if !slices.ContainsFunc(s.OfferedMW, func(offer table.Table) bool { return len(offer) > 0 }) {
-		return declined
+	offer := r.offerTask(a)
+	if slices.Contains(s.Order, a.Index) {
+		offer.FreePeriods = s.FreePeriods
 	}
+	return &pb.Task{Kind: &pb.Task_Offer{Offer: offer}}
+}
+
+func (s *trading) giveTurn(b *branch) {
 	next := b.Market.Areas[s.Order[0]]
 	s.Order, s.OfferedMW[next.Index] = s.Order[1:], nil
-	offer := r.offerTask(next)
-	offer.FreePeriods, offer.Bids = s.FreePeriods, b.netBids(next, s.OfferedMW, s.Ramps, s.Bias)
-	s.Bias = 0
+	offer := b.run.offerTask(next)
+	offer.FreePeriods, offer.Bids = s.FreePeriods, b.netBids(next, s.OfferedMW)
 	b.ask(func(a *area) *pb.Task {
 		if a != next {
 			return nil
 		}
 		return &pb.Task{Kind: &pb.Task_Offer{Offer: offer}}
 	})
-	return pending
 }
 
 func (s *trading) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
@@ -145,5 +145,5 @@ func (s *trading) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
 	} else {
 		b.run.NoOffer[a.Index] = true
 	}
-	s.Recommitted = s.Recommitted || answer.GetRecommitted()
+	s.WorthConfirming = s.WorthConfirming || answer.GetRecommitted()
 }

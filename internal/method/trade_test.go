@@ -2,11 +2,90 @@ package method
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
+	"testing"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
 )
+
+// tradingTrial has areas of whole units that make offers, and a gap that stays wide.
+func tradingTrial(t *testing.T) *trial {
+	m := newTrial(t, 1)
+	m.run.Settings.Improve.WideGap, m.run.Settings.Offers.FailuresAnArea = 1e-6, 3
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, name := range m.run.Names {
+		f := day{units: 4, periods: trialPeriods, largestMW: 400, limitMW: trialLimitMW, spread: 0.4, load: 0.6, offers: true}.fleet(random)
+		f.limitsMW = f.limitsMW[:len(m.area(name).Ends)]
+		m.traders[name] = &trader{fleet: f, takes: each(0)}
+	}
+	return m
+}
+
+func TestTheSearchEndsSoonOnceEveryAreaHasTradedInVain(t *testing.T) {
+	m := tradingTrial(t)
+	m.run.Settings.Offers.FailuresAnArea = testSettings().Offers.FailuresAnArea
+	if m.version(); m.run.Attempts-m.run.LastGainAt > 100 || !m.run.gapIsWide() {
+		t.Errorf("it made %d attempts, and the last gain came in attempt %d", m.run.Attempts, m.run.LastGainAt)
+	}
+}
+
+func TestEveryAreaTakesATurnAloneAfterTheLastGain(t *testing.T) {
+	m, alone := tradingTrial(t), map[int]int{}
+	m.watch = func() {
+		for _, b := range m.run.Branches {
+			if s, is := b.Stage.(*trading); is && b.StageRounds == 1 && len(s.Order) == 1 {
+				alone[s.Order[0]] = b.Attempt.Number
+			}
+		}
+	}
+	m.version()
+	for i, name := range m.run.Names {
+		if alone[i] < m.run.LastGainAt {
+			t.Errorf("%s was last alone in attempt %d, before the gain in %d", name, alone[i], m.run.LastGainAt)
+		}
+	}
+}
+
+func TestACheckpointKeepsTheOffers(t *testing.T) {
+	steady, restored := tradingTrial(t), tradingTrial(t)
+	restored.watch = func() {
+		if _, is := restored.main().Stage.(*trading); is {
+			run, err := Restore(restored.run.Checkpoint())
+			if err != nil {
+				t.Fatal(err)
+			}
+			restored.run = run
+		}
+	}
+	want, got := steady.version(), restored.version()
+	if got.GapBound != want.GapBound || restored.run.Round != steady.run.Round {
+		t.Errorf("the gap is %g after %d rounds, and was %g after %d", got.GapBound, restored.run.Round, want.GapBound, steady.run.Round)
+	}
+}
+
+func TestAStateIsKeptWhileItsAreaWaitsForItsTurn(t *testing.T) {
+	m := tradingTrial(t)
+	m.watch = func() {
+		for _, b := range m.run.Branches {
+			if s, is := b.Stage.(*trading); is && len(s.Order) > 0 {
+				if next := s.Order[0]; !slices.Contains(m.run.StatesInUse(m.run.Names[next]), b.Market.Areas[next].State) {
+					t.Fatalf("branch %d may lose the state of %s", b.Number, m.run.Names[next])
+				}
+			}
+		}
+	}
+	m.version()
+}
+
+func TestAreasThatMakeNoOfferAreNotAskedAgain(t *testing.T) {
+	m := wasteful(t, math.MaxUint32)
+	m.version()
+	if asked := m.traders["east"].calls("offer"); asked == 0 || asked > 1+m.run.Settings.Improve.SideAttempts {
+		t.Errorf("east was asked %d times in %d attempts", asked, m.run.Attempts)
+	}
+}
 
 // offer answers an OfferTask. Its search tries every unit commitment.
 func (f *fleet) offer(task *pb.OfferTask, s *fleetState, answer *pb.Answer) {

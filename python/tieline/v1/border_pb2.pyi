@@ -654,7 +654,6 @@ class ConfirmTask(_message.Message):
     FROM_BASE_FIELD_NUMBER: _builtins.int
     BOUND_MULTIPLIERS_FIELD_NUMBER: _builtins.int
     TRIAL_PREMIUMS_FIELD_NUMBER: _builtins.int
-    KEEP_COMMITMENT_FIELD_NUMBER: _builtins.int
     margin_periods: _builtins.int
     """The area may change its unit commitment within so many periods of a target that it would miss."""
     seed: _builtins.int
@@ -667,8 +666,6 @@ class ConfirmTask(_message.Message):
     """The area starts from the base version's unit commitment. Unless its state has a bound, it first proves one
     at these multipliers, as for a BoundTask.
     """
-    keep_commitment: _builtins.bool
-    """The area keeps its unit commitment, whatever it then misses."""
     @_builtins.property
     def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables. A premium is the price of a MW off target, in either direction."""
@@ -698,11 +695,10 @@ class ConfirmTask(_message.Message):
         from_base: _builtins.bool = ...,
         bound_multipliers: _abc.Iterable[_builtins.float] | None = ...,
         trial_premiums: _abc.Iterable[_builtins.float] | None = ...,
-        keep_commitment: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound_multipliers", b"bound_multipliers", "exact", b"exact", "from_base", b"from_base", "keep_commitment", b"keep_commitment", "margin_periods", b"margin_periods", "multipliers", b"multipliers", "premiums", b"premiums", "seed", b"seed", "targets_mw", b"targets_mw", "thorough", b"thorough", "trial_premiums", b"trial_premiums"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound_multipliers", b"bound_multipliers", "exact", b"exact", "from_base", b"from_base", "margin_periods", b"margin_periods", "multipliers", b"multipliers", "premiums", b"premiums", "seed", b"seed", "targets_mw", b"targets_mw", "thorough", b"thorough", "trial_premiums", b"trial_premiums"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -919,8 +915,8 @@ class Answer(_message.Message):
     recommitted: _builtins.bool
     """For an OfferTask with bids: they have led to another unit commitment."""
     residual_change: _builtins.float
-    """For a ConfirmTask: the optimality residual less that of the last plan that the area confirmed on the way to
-    this state, rounded to two digits. Two similar plans often have the same rounded residual.
+    """With a validated plan: its optimality residual less that of the last such plan on the way to this
+    state, rounded to two digits. Two similar plans often have the same rounded residual.
     """
     @_builtins.property
     def exports_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:

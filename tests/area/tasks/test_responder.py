@@ -91,12 +91,6 @@ def test_confirming_starts_a_unit_only_where_the_premium_pays_for_it() -> None:
     assert json.loads(reply.plan_json)["thermal"]["g"]["on"] == [0, 1]
 
 
-def test_confirming_can_be_told_to_keep_the_commitment() -> None:
-    task = confirming(50, price=6, premiums=[5, 5])
-    task.keep_commitment = True
-    assert list(ask(fix(5), confirm=task).answer.exports_mw) == pytest.approx([0, 0])
-
-
 def offering(**fields: Any) -> OfferTask:
     """At prices of 7 and 12."""
     return OfferTask(multipliers=[-10, -10], shifts=[-3, -3, 2, 2], **fields)

@@ -1553,10 +1553,8 @@ type ConfirmTask struct {
 	// If given, the area first searches under these lower premiums. That finds the periods in which its
 	// unit commitment could still meet the targets, but only at a high price.
 	TrialPremiums []float64 `protobuf:"fixed64,42,rep,packed,name=trial_premiums,json=trialPremiums,proto3" json:"trial_premiums,omitempty"`
-	// The area keeps its unit commitment, whatever it then misses.
-	KeepCommitment bool `protobuf:"varint,50,opt,name=keep_commitment,json=keepCommitment,proto3" json:"keep_commitment,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmTask) Reset() {
@@ -1657,13 +1655,6 @@ func (x *ConfirmTask) GetTrialPremiums() []float64 {
 		return x.TrialPremiums
 	}
 	return nil
-}
-
-func (x *ConfirmTask) GetKeepCommitment() bool {
-	if x != nil {
-		return x.KeepCommitment
-	}
-	return false
 }
 
 // KeepTask has the area's validator check its plan of the base version against today's files. The
@@ -1936,8 +1927,8 @@ type Answer struct {
 	OfferedMw []float64 `protobuf:"fixed64,50,rep,packed,name=offered_mw,json=offeredMw,proto3" json:"offered_mw,omitempty"`
 	// For an OfferTask with bids: they have led to another unit commitment.
 	Recommitted bool `protobuf:"varint,51,opt,name=recommitted,proto3" json:"recommitted,omitempty"`
-	// For a ConfirmTask: the optimality residual less that of the last plan that the area confirmed on the way to
-	// this state, rounded to two digits. Two similar plans often have the same rounded residual.
+	// With a validated plan: its optimality residual less that of the last such plan on the way to this
+	// state, rounded to two digits. Two similar plans often have the same rounded residual.
 	ResidualChange *float64 `protobuf:"fixed64,52,opt,name=residual_change,json=residualChange,proto3,oneof" json:"residual_change,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -3680,7 +3671,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06shifts\x18\x02 \x03(\x01R\x06shifts\"5\n" +
 	"\n" +
 	"SettleTask\x12'\n" +
-	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\xf1\x02\n" +
+	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\xc8\x02\n" +
 	"\vConfirmTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
@@ -3692,8 +3683,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x05exact\x18\a \x01(\bR\x05exact\x12\x1b\n" +
 	"\tfrom_base\x18( \x01(\bR\bfromBase\x12+\n" +
 	"\x11bound_multipliers\x18) \x03(\x01R\x10boundMultipliers\x12%\n" +
-	"\x0etrial_premiums\x18* \x03(\x01R\rtrialPremiums\x12'\n" +
-	"\x0fkeep_commitment\x182 \x01(\bR\x0ekeepCommitment\"t\n" +
+	"\x0etrial_premiums\x18* \x03(\x01R\rtrialPremiums\"t\n" +
 	"\bKeepTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +

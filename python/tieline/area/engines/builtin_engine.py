@@ -133,7 +133,7 @@ class BuiltinEngine:
             node = relieve(
                 diver, self._diver(lenient, task.seed, search_s), node, task.margin_periods
             )
-        if not task.keep_commitment and (missed := _worth_a_search(diver, node, task)).any():
+        if (missed := _worth_a_search(diver, node, task)).any():
             released = to_release(missed, task.margin_periods)
             search = _search_large_network if diver.has_large_network else _search
             node = search(diver, node, released, task)

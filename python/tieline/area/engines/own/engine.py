@@ -97,7 +97,7 @@ class OwnEngine:
         off_mw, ties = np.abs(answer.exports_mw - terms.targets_mw), len(self._model.ties)
         missed = off_mw[:ties].sum(axis=0) > NOISE_MW
         missed |= (off_mw[ties:] > DEFAULT_SETTINGS.market_flow_miss_mw).any(axis=0)
-        if self.decisions and missed.any() and not task.keep_commitment:
+        if self.decisions and missed.any():
             fixings = fixed_except(on, to_release(missed, task.margin_periods))
             other = self._solve(terms, self._decide(terms, fixings))
             answer = min(answer, other, key=lambda candidate: candidate.objective)
