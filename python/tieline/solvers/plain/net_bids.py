@@ -17,7 +17,7 @@ from tieline.solvers.system import System
 
 @dataclass(frozen=True)
 class NetBids:
-    """Exports cost the multipliers, and the net export earns shifts[k] between edges k and k + 1."""
+    """Exports cost the multipliers. The net export earns shifts[k] between edges k and k + 1."""
 
     multipliers: Floats  # [tie, period]
     edges_mw: Floats  # [edge, period], rising

@@ -1,0 +1,3 @@
+# Trading in turns
+
+To be completed with the measurements.
