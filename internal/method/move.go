@@ -37,7 +37,7 @@ func startMove(b *branch) {
 	b.Attempt.Move = &move{Reverser: -1, Plans: slowAreasTasks(b)}
 	from, until := 0, r.Coupling.Periods
 	if len(b.Attempt.Move.Plans) == 0 {
-		from, until = r.drawWindow(random, r.Equilibrium.Market.valuation)
+		from, until = r.drawWindow(random)
 		if random.Float64() < s.ReverseShare {
 			b.Attempt.Move.Reverser = random.IntN(len(r.Names))
 		}
@@ -87,21 +87,31 @@ func (m *market) learnPlan(a *area, answer *pb.Answer) {
 	a.Latest.Multipliers, a.Confirmed = multipliers, answer.GetStatus() == pb.Answer_STATUS_SOLVED
 }
 
-// drawWindow more often covers a period in which the best agreement is far from the relaxation.
-func (r *Run) drawWindow(random *rand.Rand, valuation func(multiplier float64) float64) (from, until int) {
+// drawWindow chooses the periods of a move.
+func (r *Run) drawWindow(random *rand.Rand) (from, until int) {
 	s, periods := r.Settings.Improve, r.Coupling.Periods
 	if random.Float64() < s.WholeShare {
 		return 0, periods
 	}
+	middle := r.drawPeriod(random, r.Equilibrium.Market.valuation)
+	return r.windowAbout(middle, 1+int(float64(periods)*(s.ShortestWindow+random.Float64()*(s.LongestWindow-s.ShortestWindow))))
+}
+
+// drawPeriod more often gives one in which the best agreement is far from the relaxation.
+func (r *Run) drawPeriod(random *rand.Rand, valuation func(multiplier float64) float64) int {
 	// The least of exponential times that are divided by weights is drawn in proportion to its weight.
-	middle, least := random.IntN(periods), math.Inf(1)
-	for t := range periods {
-		if time := random.ExpFloat64() / math.Pow(r.departure(t, valuation), s.Focus); time < least {
-			middle, least = t, time
+	period, least := random.IntN(r.Coupling.Periods), math.Inf(1)
+	for t := range r.Coupling.Periods {
+		if time := random.ExpFloat64() / math.Pow(r.departure(t, valuation), r.Settings.Improve.Focus); time < least {
+			period, least = t, time
 		}
 	}
-	length := min(1+int(float64(periods)*(s.ShortestWindow+random.Float64()*(s.LongestWindow-s.ShortestWindow))), periods)
-	from = min(max(middle-length/2, 0), periods-length)
+	return period
+}
+
+func (r *Run) windowAbout(middle, length int) (from, until int) {
+	length = min(length, r.Coupling.Periods)
+	from = min(max(middle-length/2, 0), r.Coupling.Periods-length)
 	return from, from + length
 }
 

@@ -53,7 +53,7 @@ func TestWindowsLieWhereTheBestAgreementDepartsFromTheRelaxation(t *testing.T) {
 	m.run.Settings.Improve.WholeShare, m.run.Settings.Improve.LongestWindow = 0, 0
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 20 {
-		if from, until := m.run.drawWindow(random, m.run.Equilibrium.Market.valuation); from != 1 || until != 2 {
+		if from, until := m.run.drawWindow(random); from != 1 || until != 2 {
 			t.Fatalf("a window went from period %d until %d", from, until)
 		}
 	}

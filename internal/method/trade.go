@@ -41,8 +41,7 @@ func startTrading(b *branch) stage {
 		next.Order, next.WorthConfirming = []int{traders[failures].Index}, failures == 0
 	case random.Float64() < s.Share*float64(len(traders))/float64(len(best.Areas)):
 		next.Order = r.drawNeighbours(best, traders[random.IntN(len(traders))], 2+random.IntN(s.MostInTurn-1), random)
-		// The cost of a scarce day lies in its dearest hours, so no price is capped here.
-		from, until = r.drawWindow(random, func(multiplier float64) float64 { return best.TypicalPrice + math.Abs(multiplier) })
+		from, until = r.drawTradingWindow(random)
 		for _, a := range best.Areas { // With many units free, the trade will be near the relaxation's prices.
 			a.Curve.Multipliers = r.ownMultipliers(a)
 		}
@@ -55,6 +54,14 @@ func startTrading(b *branch) stage {
 	b.Market, b.Attempt.Traded = best, true
 	b.Market.setFlows(r.Best.FlowsMW)
 	return next
+}
+
+// drawTradingWindow makes every order of length equally likely, up to twice the horizon. An offer counts on the same
+// trade in all its free periods, so only a very short window shows what it costs to start a unit for one peak.
+func (r *Run) drawTradingWindow(random *rand.Rand) (from, until int) {
+	// The cost of a scarce day lies in its dearest hours, so no price is capped here.
+	middle := r.drawPeriod(random, func(multiplier float64) float64 { return r.Equilibrium.Market.TypicalPrice + math.Abs(multiplier) })
+	return r.windowAbout(middle, int(math.Round(math.Pow(2*float64(r.Coupling.Periods), random.Float64()))))
 }
 
 // confirmTrades goes straight to the flows at which the offers clear. Those respect the limits of every area's

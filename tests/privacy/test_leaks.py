@@ -37,6 +37,8 @@ from tests.privacy.recording import PATCHES, Recording, record
 
 pytestmark = pytest.mark.xdist_group("leaks")  # They share one cluster.
 
+OFFERED_LEVELS = 32
+
 
 @pytest.fixture(scope="module")
 def recording(tmp_path_factory: pytest.TempPathFactory) -> Recording:
@@ -157,10 +159,14 @@ def test_an_area_is_sent_terms_for_its_own_ties_only(recording: Recording) -> No
             size = rows * (PERIODS - brief.from_period)
             kind = getattr(task, task.WhichOneof("kind") or "")
             fields = [*kind.ListFields(), *getattr(kind, "terms", kind).ListFields()]
-            series = "net_weights", "margins_mw", "kept_periods"
+            series = "net_weights", "margins_mw", "kept_periods", "free_periods"
             assert all(len(values) <= PERIODS for f, values in fields if f.name in series)
-            tables = [values for f, values in fields if f.is_repeated and f.name not in series]
-            assert {len(values) for values in tables} <= {size}
+            tables = {f.name: v for f, v in fields if f.is_repeated and f.name not in series}
+            if task.HasField("offer"):  # These rows are prices for its own net export.
+                periods, bids = size // rows, task.offer.bids
+                assert len(tables.pop("shifts")) == OFFERED_LEVELS * periods
+                assert len(bids.edges_mw) - len(bids.shifts) == periods * kind.HasField("bids")
+            assert {len(values) for values in tables.values()} <= {size}
 
 
 def replies_of_the_north(recording: Recording) -> Iterator[tuple[str, Report]]:
