@@ -7,6 +7,7 @@ from typing import Any
 
 import pytest
 from tieline.area.engines.builtin_engine import BuiltinEngine
+from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.tasks.answers import round_up
 from tieline.area.tasks.responder import Responder
 from tieline.v1.border_pb2 import (
@@ -33,7 +34,7 @@ from tests.catalogue.handmade import unit_document
 PERIODS = 2
 
 
-def responder(solver: str = "default", demand_mw: Any = 0) -> Responder:
+def responder(solver: str = "default", demand_mw: Any = 0, **settings: Any) -> Responder:
     limits = {"limit_mw": [80.0] * PERIODS, "reverse_limit_mw": [80.0] * PERIODS}
     tie = Tie(name="ab", from_area="a", to_area="b", **limits)  # type: ignore[arg-type]
     document = {
@@ -44,7 +45,8 @@ def responder(solver: str = "default", demand_mw: Any = 0) -> Responder:
     }
     brief = Brief(periods=PERIODS, ties=[tie])
     area_json = json.dumps(document).encode()
-    return Responder(GetInputsResponse(area="a", brief=brief, area_json=area_json), solver)
+    inputs = GetInputsResponse(area="a", brief=brief, area_json=area_json)
+    return Responder(inputs, solver, SearchSettings(**settings))
 
 
 def terms(export_mw: float) -> Terms:
@@ -108,6 +110,12 @@ def test_a_unit_starts_if_the_bids_pay_for_all_of_its_minimum(rest: float, start
     assert reply.answer.recommitted == starts
     settled = ask(reply, settle=SettleTask(terms=terms(50))).answer
     assert list(settled.exports_mw) == pytest.approx([0, 50 * starts])
+
+
+def test_a_large_area_makes_no_offer() -> None:
+    job = Job(task=Task(offer=offering()), state=fix(50).state)
+    large = responder(offering_units=1)
+    assert large.answer(job).answer == Answer(status=Answer.STATUS_SOLVED, no_solver_call=True)
 
 
 def test_two_plans_with_the_same_rounded_residual_can_still_be_ranked() -> None:

@@ -7,9 +7,9 @@ from typing import Self
 
 import numpy as np
 
-from tieline.area.engines.dive import Diver, Node, is_large
+from tieline.area.engines.dive import Diver, Node
 from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum
-from tieline.area.engines.offers import commit_against_bids, net_exports_mw
+from tieline.area.engines.offers import commit_against_bids, makes_offers, net_exports_mw
 from tieline.area.engines.recommit import (
     fixed_except,
     follow_prices,
@@ -113,7 +113,7 @@ class BuiltinEngine:
         return reverse_one(self._diver(terms, seed, np.inf), fixings, on, seed)
 
     def offer(self, task: Task, on: Bools) -> Offer:
-        if is_large(self._problem, self._settings):
+        if not makes_offers(self._problem, self._settings):
             return Offer(np.empty(0), on)
         periods = np.arange(self._problem.periods)
         fixings = fixed_except(on, np.isin(periods, task.offer.free_periods))

@@ -46,12 +46,6 @@ class Node:
         return below is not None and below.objective - self.objective <= self.share(share)
 
 
-def is_large(problem: AreaProblem, settings: SearchSettings) -> bool:
-    """Whether searching gains little and takes long."""
-    units, buses = len(problem.units), len(problem.load_share)
-    return units >= settings.large_fleet_units or buses >= settings.large_network_buses
-
-
 class Diver:
     """Searches an area's commitments under one set of terms. A seed but 0 varies its choices."""
 
@@ -71,7 +65,7 @@ class Diver:
         self.luck = self._random.lognormal(0, self._spread, len(problem.units))
         self._priorities = self.sizes_mw * self.luck
         self.has_large_network = len(problem.load_share) >= settings.large_network_buses
-        self.large = is_large(problem, settings)
+        self.large = len(problem.units) >= settings.large_fleet_units or self.has_large_network
         self.solves = 0
         self._until_s = time.monotonic() + search_s
 

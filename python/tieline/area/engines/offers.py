@@ -12,6 +12,11 @@ from tieline.solvers.relaxation import Fixings, Relaxation, prices_only
 from tieline.v1.border_pb2 import Task
 
 
+def makes_offers(problem: AreaProblem, settings: SearchSettings) -> bool:
+    units, buses = len(problem.units), len(problem.load_share)
+    return units < settings.offering_units and buses < settings.offering_buses
+
+
 def net_exports_mw(solver: Relaxation, reader: TermsReader, task: Task, fixings: Fixings) -> Floats:
     """What the area exports at each of the task's levels of price, [level, period]."""
     multipliers = reader.table(task.offer.multipliers)

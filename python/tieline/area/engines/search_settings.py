@@ -79,6 +79,10 @@ class SearchSettings:
     exact_search_s: float = 5
     exact_units: int = 150
 
+    # An area with so many units or buses makes no offers. An exact search would take too long, and
+    # its supply curve is smooth enough for a penalty.
+    offering_units: int = 100
+    offering_buses: int = 100
     # HiGHS has so long to answer the other areas' bids, and stops at this share of the objective.
     bids_search_s: float = 1.5
     bids_gap_share: float = 3e-4
