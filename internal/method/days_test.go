@@ -39,11 +39,6 @@ type day struct {
 	moves int
 }
 
-func (d day) withMoves(moves int) day {
-	d.moves = moves
-	return d
-}
-
 func (d day) fleet(random *rand.Rand) *fleet {
 	f := &fleet{limitsMW: []float64{d.limitMW, d.limitMW}, quoteError: d.quoteError, spikes: d.spikes, offers: d.offers, states: make([]fleetState, 1)}
 	level, capacityMW := 20+25*random.Float64(), 0.0

@@ -61,7 +61,6 @@ func TestHeuristicsThatMakeSchedulesCheaper(t *testing.T) {
 		{"rung-stiffening", rivalsDay, 150, func(s *Settings) { s.Fix.RungStiffening = 1 }},
 		{"tempering", spikyDay, 12, func(s *Settings) { s.Fix.TemperedPrices = 1e6 }},
 		{"settling-again", lumpyDay, 20, func(s *Settings) { s.Improve.SettleAgain = false }},
-		{"kept-stiffness", lumpyDay.withMoves(8), 80, func(s *Settings) { s.Improve.KeptStiffness = 1 }},
 		{"offers", tradingDay, 12, func(s *Settings) { s.Offers.SoloTurns, s.Offers.Share = false, 0 }},
 		{"joint-turns", tradingDay, 12, func(s *Settings) { s.Offers.Share = 0 }},
 		{"soft-premium", fourEnginesDay, 8, func(s *Settings) { s.IntegerOnly.SoftPremium = s.IntegerOnly.MostPremium }},

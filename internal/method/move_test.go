@@ -37,6 +37,21 @@ func TestMovesStartFromTheBestAgreementInSeveralWays(t *testing.T) {
 	}
 }
 
+func TestPenaltiesAreStifferWhereAMoveKeepsTheUnits(t *testing.T) {
+	m, windows := wasteful(t, math.MaxUint32), 0
+	m.version()
+	for _, task := range m.traders["east"].openings() {
+		if kept, weights := task.GetFix().KeptPeriods, task.GetFix().Terms.NetWeights; len(kept) == 1 {
+			if windows++; weights[kept[0]] < 2*weights[1-kept[0]] {
+				t.Fatalf("period %d is kept, and the weights are %v", kept[0], weights)
+			}
+		}
+	}
+	if windows == 0 {
+		t.Error("no move kept a period")
+	}
+}
+
 func TestAMoveThatIsAlreadyTooDearIsNotFinished(t *testing.T) {
 	m := wasteful(t, 0)
 	m.traders["west"].lumpLoss = 1e4
