@@ -13,7 +13,7 @@ One process with all the areas' models imitated two neighbourhoods, starting fro
 
 | Neighbourhood | Over 0.5% | Over 2% |
 |---|---|---|
-| None | 12 | 3 |
+| None, but the best flows for those commitments | 11 | 3 |
 | One area decides everything again, while the others keep their units and dispatch them freely | 6 | 1 |
 | Then eight times: several areas decide in turn, and those still to come are relaxed | 2 | 0 |
 
