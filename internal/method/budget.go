@@ -12,6 +12,8 @@ import (
 // depends on the clock is one of its methods.
 type budget struct {
 	settings *Settings
+	// integerOnly tells from the main branch's market whether an area is left out of the rounds, whatever its pace.
+	integerOnly func(area int) bool
 	// Left and Span are the time until the deadline: now, and when the run was first told.
 	Left, Span time.Duration
 	Paces      []pace
@@ -32,8 +34,6 @@ type pace struct {
 	// Last is how long its last call took. Counted is what its last two count for.
 	Last    time.Duration
 	Counted [2]time.Duration
-	// IntegerOnly says that the area is never called in every round, whatever its pace.
-	IntegerOnly bool
 }
 
 // usual discounts a single long call, such as a cold start or one that met a failover.
@@ -71,7 +71,7 @@ func (b *budget) anySlow() bool {
 
 // dearToCall also holds for an integer-only area that is no slower than the others, if all of them are slow.
 func (b *budget) dearToCall(area int) bool {
-	return b.wasSlow(area) || b.Paces[area].IntegerOnly && b.Paces[area].Last > b.settings.SlowAreas.BriefCall
+	return b.wasSlow(area) || b.integerOnly(area) && b.Paces[area].Last > b.settings.SlowAreas.BriefCall
 }
 
 // overdue reports whether a call has been open for too long to be waited for.
@@ -110,7 +110,7 @@ func (b *budget) medianCall(ifUnanswered time.Duration) time.Duration {
 func (b *budget) roundTime() time.Duration {
 	longest := time.Millisecond
 	for area, p := range b.Paces {
-		if !b.wasSlow(area) && !p.IntegerOnly {
+		if !b.wasSlow(area) && !b.integerOnly(area) {
 			longest = max(longest, p.usual())
 		}
 	}
@@ -120,8 +120,8 @@ func (b *budget) roundTime() time.Duration {
 // freeRounds is how many rounds the others can play in a small share of an integer-only area's call. Its bids
 // describe them better for each, and that saves calls.
 func (b *budget) freeRounds() (rounds int) {
-	for _, p := range b.Paces {
-		if p.IntegerOnly {
+	for area, p := range b.Paces {
+		if b.integerOnly(area) {
 			rounds = max(rounds, int(b.settings.IntegerOnly.RestShare*float64(p.Last)/float64(b.roundTime())))
 		}
 	}
@@ -167,7 +167,7 @@ func (b *budget) hurried() bool {
 // searchSeconds limits a search so that an orderly end still fits after it. It is 0 if any would do.
 func (b *budget) searchSeconds(area int) float64 {
 	s := b.settings.Time
-	if b.Paces[area].IntegerOnly { // Its engine may use all the time that it is given.
+	if b.integerOnly(area) { // Its engine may use all the time that it is given.
 		return (max(b.spare(), b.part(s.LateShare)) / time.Duration(s.SearchesToEnd)).Seconds()
 	}
 	allowed := max(b.spare()/time.Duration(s.SearchesToEnd), b.Paces[area].usual(), time.Millisecond)

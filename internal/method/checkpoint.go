@@ -48,6 +48,9 @@ func (r *Run) link() {
 	r.Budget.settings = r.Settings
 	for _, b := range r.Branches {
 		b.run, b.Market.coupling, b.Market.settings = r, r.Coupling, r.Settings
+		if b.isMain() {
+			r.Budget.integerOnly = func(area int) bool { return b.Market.Areas[area].IntegerOnly }
+		}
 		if b.Calls == nil {
 			b.Calls = map[int]*call{}
 		}

@@ -20,7 +20,6 @@ func integerOnly(a *area) bool { return a.IntegerOnly }
 func (b *branch) noteKind(a *area, task *pb.Task, answer *pb.Answer) (startOver bool) {
 	declined := answer.GetStatus() == pb.Answer_STATUS_PLANS_ONLY
 	a.IntegerOnly = declined || answer.GetPlansOnly()
-	b.run.Budget.Paces[a.Index].IntegerOnly = a.IntegerOnly
 	if declined && task.GetQuote() != nil {
 		zeros := table.Zeros(len(a.Ends), b.run.Coupling.Periods)
 		a.Latest = point{zeros, zeros.Map(func(int, int) float64 { return -answer.GetTypicalPrice() })}
@@ -148,5 +147,5 @@ func (r *Run) noGapBound() string {
 
 // awaitsPrices reports whether some area can say what its old plan is worth only once it has made a new one.
 func awaitsPrices(b *branch) bool {
-	return !pricesHaveConverged(b) && slices.ContainsFunc(b.run.Budget.Paces, func(p pace) bool { return p.IntegerOnly })
+	return !pricesHaveConverged(b) && slices.ContainsFunc(b.Market.Areas, integerOnly)
 }

@@ -18,7 +18,11 @@ func startQuoting(*branch) stage { return &quoting{} }
 // startCold forgets the warm start. The base version's plans may still stand.
 func startCold(b *branch) stage {
 	b.run.Base = inheritance{FlowsMW: b.run.Base.FlowsMW, Fell: b.run.Base.Fell, Held: b.run.Base.Held}
+	warm := b.Market
 	b.Market = newMarket(b.run.Coupling)
+	for i, a := range b.Market.Areas {
+		a.IntegerOnly = warm.Areas[i].IntegerOnly
+	}
 	b.run.link()
 	return startQuoting(b)
 }
@@ -29,7 +33,7 @@ func (*quoting) step(b *branch) event {
 	m := b.Market
 	if b.StageRounds == 0 {
 		b.ask(func(a *area) *pb.Task {
-			if b.run.Budget.wasSlow(a.Index) && !b.run.Budget.Paces[a.Index].IntegerOnly {
+			if b.run.Budget.wasSlow(a.Index) && !a.IntegerOnly {
 				return nil
 			}
 			targetsMW := m.coupling.Exports(a.Index, m.FlowsMW)

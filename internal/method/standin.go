@@ -35,7 +35,6 @@ func (r *Run) standInsAllowed() bool { return r.SlowCalls.Setbacks < r.Settings.
 func chooseStandIns(b *branch) {
 	m := b.Market
 	for _, a := range m.Areas {
-		a.IntegerOnly = b.run.Budget.Paces[a.Index].IntegerOnly
 		a.StandIn = a.IntegerOnly || b.Calls[a.Index] != nil || b.run.standInsAllowed() && b.run.Budget.wasSlow(a.Index)
 	}
 	// An area can be told how all the others would respond only if they are there to respond.

@@ -100,7 +100,8 @@ func (r *Run) inherit(problem Problem, m *market) {
 	}
 	for _, was := range warm.Areas {
 		if i := slices.Index(r.Names, was.Name); i >= 0 {
-			r.Budget.Paces[i] = pace{Last: was.Call, Counted: [2]time.Duration{was.Call, was.Call}, IntegerOnly: was.IntegerOnly}
+			r.Budget.Paces[i] = pace{Last: was.Call, Counted: [2]time.Duration{was.Call, was.Call}}
+			m.Areas[i].IntegerOnly = was.IntegerOnly
 		}
 	}
 	skipped := r.FromPeriod - warm.FromPeriod
