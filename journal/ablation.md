@@ -168,7 +168,7 @@ The model can mislead. Nothing links its periods, and in it `polishing` made sch
 | Switches | What we tried |
 |---|---|
 | `varied-attempts` ([since removed](offers.md#another-stiffness-in-each-attempt)), `move-tempering`, `swing-growth` | At least 20 kinds of modelled day each. |
-| `congested-split`, `engine-rest` | 24 kinds of day with integer-only areas. Those had no networks, which the first is meant for. |
+| `congested-split` | 24 kinds of day with integer-only areas. Those had no networks, which it is meant for. |
 | `network-noise`, `straining`, `proving-split`, `market-premium`, `firming`, `cuts`, `plan-firmness` | 45 kinds of day with a crude model of a network. They were made for large congested grids, which neither that nor a small study imitates. |
 | `easing`, `longer-settling`, `network-tempering` | The same. Here the first two made runs longer, and the last made schedules dearer, on at least 13 kinds each. They should be measured on large grids first. |
 | `strained-search` | 18 generated areas with pinned exports. It changed one plan, by 0.003%. |
