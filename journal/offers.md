@@ -48,6 +48,9 @@ With 100 to 140 units an area, on eight days with large units or rival stations,
 
 An offer from a relaxation promises too much where a unit must start for one peak, because it is paid in all the periods around that. One scarce tuning study with 41 to 76 units an area stayed 1.2% too dear for that reason.
 
+A period's book takes 0.5 ms to clear with 12 areas, and up to 0.25 s with 60, during which the coordinator does nothing else for that run. So a run of over 16 areas uses moves alone.
+Books of only the nearest areas would lift that limit.
+
 ## When to stop
 
 Most gains came within 30 s of the one before. A run in which all the areas trade now stops after 25 fruitless attempts for each of them, where it was allowed 400 in all. An attempt takes more processor time than a move did,

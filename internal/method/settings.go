@@ -192,6 +192,8 @@ type OfferSettings struct {
 	// The run then stops once FailuresAnArea attempts for each of them have gained nothing.
 	Share                      float64
 	MostInTurn, FailuresAnArea int
+	// A run of more areas makes no offers. A book takes under a millisecond to clear with 12, but up to 0.25 s with 60.
+	MostAreas int
 	// The periods are cleared one after another, within the ties' ramps, so many times over.
 	Sweeps int
 }
@@ -389,7 +391,7 @@ func DefaultSettings() *Settings {
 			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, PlanAgain: true, KeptStiffness: 10,
 			MostRepricing: 10, Cutoff: 1.05, MismatchPrices: 100,
 		},
-		Offers: OfferSettings{Levels: 16, HighestFactor: 200, LowestPrices: 3, SoloTurns: true, Share: 0.85, MostInTurn: 4, FailuresAnArea: 25, Sweeps: 4},
+		Offers: OfferSettings{Levels: 16, HighestFactor: 200, LowestPrices: 3, SoloTurns: true, Share: 0.85, MostInTurn: 4, FailuresAnArea: 25, MostAreas: 16, Sweeps: 4},
 		Warm:   WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4},
 		Time:   TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{

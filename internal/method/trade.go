@@ -78,7 +78,8 @@ func (r *Run) traders() []*area {
 
 // trades is false if ties have reactances, since a book knows nothing of the loop law.
 func (r *Run) trades(a *area) bool {
-	return !r.Coupling.Meshed() && called(a) && a.Ties > 0 && !r.isHeld(a.Index) && !r.NoOffer[a.Index]
+	inBooks := !r.Coupling.Meshed() && len(r.Names) <= r.Settings.Offers.MostAreas
+	return inBooks && called(a) && a.Ties > 0 && !r.isHeld(a.Index) && !r.NoOffer[a.Index]
 }
 
 // drawNeighbours grows a connected group of at most so many areas from one.

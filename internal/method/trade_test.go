@@ -87,6 +87,14 @@ func TestAreasThatMakeNoOfferAreNotAskedAgain(t *testing.T) {
 	}
 }
 
+func TestARunOfManyAreasAsksForNoOffers(t *testing.T) {
+	m := wasteful(t, math.MaxUint32)
+	m.run.Settings.Offers.MostAreas = 2
+	if m.version(); m.traders["east"].calls("offer") > 0 {
+		t.Error("east was asked")
+	}
+}
+
 // offer answers an OfferTask. Its search tries every unit commitment.
 func (f *fleet) offer(task *pb.OfferTask, s *fleetState, answer *pb.Answer) {
 	periods, was := len(f.demandMW), s.periods
