@@ -98,6 +98,17 @@ class NegatesPrices(Mistaken):
         return replace(result, prices={"cable": np.full(len(self.demand_mw), -50)})
 
 
+class NearlyWhole(Mistaken):
+    """This one is sound: any solver leaves its integers a little off now and then."""
+
+    decisions = ("on",)
+
+    def misreport(self, result: Result) -> Result:
+        return replace(
+            result, plan={**result.plan, "on": np.abs(np.subtract(result.plan["on"], 1e-6))}
+        )
+
+
 class AcceptsAnything(Harbour):
     def violations(self, dispatch: Dispatch) -> Iterator[str]:
         yield from ()

@@ -83,6 +83,11 @@ def test_a_sound_solver_passes_in_any_currency(tmp_path: Path, scale: float) -> 
     assert faults(load_study(example_study(tmp_path, gas=gas)), "valley") == {}
 
 
+def test_an_engines_decisions_may_be_off_by_a_solvers_tolerance(tmp_path: Path) -> None:
+    study = engines_study(tmp_path, solver="tests.adapter.engine_gallery:NearlyWhole")
+    assert faults(load_study(study, only=["harbour"]), "harbour") == {}
+
+
 def test_the_command_needs_no_other_areas_file(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -7,6 +7,7 @@ import numpy as np
 
 from tieline.area.engines.own.model import (
     DEAREST_IN_TYPICAL_PRICES,
+    INTEGER_TOLERANCE,
     FaultySolutionError,
     NoSolutionError,
     plan_of_series,
@@ -64,8 +65,12 @@ class OwnPlanner:
             prices = table_of("prices", result.prices, ties, periods)
         if result.bound is not None and not np.isfinite(result.bound):
             raise FaultySolutionError("bound must be a finite number, or be left out")
-        plan = self._to_plan(exports_mw, dict(zip(result.plan, rows, strict=True)))
-        return WholePlan(plan, exports_mw, prices, result.bound)
+        series = dict(zip(result.plan, rows, strict=True))
+        for name in series.keys() & {*self._engine.decisions}:  # The validator wants them exact.
+            whole = series[name].round()
+            near = np.abs(series[name] - whole) <= INTEGER_TOLERANCE
+            series[name] = np.where(near, whole, series[name])
+        return WholePlan(self._to_plan(exports_mw, series), exports_mw, prices, result.bound)
 
     def _check_limits(self, bids: Bids, exports_mw: Floats) -> None:
         excess_mw = np.maximum(
