@@ -40,3 +40,12 @@ assertions are unchanged. Somebody else checked the change, and noted that the t
 **The simulations nearly ran out of time.** On two shared cores they took 541 s, and the fault tests beside them 510 s, of the 600 s that Go
 allows a package by default. The simulations now have 30 minutes, which does not affect their verdicts. The fault tests keep their limit, and
 on a small machine they now run by themselves.
+
+**A paused replica was woken by another test.** Once the steps ran side by side, `TestADamagedLeaderDoesNotPassItsDamageOn` waited in vain for a leader
+to give up on a paused member. The saved log showed that the member had never stopped answering. An area's external program joins its caller's process
+group, while its parent stays outside. When the program ends, that group can become *orphaned*, and the kernel then sends SIGHUP and SIGCONT to paused
+members. The Python tests of such programs shared a process group with the paused replica. Running that test beside a loop of such programs made it fail
+again. The replicas of those tests, and the nodes of the runbook's tests, now have process groups of their own, and the same trial passes. The runbook's
+tests had been open to this before the steps ran side by side. No limit, timing, workload or seed has changed.
+
+**Left as it is.** The runbook's test of a dead replica fails if it is run alone, because it expects a version that the tests before it have committed.

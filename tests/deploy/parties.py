@@ -111,7 +111,11 @@ class Organisation:
             command = [program("tieline"), "worker"]
         with (self.root / f"{name}.log").open("ab") as log:
             words = [*map(str, command), str(self.config(name))]
-            self.processes[name] = subprocess.Popen(words, stderr=log, env=os.environ | environment)
+            # In our own process group, a paused node would get SIGHUP and SIGCONT from the kernel
+            # whenever another test's external program ended: see orphaned groups in _exit(2).
+            self.processes[name] = subprocess.Popen(
+                words, stderr=log, env=os.environ | environment, process_group=0
+            )
 
     def stop(self, name: str) -> None:
         self.processes[name].terminate()

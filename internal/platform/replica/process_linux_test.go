@@ -138,7 +138,9 @@ func (p *process) prepare() *exec.Cmd {
 	must(p.t, err)
 	p.t.Cleanup(func() { p.kill(); _ = kept.Close() })
 	p.command.Stderr = io.MultiWriter(p.t.Output(), kept)
-	p.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// It needs a process group of its own. When a group is orphaned, which another test can cause, the
+	// kernel wakes its paused members with SIGHUP and SIGCONT: see _exit(2).
+	p.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	return p.command
 }
 
