@@ -4,6 +4,8 @@ package method
 type attempt struct {
 	// Number counts the run's earlier attempts.
 	Number int
+	// Began is the branch's round at its start.
+	Began uint32
 	// Holding says that this one only confirms the base version's flows: see keep.go.
 	Holding bool
 	// FromBase has the areas that are yet to confirm from the base version's unit commitments.
@@ -16,6 +18,8 @@ type attempt struct {
 	Traded bool
 	// Replanned says that it began with new plans from the integer-only areas.
 	Replanned bool
+	// Unpinned says that the flows do not follow the slow areas' plans.
+	Unpinned bool
 	// Fixed has the areas as settling found them.
 	Fixed        []*area
 	SettledAgain bool
@@ -24,12 +28,19 @@ type attempt struct {
 // startAttempt begins from the converged prices, with nothing fixed but the slow areas' plans.
 func startAttempt(b *branch) stage {
 	r := b.run
-	b.Attempt = attempt{Number: r.Attempts}
+	b.Attempt = attempt{Number: r.Attempts, Began: b.Round}
 	r.Attempts++
 	b.returnToEquilibrium()
 	if plansAgain(b) {
 		return startReplanning(b)
 	}
+	return startCommitting(b)
+}
+
+// startWithoutPins begins the attempt again around the slow areas' stand-ins. They will be called last, to confirm.
+func startWithoutPins(b *branch) stage {
+	b.Attempt.Unpinned = true
+	b.returnToEquilibrium()
 	return startCommitting(b)
 }
 

@@ -90,6 +90,9 @@ func (b *branch) withdrawOverdueCalls() {
 		if dispensable && open.Left != 0 && r.standInsAllowed() && r.Budget.overdue(taken) {
 			delete(b.Calls, i)
 			r.Budget.record(i, task, 2*taken) // It would have taken longer still.
+		} else if task.GetTransit() != nil && open.Left != 0 && r.Budget.overdue(taken) { // Its plan serves as it is.
+			delete(b.Calls, i)
+			b.Market.Areas[i].stopTransits(func(int) bool { return true })
 		} else if task.GetQuote() != nil && open.Left != 0 && r.standInsAllowed() && r.Budget.lagging(taken) {
 			// It is too soon to call the area slow, but not for the others to begin pricing.
 			open.Late = true
@@ -123,7 +126,10 @@ func (b *branch) ask(taskFor func(*area) *pb.Task) {
 			if searches(task) || a.IntegerOnly {
 				task.SearchSeconds = b.run.Budget.searchSeconds(a.Index)
 			}
-			b.Calls[a.Index], last = &call{Round: b.Round + 1, Task: storedTask{task}, Left: b.run.Budget.Left}, task
+			b.Calls[a.Index] = &call{Round: b.Round + 1, Task: storedTask{task}, Left: b.run.Budget.Left}
+			if last == nil || task.GetTransit() == nil { // A round is named for its solver calls.
+				last = task
+			}
 		}
 	}
 	if last != nil {

@@ -56,6 +56,11 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 			r.Budget.record(a.Index, open.Task.task, open.Left-left)
 		}
 	}
+	if transit := open.Task.task.GetTransit(); transit != nil && answer.GetStatus() != pb.Answer_STATUS_STATE_LOST {
+		b.Market.learnTransit(a, transit, answer) // The run can do without it, so no failure counts.
+		r.advance()
+		return nil
+	}
 	switch answer.GetStatus() {
 	case pb.Answer_STATUS_SOLVED, pb.Answer_STATUS_NOT_CONFIRMED:
 		if open.Task.task.GetCheck() != nil {
@@ -121,7 +126,7 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 		return checkNumbers("typical_price", []float64{answer.GetTypicalPrice()}, 1)
 	case pb.Answer_STATUS_SOLVED:
 	case pb.Answer_STATUS_NOT_CONFIRMED:
-		if task.GetConfirm() == nil && task.GetKeep() == nil && task.GetPlan() == nil {
+		if task.GetConfirm() == nil && task.GetKeep() == nil && task.GetPlan() == nil && task.GetTransit() == nil {
 			return errors.New("status: the task asked for no confirmation")
 		}
 	default:
@@ -141,7 +146,10 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 	if len(answer.GetOfferedMw()) > 0 {
 		offeredSize = len(task.GetOffer().GetShifts())
 	}
-	relaxedSize := 0
+	multipliersSize, relaxedSize := size, 0
+	if task.GetTransit() != nil {
+		multipliersSize = 0
+	}
 	if task.GetPlan() != nil || task.GetKeep().GetTerms() != nil {
 		relaxedSize = size
 	}
@@ -154,7 +162,7 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 	if err := errors.Join(
 		checkNumbers("exports_mw", answer.GetExportsMw(), size),
 		checkNumbers("relaxed_exports_mw", answer.GetRelaxedExportsMw(), relaxedSize),
-		checkNumbers("multipliers", answer.GetMultipliers(), size),
+		checkNumbers("multipliers", answer.GetMultipliers(), multipliersSize),
 		checkNumbers("thevenin", answer.GetThevenin(), theveninSize),
 		checkNumbers("offered_mw", answer.GetOfferedMw(), offeredSize),
 		checkNumbers("residual_change", []float64{answer.GetResidualChange()}, 1),

@@ -57,9 +57,7 @@ func (d day) fleet(random *rand.Rand) *fleet {
 // An outcome is what a user cares for in a run. A refusal costs more than any schedule.
 type outcome struct{ seconds, cost float64 }
 
-// play runs one seed's study under the given settings.
-func (d day) play(t *testing.T, seed uint64, settings Settings) outcome {
-	settings.Improve.MostFailures, settings.Improve.SideAttempts = d.moves, 0
+func (d day) study(seed uint64) (*pb.Grid, map[string]*fleet) {
 	random, grid, fleets := rand.New(rand.NewPCG(seed, 0)), &pb.Grid{Periods: uint32(d.periods)}, map[string]*fleet{}
 	limitsMW := slices.Repeat([]float64{d.limitMW}, d.periods)
 	for i := range d.areas {
@@ -72,6 +70,13 @@ func (d day) play(t *testing.T, seed uint64, settings Settings) outcome {
 		}
 		fleets[name].integerOnly = i < d.engines
 	}
+	return grid, fleets
+}
+
+// play runs one seed's study under the given settings.
+func (d day) play(t *testing.T, seed uint64, settings Settings) outcome {
+	settings.Improve.MostFailures, settings.Improve.SideAttempts = d.moves, 0
+	grid, fleets := d.study(seed)
 	problem := Problem{Grid: grid, Settings: &settings}
 	if d.update != 0 {
 		base, result := d.run(t, problem, fleets)
@@ -88,12 +93,17 @@ func (d day) play(t *testing.T, seed uint64, settings Settings) outcome {
 	return result
 }
 
-func (d day) run(t *testing.T, problem Problem, fleets map[string]*fleet) (*Agreement, outcome) {
+func (d day) trial(t *testing.T, problem Problem, fleets map[string]*fleet) *trial {
 	m := &trial{t: t, due: map[CallName]time.Duration{}, traders: map[string]*trader{}, run: New(problem)}
 	for name, f := range fleets {
 		m.traders[name] = &trader{fleet: f, takes: each(d.call)}
 	}
 	m.traders["0"].takes = each(cmp.Or(d.slowCall, d.call))
+	return m
+}
+
+func (d day) run(t *testing.T, problem Problem, fleets map[string]*fleet) (*Agreement, outcome) {
+	m := d.trial(t, problem, fleets)
 	agreement, _ := m.playUntilDeadline()
 	if agreement == nil {
 		return nil, outcome{trialDeadline.Seconds(), math.MaxFloat32}

@@ -2,6 +2,7 @@ package method
 
 import (
 	"math"
+	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -36,12 +37,16 @@ func (f *fixing) step(b *branch) event {
 	unitsAreFree, again := f.Rung <= len(s.RungsMW), f.worthRepricing(b, unrest)
 	switch {
 	case b.StageRounds == 0 && b.Attempt.Move != nil: // The first round only makes that move.
+	case b.StageRounds == 0 && again && slices.ContainsFunc(b.Market.Areas, pinned) && unrest > r.Settings.SlowAreas.PinningTolerance:
+		f.Repriced++ // A slow area's plan is a rounding too, and the others make up for it first.
 	case b.StageRounds == 0:
 		f.climb(b)
 	case (!again || f.Repriced > 1 && !b.Market.anywhere((*area).shortIn)) && outdone(b):
 		return stuck
 	case again:
 		f.Repriced++
+	case f.Rung == 0 && b.Attempt.Move == nil && unrest > s.ClashTolerance:
+		return unmet
 	case f.Turns.Taken > 0 && f.Turns.Taken < len(r.Names):
 		f.Turns.Taken, f.Repriced = f.Turns.Taken+1, 0
 	case f.Turns.Taken > 0 && unrest > f.Turns.ClashUnrest:
@@ -107,10 +112,10 @@ func (f *fixing) task(b *branch, a *area) *pb.Task {
 	if a.StandIn && b.StageRounds == 0 && move != nil {
 		return move.Plans[a.Index].task
 	} else if a.StandIn {
-		return nil
+		return b.Market.transitTask(a)
 	}
 	task := &pb.FixTask{Terms: a.terms(), Seed: uint32(b.Attempt.Number)}
-	task.Release = deciding && move == nil && f.RungBelow == 0 && f.Turns.Taken <= 1
+	task.Release = move == nil && (f.Rung == 0 || deciding && f.RungBelow == 0 && f.Turns.Taken <= 1)
 	switch {
 	case deciding && f.Rung == 0:
 		task.Release, task.KeptPeriods, task.Reverse = true, move.KeptPeriods, move.Reverser == a.Index

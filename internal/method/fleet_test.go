@@ -295,6 +295,11 @@ func (f *fleet) answer(task *pb.Task) *pb.Answer {
 		f.network.answer(task, answer)
 		return answer
 	}
+	if kind == "transit" {
+		answer.ExportsMw, answer.NoSolverCall = f.pass(&s, task.GetTransit()), true
+		answer.Residual = max(f.value(s)-s.bound, 0)
+		return answer
+	}
 	if f.integerOnly && !slices.Contains([]string{"plan", "confirm", "bound", "certify"}, kind) {
 		answer.Status, answer.TypicalPrice = pb.Answer_STATUS_PLANS_ONLY, 30
 		return answer
@@ -322,6 +327,19 @@ func (f *fleet) answer(task *pb.Task) *pb.Answer {
 		}
 	}
 	return answer
+}
+
+// pass moves power between its two ties, for as long as that brings both nearer to their targets.
+func (f *fleet) pass(s *fleetState, task *pb.TransitTask) []float64 {
+	targetsMW := table.Unflatten(task.GetTargetsMw(), 2, len(s.periods))
+	s.periods = slices.Clone(s.periods)
+	for t, d := range s.periods {
+		oneMW, otherMW := targetsMW[0][t]-d.exportsMW[0], d.exportsMW[1]-targetsMW[1][t]
+		mw := table.Clamp(0, min(oneMW, otherMW), max(oneMW, otherMW))
+		s.periods[t].exportsMW = []float64{d.exportsMW[0] + mw, d.exportsMW[1] - mw}
+	}
+	exportsMW, _ := f.tables(s.periods)
+	return exportsMW.Flatten()
 }
 
 // do brings the state up to date, and fills in the parts of the answer that only this kind of task has.

@@ -34,6 +34,7 @@ var (
 
 	slowDay       = day{areas: 2, units: 10, periods: 3, largestMW: 150, limitMW: 400, spread: 0.05, load: 0.8, call: dearCall, slowCall: slowCall}
 	slowLumpyDay  = day{areas: 2, units: 10, periods: 3, largestMW: 1200, limitMW: 1500, spread: 0.4, load: 0.97, call: dearCall, slowCall: slowCall}
+	transitDay    = day{areas: 4, units: 10, periods: 2, largestMW: 600, limitMW: 400, spread: 0.4, load: 0.7, call: dearCall, slowCall: slowCall}
 	slowScarceDay = day{areas: 3, units: 10, periods: 3, largestMW: 400, limitMW: 1500, spread: 0.05, load: 0.97, call: dearCall, slowCall: slowCall}
 
 	twoEnginesDay    = day{areas: 2, units: 10, periods: 3, largestMW: 1200, limitMW: 100, spread: 1.5, load: 0.5, call: dearCall, engines: 2}
@@ -60,6 +61,7 @@ func TestHeuristicsThatMakeSchedulesCheaper(t *testing.T) {
 		{"rung-stiffening", rivalsDay, 150, func(s *Settings) { s.Fix.RungStiffening = 1 }},
 		{"tempering", spikyDay, 12, func(s *Settings) { s.Fix.TemperedPrices = 1e6 }},
 		{"settling-again", lumpyDay, 20, func(s *Settings) { s.Improve.SettleAgain = false }},
+		{"transits", transitDay, 20, func(s *Settings) { s.SlowAreas.Transit = false }},
 		{"offers", tradingDay, 12, func(s *Settings) { s.Offers.SoloTurns, s.Offers.Share = false, 0 }},
 		{"joint-turns", tradingDay, 12, func(s *Settings) { s.Offers.Share = 0 }},
 		{"soft-premium", fourEnginesDay, 8, func(s *Settings) { s.IntegerOnly.SoftPremium = s.IntegerOnly.MostPremium }},

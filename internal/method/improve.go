@@ -52,11 +52,23 @@ func worthAnotherPlan(b *branch, e *equilibrium) bool {
 // startMoreAttempts has the main branch's next attempt made beside some others, on the areas' spare workers.
 func startMoreAttempts(b *branch) stage {
 	next := startAttempt(b)
+	startSideAttempts(b)
+	return next
+}
+
+func startSideAttempts(b *branch) {
 	if b.isMain() && len(b.run.Branches) == 1 {
 		for range b.run.Settings.Improve.SideAttempts {
 			side := b.fork()
 			side.Stage = startAttempt(side)
 		}
 	}
-	return next
+}
+
+// draggingOn reports whether the first attempt has taken more rounds than an untroubled one does. Where rounds are
+// dear, it may then use up all the time for improving, so the others begin without waiting for its end.
+func draggingOn(b *branch) bool {
+	r := b.run
+	return r.Attempts == 1 && b.Stage != nil && b.Attempt.Began != 0 && r.Budget.dear() &&
+		int(b.Round-b.Attempt.Began) >= r.Settings.Improve.UntroubledRounds
 }

@@ -64,9 +64,9 @@ func (m *market) withoutLoops(chosen func(*area) bool) table.Table {
 }
 
 // removeLoops moves the areas' curves and answers along with their targets, since by their own prices the
-// moved answers are just as good. That cannot be done to an answer that has a validated plan behind it.
-func (m *market) removeLoops() {
-	flowsMW := m.withoutLoops(func(a *area) bool { return !a.Pinned && !a.Confirmed })
+// moved answers are just as good.
+func (m *market) removeLoops(chosen func(*area) bool) {
+	flowsMW := m.withoutLoops(chosen)
 	shiftMW := flowsMW.Map(func(k, t int) float64 { return flowsMW[k][t] - m.FlowsMW[k][t] })
 	if shiftMW.Largest() == 0 {
 		return
@@ -79,6 +79,9 @@ func (m *market) removeLoops() {
 	}
 	m.setFlows(flowsMW)
 }
+
+// movable is false for an area whose latest answer has a validated plan behind it.
+func movable(a *area) bool { return !a.Pinned && !a.Confirmed }
 
 // forcedMW adds up, for each period, the least flows that the ties' limits and ramps allow.
 func (r *Run) forcedMW() (forcedMW []float64) {

@@ -124,7 +124,7 @@ func (m *market) clear() {
 	for i, a := range m.Areas {
 		a.Terms.Multipliers = curves[i].MultipliersAt(a.Terms.ExportsMW)
 	}
-	m.removeLoops()
+	m.removeLoops(func(a *area) bool { return movable(a) && !a.hasPlanToFollow() })
 }
 
 // curve is the area's supply curve. A pinned area's is vertical at its latest exports.
@@ -136,9 +136,14 @@ func (m *market) curve(a *area) coupling.Curve {
 		return coupling.Curve{ExportsMW: a.Curve.ExportsMW, Multipliers: a.Curve.Multipliers, Net: a.Penalty.Net, Split: a.Penalty.Split}
 	}
 	periods, vertical := m.coupling.Periods, 10*m.settings.Penalty.Stiffest*m.openingWeight(a)
-	return coupling.Curve{
-		ExportsMW: a.Latest.ExportsMW, Multipliers: a.Curve.Multipliers, Net: make([]float64, periods), Split: slices.Repeat([]float64{vertical}, periods),
+	curve := coupling.Curve{Multipliers: a.Curve.Multipliers, Net: make([]float64, periods), Split: slices.Repeat([]float64{vertical}, periods)}
+	curve.ExportsMW = m.dividedLikeTargets(a, a.Latest.ExportsMW)
+	for t := range periods {
+		if m.passesTransit(a, t) {
+			curve.Net[t], curve.Split[t] = m.nearlyVertical(t), min(a.Penalty.Split[t], m.openingWeight(a))
+		}
 	}
+	return curve
 }
 
 // setFlows makes the flows the areas' targets.

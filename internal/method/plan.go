@@ -70,6 +70,7 @@ func (p *planning) step(b *branch) event {
 	case p.Blind:
 		m.stiffen(m.settings.IntegerOnly.BlindStiffness)
 	}
+	m.removeLoops(movable) // The old plans no longer hold them in place.
 	b.ask(func(a *area) *pb.Task {
 		if called(a) || p.Again && !a.IntegerOnly {
 			return nil

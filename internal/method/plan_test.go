@@ -213,3 +213,34 @@ func TestASlowAreaIsCalledAgainOnlyWhileThatNarrowsItsGap(t *testing.T) {
 		t.Errorf("it made %d plans with a narrow gap, and %d with a wide one", narrow, wide)
 	}
 }
+
+func TestNoUnitIsFixedAroundAPlanThatTheOthersCannotMeet(t *testing.T) {
+	m := slowTrial(t, "east")
+	hub := m.traders["hub"]
+	hub.relaxedMW, hub.committedMW, m.traders["east"].committedMW = -190, -190, 120
+	m.version()
+	for _, task := range hub.tasks {
+		if fix := task.GetFix(); fix.GetShare() > 0 && slices.Max(fix.GetTerms().GetTargetsMw()) > -180 {
+			t.Fatalf("the hub needs 190 MW on each tie, and fixed its units for exports of %.0f", fix.GetTerms().GetTargetsMw())
+		}
+	}
+}
+
+func TestARunGoesOnWhenASlowAreaFailsOrIgnoresATransit(t *testing.T) {
+	for _, fails := range []bool{true, false} {
+		grid, fleets := transitDay.study(0)
+		m, asked := transitDay.trial(t, Problem{Grid: grid, Settings: testSettings()}, fleets), 0
+		m.answers = func(call Call) bool {
+			if call.Task.GetTransit() == nil {
+				return true
+			}
+			if asked++; fails {
+				_ = m.run.Receive(call.CallName, &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}, trialDeadline-m.now)
+			}
+			return false
+		}
+		if m.version(); asked == 0 {
+			t.Error("no transit was asked for")
+		}
+	}
+}

@@ -81,7 +81,7 @@ func (p *pricing) step(b *branch) event {
 			m.clear()
 		}
 		p.Heard = map[int]bool{}
-		b.ask(ofCalled(priceTask))
+		b.ask(m.withTransits(priceTask))
 	}
 	return pending
 }

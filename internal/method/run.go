@@ -103,7 +103,9 @@ func (r *Run) advance() {
 		if r.mustEnd(b) {
 			b.stop()
 		}
-		b.advance()
+		if b.advance(); draggingOn(b) {
+			startSideAttempts(b)
+		}
 	}
 	if len(r.Branches) > 0 && r.mustEnd(r.Branches[0]) { // One of those steps may have found an agreement.
 		endRun(r.Branches[0])

@@ -157,6 +157,8 @@ type ImproveSettings struct {
 	// multiple of that gap, or MostFailures, have not narrowed the best by WorthwhileGain of itself.
 	SideAttempts, MostFailures int
 	Patience, WorthwhileGain   float64
+	// Where rounds are dear, the side attempts begin once the first attempt has taken so many.
+	UntroubledRounds int
 	// A run that has an agreement publishes it once it has taken so long. If this is negative, it may take
 	// the UsualTime, or the UsualShare of its own if that is less. Where rounds are slow it gets UsualRounds
 	// after its first agreement, within MostShare of its time.
@@ -272,6 +274,10 @@ type SlowAreaSettings struct {
 	Premium float64
 	// While confirming, the flows at its ties stay for so many rounds, while the others try to close.
 	HeldRounds int
+	// The others may pass power through it while they fix their units: see transit.go.
+	Transit bool
+	// If its plan leaves them an estimated gap of this share of the value traded, they price again before they fix any unit.
+	PinningTolerance float64
 }
 
 // IntegerOnlySettings are for areas whose engines return only whole plans. See journal/integer-only.md.
@@ -386,7 +392,7 @@ func DefaultSettings() *Settings {
 			ThoroughRound: 12, RoundsPerExactSearch: 12, ExactRounds: 5, StrictRounds: 12, Patience: 24,
 		},
 		Improve: ImproveSettings{
-			NarrowGap: 3e-3, SettleAgain: true, WideGap: 5e-3, OwnShare: 0.75, SideAttempts: 5, MostFailures: 400, Patience: 12, WorthwhileGain: 0.01,
+			NarrowGap: 3e-3, SettleAgain: true, WideGap: 5e-3, OwnShare: 0.75, SideAttempts: 5, UntroubledRounds: 18, MostFailures: 400, Patience: 12, WorthwhileGain: 0.01,
 			MostTime: -1, UsualTime: 2 * time.Minute, UsualRounds: 85, UsualShare: 0.25, MostShare: 0.57,
 			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, PlanAgain: true, KeptStiffness: 10,
 			MostRepricing: 10, Cutoff: 1.05, MismatchPrices: 100,
@@ -397,7 +403,7 @@ func DefaultSettings() *Settings {
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
 			MostDistance: 2e-3, MostSetbacks: 4, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
-			Premium: 30, HeldRounds: 8, ManyTies: 9, LongCall: 20 * time.Second,
+			Premium: 30, HeldRounds: 8, Transit: true, PinningTolerance: 3e-3, ManyTies: 9, LongCall: 20 * time.Second,
 		},
 		IntegerOnly: IntegerOnlySettings{
 			NetShare: 0.7, BlindStiffness: 15, TemperedPrices: 3, Step: 0.75, Growth: 0.1, CongestedSplitShare: 1,

@@ -64,7 +64,7 @@ func (s *settling) step(b *branch) event {
 	if done || !r.Budget.affords(settings.MostRounds) || turnedSlow(b) {
 		return finished
 	}
-	b.ask(ofCalled(func(a *area) *pb.Task {
+	b.ask(m.withTransits(func(a *area) *pb.Task {
 		return &pb.Task{Kind: &pb.Task_Settle{Settle: &pb.SettleTask{Terms: a.terms()}}}
 	}))
 	return pending

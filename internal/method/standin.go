@@ -18,6 +18,11 @@ func called(a *area) bool { return !a.StandIn }
 
 func hasTangent(a *area) bool { return a.StandIn && a.Plan != nil && a.Plan.Bounded }
 
+// hasPlanToFollow reports whether the flows will be pinned to the area's latest plan, unless it is called again.
+func (a *area) hasPlanToFollow() bool {
+	return a.StandIn && a.Plan != nil && !(a.IntegerOnly && a.ByRounds)
+}
+
 // ofCalled leaves the areas that have a stand-in out of a round.
 func ofCalled(taskFor func(*area) *pb.Task) func(*area) *pb.Task {
 	return func(a *area) *pb.Task {
@@ -139,7 +144,7 @@ func (a *area) confirmedState() uint64 {
 // ADMM, or whose calls are quick, will be called again to confirm, and keeps its stand-in until then.
 func pinPlans(b *branch) {
 	for _, a := range b.Market.Areas {
-		if a.StandIn {
+		if a.StandIn && !b.Attempt.Unpinned {
 			a.pin()
 			if a.meshed() {
 				b.Market.followPlan(a)

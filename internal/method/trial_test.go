@@ -149,7 +149,9 @@ func (m *trial) serve(request Call) {
 	}
 	area := m.traders[request.Area]
 	if _, begun := m.due[request.CallName]; !begun {
-		m.due[request.CallName] = m.now + area.takes(request.Task)
+		if m.due[request.CallName] = m.now; request.Task.GetTransit() == nil { // That needs no solver.
+			m.due[request.CallName] += area.takes(request.Task)
+		}
 	}
 	if m.now < m.due[request.CallName] {
 		return
@@ -182,6 +184,9 @@ func (a *trader) calls(kind string) int {
 func (a *trader) reply(task *pb.Task) *pb.Answer {
 	if a.fleet != nil {
 		return a.fleet.answer(task)
+	}
+	if transit := task.GetTransit(); transit != nil { // Each of its ties has a cost of its own.
+		return &pb.Answer{Status: pb.Answer_STATUS_NOT_CONFIRMED, ExportsMw: transit.GetTargetsMw(), NoSolverCall: true}
 	}
 	answerTo := a.answer
 	if a.integerOnly {

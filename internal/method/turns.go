@@ -20,7 +20,7 @@ type turns struct {
 // up instead, which is quicker.
 func (f *fixing) clashed(b *branch, unrest float64) bool {
 	r, s := b.run, b.run.Settings.Fix
-	return b.Attempt.Move == nil && f.Turns.Taken == 0 && !f.Turns.Failed && f.Repriced == s.MostRepricing &&
+	return b.Attempt.Move == nil && f.Rung > 0 && f.Turns.Taken == 0 && !f.Turns.Failed && f.Repriced == s.MostRepricing &&
 		unrest > s.ClashTolerance && r.Budget.affords(s.RoundsPerRepricing*len(r.Names))
 }
 

@@ -119,7 +119,9 @@ func obliging(task *pb.Task) *pb.Answer {
 	targetsMW, multipliers := toy.Terms(task)
 	answer.ExportsMw = targetsMW
 	answer.Multipliers = slices.Repeat([]float64{-30}, len(targetsMW))
-	copy(answer.Multipliers, multipliers)
+	if copy(answer.Multipliers, multipliers); task.GetTransit() != nil {
+		answer.Multipliers = nil
+	}
 	if task.GetPlan() != nil {
 		answer.RelaxedExportsMw, answer.Bounded = targetsMW, true
 	}

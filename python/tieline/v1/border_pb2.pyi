@@ -258,6 +258,7 @@ class Task(_message.Message):
     CONFIRM_FIELD_NUMBER: _builtins.int
     KEEP_FIELD_NUMBER: _builtins.int
     PLAN_FIELD_NUMBER: _builtins.int
+    TRANSIT_FIELD_NUMBER: _builtins.int
     SURVEY_FIELD_NUMBER: _builtins.int
     CHECK_FIELD_NUMBER: _builtins.int
     OFFER_FIELD_NUMBER: _builtins.int
@@ -288,6 +289,8 @@ class Task(_message.Message):
     @_builtins.property
     def plan(self) -> Global___PlanTask: ...
     @_builtins.property
+    def transit(self) -> Global___TransitTask: ...
+    @_builtins.property
     def survey(self) -> Global___SurveyTask: ...
     @_builtins.property
     def check(self) -> Global___CheckTask: ...
@@ -308,15 +311,16 @@ class Task(_message.Message):
         confirm: Global___ConfirmTask | None = ...,
         keep: Global___KeepTask | None = ...,
         plan: Global___PlanTask | None = ...,
+        transit: Global___TransitTask | None = ...,
         survey: Global___SurveyTask | None = ...,
         check: Global___CheckTask | None = ...,
         offer: Global___OfferTask | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "keep", b"keep", "kind", b"kind", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "keep", b"keep", "kind", b"kind", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey", "transit", b"transit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "survey", b"survey", "typical_price", b"typical_price"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "survey", b"survey", "transit", b"transit", "typical_price", b"typical_price"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan", "survey", "check", "offer"]  # noqa: Y015
+    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan", "transit", "survey", "check", "offer"]  # noqa: Y015
     _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_kind) -> _WhichOneofReturnType_kind | None: ...
 
@@ -783,6 +787,32 @@ class PlanTask(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___PlanTask: _TypeAlias = PlanTask  # noqa: Y015
+
+@_typing.final
+class TransitTask(_message.Message):
+    """After a PlanTask: keep the plan's dispatch, and so its net export, but divide that among the ties as nearly
+    like the targets as the area's network allows. The area validates the new plan. It calls no solver.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TARGETS_MW_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """A table."""
+
+    def __init__(
+        self,
+        *,
+        targets_mw: _abc.Iterable[_builtins.float] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["targets_mw", b"targets_mw"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___TransitTask: _TypeAlias = TransitTask  # noqa: Y015
 
 @_typing.final
 class SurveyTask(_message.Message):

@@ -267,7 +267,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Decline_Cause int32
@@ -345,7 +345,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -395,7 +395,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -724,6 +724,7 @@ type Task struct {
 	//	*Task_Confirm
 	//	*Task_Keep
 	//	*Task_Plan
+	//	*Task_Transit
 	//	*Task_Survey
 	//	*Task_Check
 	//	*Task_Offer
@@ -871,6 +872,15 @@ func (x *Task) GetPlan() *PlanTask {
 	return nil
 }
 
+func (x *Task) GetTransit() *TransitTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Transit); ok {
+			return x.Transit
+		}
+	}
+	return nil
+}
+
 func (x *Task) GetSurvey() *SurveyTask {
 	if x != nil {
 		if x, ok := x.Kind.(*Task_Survey); ok {
@@ -938,6 +948,10 @@ type Task_Plan struct {
 	Plan *PlanTask `protobuf:"bytes,24,opt,name=plan,proto3,oneof"`
 }
 
+type Task_Transit struct {
+	Transit *TransitTask `protobuf:"bytes,25,opt,name=transit,proto3,oneof"`
+}
+
 type Task_Survey struct {
 	Survey *SurveyTask `protobuf:"bytes,30,opt,name=survey,proto3,oneof"`
 }
@@ -967,6 +981,8 @@ func (*Task_Confirm) isTask_Kind() {}
 func (*Task_Keep) isTask_Kind() {}
 
 func (*Task_Plan) isTask_Kind() {}
+
+func (*Task_Transit) isTask_Kind() {}
 
 func (*Task_Survey) isTask_Kind() {}
 
@@ -1798,6 +1814,53 @@ func (x *PlanTask) GetSameBound() bool {
 	return false
 }
 
+// After a PlanTask: keep the plan's dispatch, and so its net export, but divide that among the ties as nearly
+// like the targets as the area's network allows. The area validates the new plan. It calls no solver.
+type TransitTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A table.
+	TargetsMw     []float64 `protobuf:"fixed64,1,rep,packed,name=targets_mw,json=targetsMw,proto3" json:"targets_mw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransitTask) Reset() {
+	*x = TransitTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransitTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransitTask) ProtoMessage() {}
+
+func (x *TransitTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransitTask.ProtoReflect.Descriptor instead.
+func (*TransitTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *TransitTask) GetTargetsMw() []float64 {
+	if x != nil {
+		return x.TargetsMw
+	}
+	return nil
+}
+
 // SurveyTask asks a meshed area for Answer.thevenin. It takes no solver call.
 type SurveyTask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1807,7 +1870,7 @@ type SurveyTask struct {
 
 func (x *SurveyTask) Reset() {
 	*x = SurveyTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1882,7 @@ func (x *SurveyTask) String() string {
 func (*SurveyTask) ProtoMessage() {}
 
 func (x *SurveyTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1895,7 @@ func (x *SurveyTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyTask.ProtoReflect.Descriptor instead.
 func (*SurveyTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
 }
 
 // CheckTask has a meshed area's validator check its lines at the flows that its confirmed plan would really
@@ -1849,7 +1912,7 @@ type CheckTask struct {
 
 func (x *CheckTask) Reset() {
 	*x = CheckTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1924,7 @@ func (x *CheckTask) String() string {
 func (*CheckTask) ProtoMessage() {}
 
 func (x *CheckTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1937,7 @@ func (x *CheckTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTask.ProtoReflect.Descriptor instead.
 func (*CheckTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckTask) GetExportsMw() []float64 {
@@ -1936,7 +1999,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2011,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2024,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Answer) GetStatus() Answer_Status {
@@ -2103,7 +2166,7 @@ type PlanKey struct {
 
 func (x *PlanKey) Reset() {
 	*x = PlanKey{}
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2178,7 @@ func (x *PlanKey) String() string {
 func (*PlanKey) ProtoMessage() {}
 
 func (x *PlanKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2191,7 @@ func (x *PlanKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanKey.ProtoReflect.Descriptor instead.
 func (*PlanKey) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PlanKey) GetRun() string {
@@ -2200,7 +2263,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2275,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2288,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -2327,7 +2390,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2402,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2415,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Agenda) GetLatestVersion() uint64 {
@@ -2403,7 +2466,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2478,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2491,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Order) GetBrief() *Brief {
@@ -2532,7 +2595,7 @@ type HoldQuestion struct {
 
 func (x *HoldQuestion) Reset() {
 	*x = HoldQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2607,7 @@ func (x *HoldQuestion) String() string {
 func (*HoldQuestion) ProtoMessage() {}
 
 func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2620,7 @@ func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldQuestion.ProtoReflect.Descriptor instead.
 func (*HoldQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
 }
 
 // Prepare asks the area to store the plan that it confirmed, until the run is decided.
@@ -2574,7 +2637,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2649,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2662,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -2643,7 +2706,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2718,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2731,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -2784,7 +2847,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2859,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2872,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -2846,7 +2909,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +2921,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +2934,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -2926,7 +2989,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3001,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3014,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -2997,7 +3060,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3072,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3085,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -3066,7 +3129,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3141,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3154,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -3130,7 +3193,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +3205,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3218,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -3204,7 +3267,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3279,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3292,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -3285,7 +3348,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3297,7 +3360,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3310,7 +3373,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -3339,7 +3402,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3414,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3427,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -3420,7 +3483,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3495,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3508,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -3473,7 +3536,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3548,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3561,7 @@ func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda_OpenOrder.ProtoReflect.Descriptor instead.
 func (*Agenda_OpenOrder) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *Agenda_OpenOrder) GetRun() string {
@@ -3527,7 +3590,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3602,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3615,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -3608,7 +3671,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\rstart_unix_ms\x18\b \x01(\x03R\vstartUnixMs\x12\x1b\n" +
 	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\x12&\n" +
 	"\x0fback_to_version\x18\x0f \x01(\x04R\rbackToVersion\x12\x12\n" +
-	"\x04held\x18\x14 \x03(\tR\x04held\"\xc5\x05\n" +
+	"\x04held\x18\x14 \x03(\tR\x04held\"\xfa\x05\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
@@ -3622,7 +3685,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06settle\x18\x15 \x01(\v2\x16.tieline.v1.SettleTaskH\x00R\x06settle\x123\n" +
 	"\aconfirm\x18\x16 \x01(\v2\x17.tieline.v1.ConfirmTaskH\x00R\aconfirm\x12*\n" +
 	"\x04keep\x18\x17 \x01(\v2\x14.tieline.v1.KeepTaskH\x00R\x04keep\x12*\n" +
-	"\x04plan\x18\x18 \x01(\v2\x14.tieline.v1.PlanTaskH\x00R\x04plan\x120\n" +
+	"\x04plan\x18\x18 \x01(\v2\x14.tieline.v1.PlanTaskH\x00R\x04plan\x123\n" +
+	"\atransit\x18\x19 \x01(\v2\x17.tieline.v1.TransitTaskH\x00R\atransit\x120\n" +
 	"\x06survey\x18\x1e \x01(\v2\x16.tieline.v1.SurveyTaskH\x00R\x06survey\x12-\n" +
 	"\x05check\x18\x1f \x01(\v2\x15.tieline.v1.CheckTaskH\x00R\x05check\x12-\n" +
 	"\x05offer\x182 \x01(\v2\x15.tieline.v1.OfferTaskH\x00R\x05offerB\x06\n" +
@@ -3694,7 +3758,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\x12\x1c\n" +
 	"\texploring\x18\x03 \x01(\bR\texploring\x12\x1d\n" +
 	"\n" +
-	"same_bound\x18\x04 \x01(\bR\tsameBound\"\f\n" +
+	"same_bound\x18\x04 \x01(\bR\tsameBound\",\n" +
+	"\vTransitTask\x12\x1d\n" +
+	"\n" +
+	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\"\f\n" +
 	"\n" +
 	"SurveyTask\"I\n" +
 	"\tCheckTask\x12\x1d\n" +
@@ -3884,7 +3951,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
@@ -3908,28 +3975,29 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*ConfirmTask)(nil),      // 19: tieline.v1.ConfirmTask
 	(*KeepTask)(nil),         // 20: tieline.v1.KeepTask
 	(*PlanTask)(nil),         // 21: tieline.v1.PlanTask
-	(*SurveyTask)(nil),       // 22: tieline.v1.SurveyTask
-	(*CheckTask)(nil),        // 23: tieline.v1.CheckTask
-	(*Answer)(nil),           // 24: tieline.v1.Answer
-	(*PlanKey)(nil),          // 25: tieline.v1.PlanKey
-	(*Instruction)(nil),      // 26: tieline.v1.Instruction
-	(*Agenda)(nil),           // 27: tieline.v1.Agenda
-	(*Order)(nil),            // 28: tieline.v1.Order
-	(*HoldQuestion)(nil),     // 29: tieline.v1.HoldQuestion
-	(*Prepare)(nil),          // 30: tieline.v1.Prepare
-	(*Report)(nil),           // 31: tieline.v1.Report
-	(*Decline)(nil),          // 32: tieline.v1.Decline
-	(*Receipt)(nil),          // 33: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 34: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 35: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 36: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 37: tieline.v1.Decisions
-	(*Version)(nil),          // 38: tieline.v1.Version
-	(*Recall)(nil),           // 39: tieline.v1.Recall
-	(*Recollection)(nil),     // 40: tieline.v1.Recollection
-	(*Holding)(nil),          // 41: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 42: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 43: tieline.v1.Decisions.Ending
+	(*TransitTask)(nil),      // 22: tieline.v1.TransitTask
+	(*SurveyTask)(nil),       // 23: tieline.v1.SurveyTask
+	(*CheckTask)(nil),        // 24: tieline.v1.CheckTask
+	(*Answer)(nil),           // 25: tieline.v1.Answer
+	(*PlanKey)(nil),          // 26: tieline.v1.PlanKey
+	(*Instruction)(nil),      // 27: tieline.v1.Instruction
+	(*Agenda)(nil),           // 28: tieline.v1.Agenda
+	(*Order)(nil),            // 29: tieline.v1.Order
+	(*HoldQuestion)(nil),     // 30: tieline.v1.HoldQuestion
+	(*Prepare)(nil),          // 31: tieline.v1.Prepare
+	(*Report)(nil),           // 32: tieline.v1.Report
+	(*Decline)(nil),          // 33: tieline.v1.Decline
+	(*Receipt)(nil),          // 34: tieline.v1.Receipt
+	(*LocateRequest)(nil),    // 35: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 36: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 37: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 38: tieline.v1.Decisions
+	(*Version)(nil),          // 39: tieline.v1.Version
+	(*Recall)(nil),           // 40: tieline.v1.Recall
+	(*Recollection)(nil),     // 41: tieline.v1.Recollection
+	(*Holding)(nil),          // 42: tieline.v1.Holding
+	(*Agenda_OpenOrder)(nil), // 43: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil), // 44: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
@@ -3943,57 +4011,58 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	19, // 8: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
 	20, // 9: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
 	21, // 10: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	22, // 11: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	23, // 12: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	16, // 13: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	10, // 14: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	10, // 15: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	2,  // 16: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	17, // 17: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	10, // 18: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	10, // 19: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	10, // 20: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	3,  // 21: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	27, // 22: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	28, // 23: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	37, // 24: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	39, // 25: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	42, // 26: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	8,  // 27: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	9,  // 28: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	30, // 29: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	29, // 30: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	25, // 31: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	7,  // 32: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	33, // 33: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	24, // 34: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 35: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	40, // 36: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	32, // 37: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	4,  // 38: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	5,  // 39: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	38, // 40: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	43, // 41: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	25, // 42: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	7,  // 43: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	41, // 44: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	41, // 45: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	38, // 46: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	6,  // 47: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	25, // 48: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	31, // 49: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	31, // 50: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	34, // 51: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	36, // 52: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	26, // 53: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	26, // 54: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	35, // 55: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	37, // 56: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	53, // [53:57] is the sub-list for method output_type
-	49, // [49:53] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	22, // 11: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
+	23, // 12: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	24, // 13: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	16, // 14: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	10, // 15: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	10, // 16: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	2,  // 17: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	17, // 18: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	10, // 19: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	10, // 20: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	10, // 21: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	3,  // 22: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	28, // 23: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	29, // 24: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	38, // 25: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	40, // 26: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	43, // 27: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	8,  // 28: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	9,  // 29: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	31, // 30: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	30, // 31: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	26, // 32: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	7,  // 33: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	34, // 34: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	25, // 35: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 36: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	41, // 37: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	33, // 38: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	4,  // 39: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	5,  // 40: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	39, // 41: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	44, // 42: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	26, // 43: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	7,  // 44: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	42, // 45: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	42, // 46: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	39, // 47: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	6,  // 48: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	26, // 49: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	32, // 50: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	32, // 51: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	35, // 52: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	37, // 53: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	27, // 54: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	27, // 55: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	36, // 56: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	38, // 57: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	54, // [54:58] is the sub-list for method output_type
+	50, // [50:54] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -4012,23 +4081,24 @@ func file_tieline_v1_border_proto_init() {
 		(*Task_Confirm)(nil),
 		(*Task_Keep)(nil),
 		(*Task_Plan)(nil),
+		(*Task_Transit)(nil),
 		(*Task_Survey)(nil),
 		(*Task_Check)(nil),
 		(*Task_Offer)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[18].OneofWrappers = []any{}
-	file_tieline_v1_border_proto_msgTypes[20].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[19].OneofWrappers = []any{}
+	file_tieline_v1_border_proto_msgTypes[21].OneofWrappers = []any{
 		(*Instruction_Agenda)(nil),
 		(*Instruction_Order)(nil),
 		(*Instruction_Decisions)(nil),
 		(*Instruction_Recall)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[22].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[23].OneofWrappers = []any{
 		(*Order_Task)(nil),
 		(*Order_Prepare)(nil),
 		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[25].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[26].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
@@ -4041,7 +4111,7 @@ func file_tieline_v1_border_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -9,8 +9,10 @@ import numpy as np
 from tieline.area.engines.engine import NOISE_MW, Engine, Optimum
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
 from tieline.area.tasks.standing import standing_plan
-from tieline.area.tasks.state import State
+from tieline.area.tasks.state import NO_PLAN, State
+from tieline.area.tasks.transit import with_transit
 from tieline.area.validator import validate
 from tieline.common.arrays import Floats
 from tieline.solvers.relaxation import FREE, Fixings, ImpossibleFixingsError, Terms
@@ -42,6 +44,7 @@ class Tasks:
             "confirm": self._confirm,
             "keep": self._keep,
             "plan": self._plan,
+            "transit": self._transit,
         }[job.task.WhichOneof("kind") or ""]
         return answer(job.task, state)
 
@@ -100,7 +103,7 @@ class Tasks:
             state = self._from_base(task, task.confirm.bound_multipliers, state)
         terms, search_s = self._terms.exact(task), task.search_seconds or np.inf
         optimum = self._engine.nearest_plan(terms, state.on, task.confirm, search_s)
-        return self._validated(state, optimum)
+        return self._validated(state, optimum, remember=state.plan.size > 0)
 
     def _plan(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.quadratic(task, task.plan.terms)
@@ -115,14 +118,29 @@ class Tasks:
             terms, _nothing_fixed(state), FixTask(share=1, polish=True), search_s
         )
         state = replace(state, fixings=fixings, bound=bound, bound_multipliers=multipliers)
-        reply = self._validated(state, replace(optimum, multipliers=multipliers))
+        reply = self._validated(state, replace(optimum, multipliers=multipliers), remember=True)
         reply.answer.relaxed_exports_mw[:] = _flat(relaxed.exports_mw)
         reply.answer.bounded = bound > -np.inf
-        if not reply.answer.bounded:
-            reply.answer.residual = 0
         return reply
 
-    def _validated(self, state: State, optimum: Optimum) -> FinishJobRequest:
+    def _transit(self, task: Task, state: State) -> FinishJobRequest:
+        inputs, reply = self._inputs, solved(state, Answer(exports_mw=_flat(state.exports_mw)))
+        reply.answer.status = Answer.STATUS_NOT_CONFIRMED
+        # An operator's own model may cost or limit its ties in ways that we cannot see.
+        if state.plan.size and not inputs.own:
+            plan = Plan.from_json(inputs.name, inputs.brief.periods, state.plan.tobytes())
+            targets_mw = self._terms.table(task.transit.targets_mw)
+            plan, exports_mw = with_transit(inputs, plan, state.exports_mw, targets_mw)
+            if validate(inputs, plan).valid:
+                answer, state = (
+                    Answer(exports_mw=_flat(exports_mw)),
+                    replace(state, exports_mw=exports_mw),
+                )
+                reply = _confirmed(state, answer, plan, remember=True)
+        reply.answer.no_solver_call = True
+        return reply
+
+    def _validated(self, state: State, optimum: Optimum, *, remember: bool) -> FinishJobRequest:
         state, plan = _after(state, optimum), optimum.plan()
         verdict = validate(self._inputs, plan)
         if verdict.violations or verdict.cost is None:
@@ -132,8 +150,8 @@ class Tasks:
             return reply
         # The validator's cost, not the solver's: the bound must hold for the plan as published.
         state = replace(state, cost=verdict.cost)
-        reply = solved(replace(state, confirmed_residual=state.residual()), _answer(optimum))
-        reply.answer.residual, reply.plan_json = round_up(state.residual()), plan.to_json()
+        after = replace(state, confirmed_residual=state.residual())
+        reply = _confirmed(after, _answer(optimum), plan, remember=remember)
         if np.isfinite(change := state.residual() - state.confirmed_residual):
             reply.answer.residual_change = float(f"{change:.2g}")
         return reply
@@ -179,6 +197,17 @@ class Tasks:
             state = replace(state, bound=bounds.integral, bound_multipliers=multipliers)
         on = self._engine.base_commitment()
         return state if on is None else replace(state, on=on)
+
+
+def _confirmed(state: State, answer: Answer, plan: Plan, *, remember: bool) -> FinishJobRequest:
+    """Answer with a valid plan. Only a slow area remembers it, since that makes a state large."""
+    answer.residual = round_up(state.residual()) if state.bound > -np.inf else 0
+    plan_json = plan.to_json()
+    if remember:
+        state = replace(state, plan=np.frombuffer(plan_json, np.uint8))
+    reply = solved(state, answer)
+    reply.plan_json = plan_json
+    return reply
 
 
 def kept(
@@ -227,7 +256,7 @@ def _without_degenerate_prices(optimum: Optimum, terms: Terms) -> Optimum:
 def _after(state: State, optimum: Optimum) -> State:
     """Remember an optimum, and its unit commitment too if that is integral."""
     on = optimum.on > 0.5 if optimum.integral else state.on
-    return replace(state, cost=optimum.cost, exports_mw=optimum.exports_mw, on=on)
+    return replace(state, cost=optimum.cost, exports_mw=optimum.exports_mw, on=on, plan=NO_PLAN)
 
 
 def _answer(optimum: Optimum) -> Answer:

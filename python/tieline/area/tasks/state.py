@@ -9,10 +9,13 @@ from dataclasses import dataclass, fields
 from typing import Self
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tieline.area.model.overhead import overhead
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.relaxation import FREE, Fixings
+
+NO_PLAN = np.zeros(0, np.uint8)
 
 
 @dataclass(frozen=True)
@@ -26,6 +29,8 @@ class State:
     bound: float  # proven, on cost + sum(bound_multipliers * exports)
     bound_multipliers: Floats
     confirmed_residual: float  # of the latest plan that was confirmed
+    # The JSON of the valid plan behind `exports_mw`, or NO_PLAN. It is kept for a TransitTask.
+    plan: NDArray[np.uint8]
 
     @classmethod
     def blank(cls, units: int, ties: int, periods: int) -> Self:
@@ -38,6 +43,7 @@ class State:
             bound=-np.inf,
             bound_multipliers=np.zeros(by_tie),
             confirmed_residual=np.nan,
+            plan=NO_PLAN,
         )
 
     @classmethod

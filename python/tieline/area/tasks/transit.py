@@ -1,0 +1,97 @@
+"""Passes power through the area, in on one tie and out on another, without changing its dispatch.
+
+This takes no optimisation, so a slow area can do it in every round. border.proto defines the task.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
+from tieline.area.validator.system import injections_mw
+from tieline.common.arrays import Floats
+
+_NOISE_MW = 1e-4
+_HALVINGS = 5
+
+
+def with_transit(
+    inputs: AreaInputs, plan: Plan, exports_mw: Floats, targets_mw: Floats
+) -> tuple[Plan, Floats]:
+    """Move the plan's exports toward the targets, as far as the area's lines and the ties' ramps
+    allow. Return the new plan and its exports. The net export of each period stays the same."""
+    transit_mw = _balanced(_aims_mw(inputs, exports_mw, targets_mw) - exports_mw)
+    shares = _within_lines(inputs, plan, _with_exports(inputs, plan, exports_mw + transit_mw))
+    exports_mw = exports_mw + transit_mw * _within_ramps(inputs, plan, transit_mw, shares)
+    return _with_exports(inputs, plan, exports_mw), exports_mw
+
+
+def _signs(inputs: AreaInputs) -> Floats:
+    """[tie, 1]: what turns a flow into the area's export, and back."""
+    return np.array([[1.0 if tie.from_area == inputs.name else -1.0] for tie in inputs.brief.ties])
+
+
+def _aims_mw(inputs: AreaInputs, exports_mw: Floats, targets_mw: Floats) -> Floats:
+    """The targets have another net export than the plan. The ties without a ramp make up for that
+    as far as they can, because the others' targets may change as fast as their ramps allow."""
+    ties, start = inputs.brief.ties, inputs.brief.from_period
+    lacking_mw = exports_mw.sum(axis=0) - targets_mw.sum(axis=0)
+    directions = np.sign(lacking_mw) * _signs(inputs)
+    forward_mw = np.array([tie.limit_mw[start:] for tie in ties])
+    reverse_mw = np.array([tie.reverse_limit_mw[start:] for tie in ties])
+    room_mw = np.where(directions > 0, forward_mw, reverse_mw) - np.sign(lacking_mw) * targets_mw
+    room_mw = room_mw.clip(0, np.abs(lacking_mw)) * [[not tie.ramp_mw] for tie in ties]
+    needed_mw = np.maximum(room_mw.sum(axis=0), np.abs(lacking_mw)).clip(min=_NOISE_MW)
+    return np.asarray(targets_mw + lacking_mw * room_mw / needed_mw)
+
+
+def _balanced(moves_mw: Floats) -> Floats:
+    """Shorten the rises or the falls of each period until they cancel."""
+    rises_mw, falls_mw = moves_mw.clip(min=0), -moves_mw.clip(max=0)
+    sums_mw = np.maximum([rises_mw.sum(axis=0), falls_mw.sum(axis=0)], np.finfo(float).tiny)
+    of_rises, of_falls = sums_mw.min(axis=0) / sums_mw
+    return np.asarray(rises_mw * of_rises - falls_mw * of_falls)
+
+
+def _with_exports(inputs: AreaInputs, plan: Plan, exports_mw: Floats) -> Plan:
+    start = inputs.brief.from_period
+    flows_mw = {
+        tie.name: np.append(plan.flows_mw[tie.name][:start], mw)
+        for tie, mw in zip(inputs.brief.ties, _signs(inputs) * exports_mw, strict=True)
+    }
+    return replace(plan, flows_mw=flows_mw)
+
+
+def _within_lines(inputs: AreaInputs, plan: Plan, moved: Plan) -> Floats:
+    """The share of the way to `moved`, in each open period, at which the first line is full."""
+    network, start = inputs.file.network, inputs.brief.from_period
+    if network is None or not network.lines:
+        return np.ones(inputs.brief.periods - start)
+    before_mw, after_mw = (
+        network.power_flow().flows_mw(injections_mw(inputs, network, each))[:, start:]
+        for each in (plan, moved)
+    )
+    limits_mw = np.array([line.limit_mw[start:] for line in network.lines.values()])
+    change_mw = after_mw - before_mw
+    spare_mw = (limits_mw + _NOISE_MW - np.sign(change_mw) * before_mw).clip(min=0)
+    needed_mw = np.where(np.abs(change_mw) > _NOISE_MW**2, np.abs(change_mw), np.nan)
+    return np.asarray(np.fmin.reduce(spare_mw / needed_mw, axis=0, initial=1))
+
+
+def _within_ramps(inputs: AreaInputs, plan: Plan, transit_mw: Floats, shares: Floats) -> Floats:
+    """Halve the shares of the periods on both sides of a broken ramp, and in the end make them
+    zero. The plan itself keeps the ramps, so this ends."""
+    start, ties = inputs.brief.from_period, inputs.brief.ties
+    initial_mw = [[tie.flow_t0_mw if tie.HasField("flow_t0_mw") else np.nan] for tie in ties]
+    flows_mw = np.hstack([initial_mw, [plan.flows_mw[tie.name] for tie in ties]])
+    steps_mw = np.diff(flows_mw)[:, start:]
+    ramps_mw = np.array([tie.ramp_mw or [np.inf] * inputs.brief.periods for tie in ties])
+    allowed_mw = np.maximum(ramps_mw[:, start:] + _NOISE_MW, np.abs(steps_mw))
+    while True:
+        moved_mw = np.diff(_signs(inputs) * shares * transit_mw, prepend=0)
+        broken = (np.abs(steps_mw + moved_mw) > allowed_mw).any(axis=0)
+        if not broken.any():
+            return shares
+        shares = np.where(broken | np.append(broken[1:], False), shares / 2, shares)
+        shares[shares < 2.0**-_HALVINGS] = 0
