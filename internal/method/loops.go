@@ -93,6 +93,21 @@ func (r *Run) forcedMW() (forcedMW []float64) {
 	return forcedMW
 }
 
+// lastingForcedMW is what a later run is told of that. It leaves out the ramps from a past that this run has
+// only kept, or a run that opens those periods again would take the version's flows for forced ones.
+func (r *Run) lastingForcedMW() []float64 {
+	if r.FromPeriod == 0 {
+		return r.forcedMW()
+	}
+	forcedMW := make([]float64, r.Coupling.Periods)
+	for _, tie := range r.Coupling.Ties {
+		for t := range forcedMW {
+			forcedMW[t] += math.Abs(table.Clamp(0, tie.LowMW[t], tie.HighMW[t]))
+		}
+	}
+	return forcedMW
+}
+
 // loopsWereForced reports whether the base version has a loop in a period in which more flow was forced
 // than is today. Such a loop costs nothing, so its flows would otherwise be kept for ever.
 func (r *Run) loopsWereForced(wasMW []float64) bool {

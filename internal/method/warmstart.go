@@ -57,7 +57,7 @@ func (r *Run) warmStart() []byte {
 	e := r.Equilibrium
 	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Coupling.Periods, TypicalPrice: e.Market.TypicalPrice}
 	warm.AttainedGap, warm.AttainedPeriods = r.attainedGap()
-	warm.ForcedMW = r.forcedMW()
+	warm.ForcedMW = r.lastingForcedMW()
 	for k, tie := range r.Coupling.Ties {
 		warm.Prices = append(warm.Prices, warmTie{tie.Name, e.Prices[k]})
 	}
