@@ -22,6 +22,8 @@ TIES = {"upper-tie": ("north", "middle"), "lower-tie": ("middle", "south")}
 TIE_LIMIT_MW = 60.22140760
 # In these scenarios a second tie closes a loop with the north's first, and both have a reactance.
 LOOP, LOOP_WITHOUT_CONSENT, LOOP_TIE = "loop", "loop-without-consent", "second-upper-tie"
+# In this one that tie has no reactance, and the middle's network can take little from it.
+TRANSIT = "transit"
 
 # It is part of the name of each of the north's units, buses and lines, and of each of its errors.
 NAME = "Zanzibarite"
@@ -60,6 +62,17 @@ def write_study(folder: Path) -> Path:
         files[f"scenarios/{scenario}/grid.json"] = {"ties": loop}
         files[f"scenarios/{scenario}/areas/north.json"] = consent | {"network": placed}
         files[f"scenarios/{scenario}/areas/middle.json"] = consent
+    wide = ties["upper-tie"] | {"limit_mw": 200}
+    files[f"scenarios/{TRANSIT}/grid.json"] = {"ties": {"upper-tie": wide, LOOP_TIE: wide}}
+    files[f"scenarios/{TRANSIT}/areas/north.json"] = {"network": placed}
+    files[f"scenarios/{TRANSIT}/areas/middle.json"] = {
+        "network": {
+            "load_share": {"main": 1, "spur": 0},
+            "lines": {"weak": {"from": "main", "to": "spur", "reactance": 0.1, "limit_mw": 5}},
+            "generator_bus": {"coal": "main"},
+            "tie_bus": {"upper-tie": "main", "lower-tie": "main", LOOP_TIE: "spur"},
+        }
+    }
     return write(folder, files)
 
 

@@ -29,6 +29,7 @@ from tests.privacy.markers import (
     RESERVE_SHORT_MW,
     SHED_MW,
     TIE_LIMIT_MW,
+    TRANSIT,
 )
 from tests.privacy.wiretap import Connection, Half, Wiretap
 from tests.waiting import PATIENCE_S, eventually
@@ -147,7 +148,10 @@ class _Script:
         # Only now, since the runs above can start warm from a day-ahead version alone.
         runs["intraday"] = self._run(from_period=1)
         runs["killed-worker"] = self._run_past_a_death()
-        runs["bids-only"] = self._run_with_bids_only()
+        self._restart_worker(solver="default", solve_floor_s=4)
+        runs[TRANSIT] = self._run(what_if=True, scenario=TRANSIT)
+        self._restart_worker(solver="bids-only", solve_floor_s=0)
+        runs["bids-only"] = self._run(what_if=True)
         self.north.cap_what_ifs(WhatIfCap(most=0))
         runs["declined"] = self._run(what_if=True)
         self.recording.failures = {name: self._failure(run) for name, run in runs.items()}
@@ -172,12 +176,11 @@ class _Script:
         nodes.up(cluster)
         return self.coordinator.follow(run)
 
-    def _run_with_bids_only(self) -> Run:
+    def _restart_worker(self, **settings: object) -> None:
         worker = self.recording.cluster.node("north-worker-0")
         processes.stop(processes.find([worker]).values())
-        nodes.configure(worker, solver="bids-only")
+        nodes.configure(worker, **settings)
         nodes.up(self.recording.cluster)
-        return self._run(what_if=True)
 
     def _answered(self, run: Run, kind: str) -> bool:
         messages = [message for area, message in self.recording.messages() if area == "north"]

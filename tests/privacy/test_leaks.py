@@ -31,6 +31,7 @@ from tests.privacy.markers import (
     STANDING_COST,
     TIE_LIMIT_MW,
     TIES,
+    TRANSIT,
     search,
 )
 from tests.privacy.recording import PATCHES, Recording, record
@@ -85,6 +86,7 @@ def test_the_recording_covers_every_kind_of_ending(recording: Recording) -> None
         "lumpy-unit": (Run.OUTCOME_REFUSED, ANY),  # cancelled, unless it gave up first
         "lying-solver": (Run.OUTCOME_REFUSED, Run.REFUSAL_CANCELLED),
         "killed-worker": (Run.OUTCOME_COMMITTED, 0),
+        TRANSIT: (Run.OUTCOME_EVALUATED, 0),
         "bids-only": (Run.OUTCOME_EVALUATED, 0),
     }
 
@@ -140,7 +142,8 @@ def test_a_priced_shortage_is_no_shortfall_at_the_border(recording: Recording) -
 
 
 def test_an_area_sends_and_is_sent_no_names_but_those_of_its_ties(recording: Recording) -> None:
-    public = {run.id for run in recording.runs.values()} | {*PATCHES, LOOP, LOOP_WITHOUT_CONSENT}
+    scenarios = {*PATCHES, LOOP, LOOP_WITHOUT_CONSENT, TRANSIT}
+    public = {run.id for run in recording.runs.values()} | scenarios
     for area in AREAS:
         ties = TIES | {LOOP_TIE: TIES["upper-tie"]}
         own = {name for tie, ends in ties.items() if area in ends for name in (tie, *ends)}
@@ -156,6 +159,7 @@ def test_an_area_is_sent_terms_for_its_own_ties_only(recording: Recording) -> No
             rows = sum(area in ends for ends in TIES.values())
             if brief.scenario.startswith(LOOP) and area in TIES["upper-tie"]:
                 rows += 1 if task.HasField("check") else 3  # a tie, and two market flows
+            rows += brief.scenario == TRANSIT and area in TIES["upper-tie"]
             size = rows * (PERIODS - brief.from_period)
             kind = getattr(task, task.WhichOneof("kind") or "")
             fields = [*kind.ListFields(), *getattr(kind, "terms", kind).ListFields()]
@@ -181,7 +185,11 @@ def replies_of_the_north(recording: Recording) -> Iterator[tuple[str, Report]]:
 
 def test_more_crosses_only_with_reactances_and_consent(recording: Recording) -> None:
     replies = list(replies_of_the_north(recording))
-    more = {s for s, m in replies if m.answer.thevenin or len(m.answer.exports_mw) > PERIODS}
+    more = {
+        scenario
+        for scenario, m in replies
+        if m.answer.thevenin or len(m.answer.exports_mw) > PERIODS * (1 + (scenario == TRANSIT))
+    }
     assert more == {LOOP}
     assert {len(m.answer.exports_mw) for s, m in replies if s == LOOP} == {0, 4 * PERIODS}
     # The gateway itself declines, so no worker's answer could have crossed.
