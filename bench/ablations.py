@@ -83,6 +83,7 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "network-stiffness": {"Kirchhoff.FixStiffness": 1},
     "network-tempering": {"Kirchhoff.TemperedPrices": 4},
     "longer-settling": {"Kirchhoff.SettleRounds": 0},
+    "resumed-settling": {"Kirchhoff.Resumptions": 0},
     "market-premium": {"Kirchhoff.PremiumShare": 1},
     "near-the-law": {"Kirchhoff.NearMW": 0},
     "firming": {"Kirchhoff.Firming": 1},

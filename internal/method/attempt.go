@@ -20,9 +20,11 @@ type attempt struct {
 	Replanned bool
 	// Unpinned says that the flows do not follow the slow areas' plans.
 	Unpinned bool
-	// Fixed has the areas as settling found them.
-	Fixed        []*area
-	SettledAgain bool
+	// Fixed has the areas as settling found them, and Settled as it left them.
+	Fixed, Settled []*area
+	SettledAgain   bool
+	// Resumed counts the returns from confirming to settling, before any agreement.
+	Resumed int
 }
 
 // startAttempt begins from the converged prices, with nothing fixed but the slow areas' plans.

@@ -3,6 +3,7 @@ package method
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
@@ -15,8 +16,9 @@ const (
 	toleratedMW = 0.25
 )
 
-// mostPremium is in typical prices. Solvers lose their accuracy beyond it.
-const mostPremium = 1e6
+// These are in typical prices. Solvers lose their accuracy beyond them, and sooner with market flows,
+// since a full line multiplies a premium many times.
+const mostPremium, mostSteeringPremium = 1e6, 1e4
 
 // confirming has every area come as near to its targets as is worth a premium, and validate that plan.
 // Between rounds the pump moves the flows, until all areas have confirmed the same ones.
@@ -47,7 +49,10 @@ func (c *confirming) step(b *branch) event {
 		if len(b.Calls) > 0 { // The areas are checking their lines.
 			return pending
 		}
-		if c.Pump.inVain(b) {
+		if worthResuming(b) {
+			return unsettled
+		}
+		if c.Pump.inVain(b) && !c.nearlyClosedRoundSlowArea(b) {
 			return stuck
 		}
 		if c.PinnedRound == b.StageRounds {
@@ -58,7 +63,10 @@ func (c *confirming) step(b *branch) event {
 	c.MismatchMW = m.totalMismatchMW()
 	// A pinned area's calls are dear, so it waits until the others have confirmed.
 	taskFor := func(a *area) *pb.Task { return c.task(b, a) }
-	if b.ask(ofCalled(taskFor)); len(b.Calls) == 0 {
+	if !c.nearlyClosedRoundSlowArea(b) || b.StageRounds < c.PinnedRound+b.run.Settings.Confirm.ExactRounds {
+		b.ask(ofCalled(taskFor))
+	}
+	if len(b.Calls) == 0 {
 		pinEngines(b)
 		b.ask(taskFor)
 		c.PinnedRound = b.StageRounds
@@ -70,6 +78,16 @@ func (c *confirming) step(b *branch) event {
 		b.StageRounds++
 	}
 	return pending
+}
+
+// nearlyClosedRoundSlowArea reports whether little more than a call to a slow network on a loop is lacking. The
+// last kilowatts take the others dozens of rounds there, and that call would move the flows again anyway.
+func (c *confirming) nearlyClosedRoundSlowArea(b *branch) bool {
+	m := b.Market
+	waiting := func(a *area) bool {
+		return a.StandIn && m.steers(a) && !a.Confirmed && c.PinnedCalls[a.Index] < m.settings.Kirchhoff.MostSlowConfirmations
+	}
+	return b.run.Best == nil && slices.ContainsFunc(m.Areas, waiting) && m.mismatchMW() <= 2*toleratedMW
 }
 
 func confirmed(a *area) bool { return a.Confirmed }
@@ -114,11 +132,15 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	converged, latest := r.Equilibrium.Market.Areas[a.Index].Curve.Multipliers, b.tempered(a)
 	least := math.Pow(r.Settings.SlowAreas.Premium, float64(c.PinnedCalls[a.Index]))
 	least = max(least, s.NegligibleShare*r.Budget.haste()*r.Equilibrium.ValueTraded/(b.Market.TypicalPrice*max(c.MismatchMW, toleratedMW)))
+	most := mostPremium
+	if b.Market.steers(a) {
+		most = mostSteeringPremium
+	}
 	beyond := func(i, t int) float64 {
 		premium := max(cmp.Or(b.Attempt.FirstPremium, 1)*math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t])), least)
-		if i >= a.Ties { // A market flow need only be near its target, but must stay in a period that is closed.
-			if !a.Confirmed || !a.meets(t) {
-				premium = r.Settings.Kirchhoff.PremiumShare * math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t]))
+		if i >= a.Ties { // A market flow need only be near its target, but must stay in a closed period or a slow area's second call.
+			if c.PinnedCalls[a.Index] == 0 && (!a.Confirmed || !a.meets(t)) {
+				premium = r.Settings.Kirchhoff.PremiumShare * min(math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t])), most)
 			}
 		} else if other, _ := b.Market.neighbour(a, i); pinned(other) && !a.Pinned {
 			// To call that area again would be dear. But if the others cannot close a gap, it must take it.
@@ -129,7 +151,7 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 		if a.IntegerOnly {
 			premium = c.enginePremium(b, a)
 		}
-		return min(premium*(b.Market.TypicalPrice+s.OwnPriceShare*math.Abs(converged[i][t])), mostPremium*b.Market.TypicalPrice)
+		return min(premium*(b.Market.TypicalPrice+s.OwnPriceShare*math.Abs(converged[i][t])), most*b.Market.TypicalPrice)
 	}
 	multipliers = latest.Map(func(i, t int) float64 {
 		pushes := c.Pump.Pushes[a.Ends[i].Tie][t]

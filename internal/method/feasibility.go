@@ -15,9 +15,10 @@ type feasibilityCheck struct {
 	Certificate            *certificate
 }
 
+// feasibilityInDoubt is false for a real network, whose relaxations take minutes to agree exactly.
 func feasibilityInDoubt(b *branch) bool {
 	r := b.run
-	return r.Best == nil && !r.FeasibilityChecked && !r.Budget.hurried() && b.Market.every(called) &&
+	return r.Best == nil && !r.FeasibilityChecked && !r.Budget.hurried() && !r.Budget.ManyTies && b.Market.every(called) &&
 		r.Settings.Price.FeasibilityRounds > 0
 }
 

@@ -98,9 +98,11 @@ func (m *market) tradedMW(a *area, t int) float64 {
 
 // stillSteering reports whether settling should go on for the sake of the networks on loops. They can be held
 // back by many lines at once, and ADMM finds a way between those in quicker rounds than the pump does.
-func (m *market) stillSteering(rounds int, haste float64) bool {
+// Each time that settling has been resumed, they must come nearer.
+func (m *market) stillSteering(rounds, resumed int) bool {
 	s := m.settings.Kirchhoff
-	return float64(rounds)*math.Sqrt(haste) < float64(s.SettleRounds) && !m.every(func(a *area) bool { return a.StandIn || !m.steers(a) || a.within(s.SettledMW) })
+	nearMW := s.SettledMW / math.Pow(4, float64(resumed))
+	return rounds < s.SettleRounds && !m.every(func(a *area) bool { return a.StandIn || !m.steers(a) || a.within(nearMW) })
 }
 
 // meets reports whether the area's latest answer is at all of a period's targets.

@@ -343,9 +343,11 @@ type KirchhoffSettings struct {
 	// price, so theirs are tempered less than in FixSettings.
 	FixStiffness, TemperedPrices float64
 	// Settling goes on for up to SettleRounds until such areas are within SettledMW of all their targets, and
-	// the weights grow by SettleGrowth in each further round. It gets fewer rounds where they are dear.
+	// the weights grow by SettleGrowth in each further round.
 	SettleRounds            int
 	SettledMW, SettleGrowth float64
+	// A run without an agreement resumes it so often, each time after so many rounds of confirming.
+	Resumptions, RoundsBeforeResuming int
 	// While confirming, the premium on a market flow is this share of that on an export.
 	PremiumShare float64
 	// The pump leaves a period alone whose physical flows are so near to its schedule.
@@ -360,6 +362,8 @@ type KirchhoffSettings struct {
 	// A slow area's terms weigh each tie and each market flow at these multiples of its net export. After its
 	// last plan, its stand-in is PlanFirmness times stiffer.
 	PlanSplit, PlanSteering, PlanFirmness float64
+	// It is asked to confirm before the others have quite closed, up to so many times in an attempt.
+	MostSlowConfirmations int
 	// In place of the UsualTime, a run may improve for ImprovingTime, or for so many times as long as its first
 	// agreement took. Much of a gap round loops is the relaxation's own, so it stays wide whatever is found.
 	ImprovingTime   time.Duration
@@ -415,8 +419,8 @@ func DefaultSettings() *Settings {
 			OpeningSteering: 2, LeastSteering: 0.03, MostSteering: 100, Noise: 5,
 			StuckMW: 1, StuckGrowth: 1.5, MostFirmness: 1e4, Easing: 1.5, StrainingFirmness: 8, StrainingMW: 2,
 			ProvingSplit: 1e-3, ProvingClearings: 3, StrainingRounds: 160, FixStiffness: 5, TemperedPrices: 30,
-			SettleRounds: 80, SettledMW: 0.3, SettleGrowth: 1.05, PremiumShare: 0.1, NearMW: 4, MarketFirmness: 4, Firming: 4,
-			MostCuts: 12, MissesBeforeCuts: 2, CutMarginMW: 0.05, CutFirmness: 1e4, PlanSplit: 5, PlanSteering: 0.5, PlanFirmness: 3,
+			SettleRounds: 30, SettledMW: 1, Resumptions: 3, RoundsBeforeResuming: 12, SettleGrowth: 1.05, PremiumShare: 0.1, NearMW: 4, MarketFirmness: 4, Firming: 4,
+			MostCuts: 12, MissesBeforeCuts: 2, CutMarginMW: 0.05, CutFirmness: 1e4, PlanSplit: 5, PlanSteering: 0.5, PlanFirmness: 3, MostSlowConfirmations: 6,
 			ImprovingTime: 50 * time.Second, ImprovingFactor: 3,
 		},
 	}

@@ -2,6 +2,7 @@ package method
 
 import (
 	"math"
+	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -37,6 +38,21 @@ func startSettlingAgain(b *branch) stage {
 	return &settling{}
 }
 
+// worthResuming reports whether confirming is slow to close among networks on loops. Where many lines are
+// full, the pump zigzags between them for longer than ADMM needs.
+func worthResuming(b *branch) bool {
+	r, s := b.run, b.run.Settings.Kirchhoff
+	return r.Best == nil && b.Attempt.Settled != nil && b.Attempt.Resumed < s.Resumptions && b.StageRounds >= s.RoundsBeforeResuming &&
+		slices.ContainsFunc(b.Market.Areas, b.Market.steers) && b.Market.every(called) && r.Budget.affords(2*s.SettleRounds)
+}
+
+// resumeSettling goes on from the curves with which settling ended.
+func resumeSettling(b *branch) stage {
+	b.Attempt.Resumed++
+	b.Market = b.Market.withCurvesOf(b.Attempt.Settled)
+	return &settling{}
+}
+
 // withCurvesOf returns a copy of the market that has the supply curves of an earlier one.
 func (m *market) withCurvesOf(earlier []*area) *market {
 	other := m.copy()
@@ -56,12 +72,13 @@ func (s *settling) step(b *branch) event {
 	near := m.estimatedGap(called) <= settings.Tolerance*math.Pow(r.Budget.haste(), 2)*r.Equilibrium.ValueTraded
 	stalled := s.Residual > settings.StalledShare*was
 	done := rounds > 0 && near || rounds > 1 && stalled || rounds >= settings.MostRounds
-	if done && m.stillSteering(rounds, r.Budget.haste()) {
+	if done && m.stillSteering(rounds, b.Attempt.Resumed) {
 		done = false
 		m.stiffen(r.Settings.Kirchhoff.SettleGrowth)
 		m.clear()
 	}
 	if done || !r.Budget.affords(settings.MostRounds) || turnedSlow(b) {
+		b.Attempt.Settled = m.copy().Areas
 		return finished
 	}
 	b.ask(m.withTransits(func(a *area) *pb.Task {

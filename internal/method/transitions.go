@@ -44,6 +44,7 @@ const (
 	unmet                   // even with no unit fixed, the others cannot meet the slow areas' plans
 	slowed                  // an area has turned slow
 	declined                // no area makes an offer
+	unsettled               // the flows are too far apart for the pump
 	stuck                   // these unit commitments cannot be brought to agree
 	infeasible              // it is proven that no agreement exists
 	stateLost               // an area no longer has something that it computed for this run
@@ -99,6 +100,7 @@ var transitions = []transition{
 	{confirmStage, finished, goodEnough, endRun},
 	{confirmStage, finished, worthAnotherAttempt, startMoreAttempts},
 	{confirmStage, finished, always, endBranch},
+	{confirmStage, unsettled, always, resumeSettling},
 	{confirmStage, stuck, holding, negotiate},
 	{confirmStage, stuck, mayRepairBase, startRepairing},
 	{confirmStage, stuck, feasibilityInDoubt, startFeasibilityCheck},

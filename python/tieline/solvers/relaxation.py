@@ -93,9 +93,9 @@ class Solution:
     renewable_mw: Floats  # [renewable, period]
     shortfall_mw: Floats  # [period]: all imbalance and missing reserve that no relief covers
     relief_mw: Floats = field(default_factory=lambda: np.zeros((0, 0)))  # [relief, period]
-    # If the solver can tell: the commitment within some fixings that each unit would choose at
-    # this optimum's prices, [unit, period], and what it would gain by that, [unit].
-    best_responses: Callable[[Fixings], tuple[Bools, Floats]] | None = None
+    # If the solver can tell: the commitment that each unit would choose at this optimum's prices
+    # if nothing were fixed, [unit, period], and what it would gain by that, [unit].
+    best_responses: Callable[[], tuple[Bools, Floats]] | None = None
 
 
 class Relaxation(Protocol):

@@ -13,10 +13,11 @@ from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.problem import AreaProblem, Line, MarketFlows, Startup, TieEnd, Unit
 from tieline.v1.border_pb2 import ConfirmTask, SettleTask, Task, Terms
 
+from tests.ablated import SEARCH_SETTINGS
 from tests.solvers.columns.cases import random_area, random_terms
 from tests.solvers.columns.test_relaxation import LARGE_SEED, nothing_fixed
 
-LARGE, PERIODS = replace(DEFAULT_SETTINGS, large_network_buses=2), 3
+LARGE, PERIODS = replace(SEARCH_SETTINGS, large_network_buses=2), 8
 
 
 def test_a_large_network_is_never_given_to_highs(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -33,7 +34,8 @@ def test_a_large_network_is_never_given_to_highs(monkeypatch: pytest.MonkeyPatch
 
 def load_pocket(settings: SearchSettings = LARGE) -> tuple[BuiltinEngine, Bools]:
     """All the load is at bus 1, behind a line of 100 MW from the cheap unit. The other unit there
-    is off, so the area depends on its tie for the rest."""
+    is off, so the area depends on its tie
+    in the first period. Once started, that unit must run in all."""
     ones, never = np.ones(PERIODS), np.zeros(PERIODS, bool)
     cheap = Unit(
         name="cheap", bus=0, minimum_mw=0, maximum_mw=200, ramp_up_mw=200, ramp_down_mw=200,
@@ -42,10 +44,12 @@ def load_pocket(settings: SearchSettings = LARGE) -> tuple[BuiltinEngine, Bools]
         startups=(Startup(0, 1, 1, ~never, never),), initially_on=False, initial_mw=0,
         must_be_on=never, must_be_off=never,
     )  # fmt: skip
-    local = replace(cheap, name="local", bus=1, curve_cost=np.array([100.0, 2500]))
+    local = replace(
+        cheap, name="local", bus=1, curve_cost=np.array([100.0, 2500]), min_up_periods=PERIODS
+    )
     problem = AreaProblem(
         periods=PERIODS,
-        demand_mw=105 * ones,
+        demand_mw=np.append(105, 50 * ones[1:]),
         reserve_mw=0 * ones,
         load_share=np.array([0.0, 1]),
         lines=(Line(0, 1, 0.1, 100 * ones),),
@@ -63,7 +67,7 @@ def settled(settings: SearchSettings, price: float) -> Optimum:
     engine, on = load_pocket(settings)
     terms = Terms(
         targets_mw=[0] * 2 * PERIODS,
-        multipliers=[-price] * PERIODS + [0] * PERIODS,
+        multipliers=[-price] + [-10] * (PERIODS - 1) + [0] * PERIODS,
         tie_weights=[1] * 2 * PERIODS,
         net_weights=[0] * PERIODS,
     )
@@ -71,18 +75,21 @@ def settled(settings: SearchSettings, price: float) -> Optimum:
     return engine.settle(engine.terms.quadratic(task, terms), on, np.full((2, PERIODS), -11.0))
 
 
+@pytest.mark.heuristic
 def test_a_line_keeps_a_margin_while_the_area_settles() -> None:
-    assert settled(LARGE, 11).exports_mw[0] == pytest.approx(-6)
-    assert settled(replace(LARGE, line_margin_mw=0), 11).exports_mw[0] == pytest.approx(-5)
+    assert settled(LARGE, 11).exports_mw[0, 0] == pytest.approx(-6)
+    assert settled(replace(LARGE, line_margin_mw=0), 11).exports_mw[0, 0] == pytest.approx(-5)
 
 
+@pytest.mark.heuristic
 def test_a_unit_is_started_while_settling_only_once_the_price_shows_that_it_must() -> None:
     assert not settled(LARGE, 60).on[1].any()
     strained = settled(LARGE, 200)
     assert strained.on[1].all()
-    assert (strained.exports_mw[0] >= 0).all()
+    assert strained.exports_mw[0, 0] >= 0
 
 
+@pytest.mark.heuristic
 def test_confirming_starts_the_unit_that_relieves_the_full_line() -> None:
     engine, on = load_pocket()
     zeros = [0] * 2 * PERIODS

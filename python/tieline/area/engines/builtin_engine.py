@@ -75,8 +75,7 @@ class BuiltinEngine:
         diver = self._diver(terms, 0, np.inf)
         node = diver.solve(on.astype(np.int8))
         if terms.line_margin_mw and (hopeless := _hopeless(diver, node, converged)).any():
-            released = to_release(hopeless, self._settings.hopeless_margin_periods)
-            node = follow_prices(diver, node, released, steps=1)
+            node = follow_prices(diver, node, hopeless, steps=1)
         return self._optimum(terms, node.solution)
 
     def tangent(self) -> Tangent | None:
@@ -134,9 +133,8 @@ class BuiltinEngine:
                 diver, self._diver(lenient, task.seed, search_s), node, task.margin_periods
             )
         if (missed := _worth_a_search(diver, node, task)).any():
-            released = to_release(missed, task.margin_periods)
             search = _search_large_network if diver.has_large_network else _search
-            node = search(diver, node, released, task)
+            node = search(diver, node, missed, task)
         return self._optimum(terms, node.solution)
 
     @cached_property
@@ -181,8 +179,8 @@ def _hopeless(diver: Diver, node: Node, converged: Floats) -> Bools:
     return np.asarray((is_off & is_dear) | (solution.shortfall_mw > NOISE_MW))
 
 
-def _search(diver: Diver, node: Node, released: Bools, task: ConfirmTask) -> Node:
-    thorough = task.thorough or not diver.large
+def _search(diver: Diver, node: Node, missed: Bools, task: ConfirmTask) -> Node:
+    released, thorough = to_release(missed, task.margin_periods), task.thorough or not diver.large
     node = recommit(diver, node, released, thorough=thorough)
     if diver.left_s and (node.has_shortfall or (task.exact and thorough)):
         on = recommit_exactly(diver, node.solution, released, task.seed)
@@ -190,11 +188,11 @@ def _search(diver: Diver, node: Node, released: Bools, task: ConfirmTask) -> Nod
     return node
 
 
-def _search_large_network(diver: Diver, node: Node, released: Bools, task: ConfirmTask) -> Node:
+def _search_large_network(diver: Diver, node: Node, missed: Bools, task: ConfirmTask) -> Node:
     """To free all units there takes minutes, so that is the last resort."""
-    node = follow_prices(diver, node, released, diver.settings.regret_steps)
+    node = follow_prices(diver, node, missed, diver.settings.regret_steps)
     if task.thorough and node.has_shortfall:
-        node = recommit(diver, node, released, thorough=False)
+        node = recommit(diver, node, to_release(missed, task.margin_periods), thorough=False)
     return node
 
 

@@ -30,11 +30,12 @@ def polish(diver: Diver, best: Node) -> Node:
     return best
 
 
-def follow_prices(diver: Diver, best: Node, released: Bools, steps: int) -> Node:
+def follow_prices(diver: Diver, best: Node, periods: Bools, steps: int) -> Node:
     """Decide afresh only what a few units would change at the prices of their own buses.
 
     In a large network it takes long to solve with many units free. But the prices of a fixed
-    commitment already say which few would relieve a full line, or could be spared.
+    commitment already say which few would relieve a full line, or could be spared. They must
+    want to change in the given periods, but their minimum times may reach far beyond those.
     """
     settings, tried = diver.settings, np.zeros(len(best.fixings), bool)
     started, most_solves = diver.solves, settings.patient_bus_solves / len(diver.problem.load_share)
@@ -44,21 +45,30 @@ def follow_prices(diver: Diver, best: Node, released: Bools, steps: int) -> Node
             best.solution.best_responses and diver.left_s and diver.solves - started < most_solves
         ):
             break
-        wanted, gains = best.solution.best_responses(fixed_except(on, released))
-        gains = np.where((wanted != on).any(axis=1) & ~tried, gains, 0)
+        wanted, gains = best.solution.best_responses()
+        changes = _reaching(wanted != on, periods)
+        gains = np.where(changes.any(axis=1) & ~tried, gains, 0)
         # A large unit gains the most, but a small one may be all that is needed.
         ranks = gains * diver.luck, gains * diver.luck / np.maximum(diver.sizes_mw, NOISE_MW)
         units = np.unique([np.argsort(-rank)[: settings.regretful_units] for rank in ranks])
         if gains[units].sum() <= diver.negligible(best):
             break
         units, fixings = units[gains[units] > 0], on.astype(np.int8)
-        fixings[units] = np.where(wanted != on, FREE, fixings)[units]
+        fixings[units] = np.where(changes, FREE, fixings)[units]
         found = diver.search(
             diver.solve(fixings), best.objective - diver.negligible(best), solves=0
         )
         tried[units] = found is None
         best = found or best
     return best
+
+
+def _reaching(changes: Bools, periods: Bools) -> Bools:
+    """Keep each unit's runs of changes that reach into these periods."""
+    kept = np.zeros_like(changes)
+    for run in stretches(np.ones(changes.shape), changes):
+        kept[run.unit, run.periods] = periods[run.periods].any()
+    return kept
 
 
 def reverse_one(diver: Diver, fixings: Fixings, on: Bools, seed: int) -> Fixings:

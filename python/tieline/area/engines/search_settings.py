@@ -43,7 +43,6 @@ class SearchSettings:
     hopeless_mw: float = 0.3
     hopeless_share: float = 0.3
     hopeless_factor: float = 3
-    hopeless_margin_periods: int = 2
     # From so many buses it does not polish.
     unpolished_buses: int = 600
     # A solve takes longer the more buses there are. Once a call's solves times its buses reach the

@@ -97,29 +97,26 @@ class ColumnRelaxation:
         coupling, mixture = self._coupling, self._master.mixture
         cost = float(mixture.cost.sum()) - self._overcharge(mixture.on)
         relief_mw, tariffs = coupling.relief_mw(), [each.price for each in self._problem.reliefs]
-        prices = coupling.prices(coupling.vertex.duals)
+        on, prices = mixture.on.copy(), coupling.prices(coupling.vertex.duals)
         return Solution(
             objective=cost + coupling.cost(),
             cost=cost + float(np.dot(tariffs, relief_mw.sum(axis=1))),
             exports_mw=coupling.exports_mw(),
             marginal_cost=coupling.marginal_cost(coupling.vertex.duals),
-            on=mixture.on.copy(),
+            on=on,
             output_mw=mixture.output_mw.copy(),
             reserve_mw=mixture.reserve_mw.copy(),
             renewable_mw=coupling.renewable_mw(),
             shortfall_mw=coupling.shortfall_mw(),
             relief_mw=relief_mw,
-            best_responses=partial(self._best_responses, prices, self._mixture_values(prices)),
+            best_responses=partial(self._best_responses, on, prices, self._mixture_values(prices)),
         )
 
-    def _best_responses(
-        self, prices: Prices, known: Floats, fixings: Fixings
-    ) -> tuple[Bools, Floats]:
-        cutoffs = known - _LEAST_GAIN_MW * self._price
-        found, values = cheapest_schedules(self._fleet, prices, self._masks(fixings), cutoffs)
-        on = fixings == ON
-        on[found.unit] = found.on
-        return on, cutoffs - values
+    def _best_responses(self, on: Floats, prices: Prices, known: Floats) -> tuple[Bools, Floats]:
+        cutoffs, wanted = known - _LEAST_GAIN_MW * self._price, on > 0.5
+        found, values = cheapest_schedules(self._fleet, prices, self._own_masks, cutoffs)
+        wanted[found.unit] = found.on
+        return wanted, cutoffs - values
 
     def _masks(self, fixings: Fixings) -> Masks:
         own = self._own_masks
