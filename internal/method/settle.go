@@ -71,7 +71,9 @@ func (s *settling) step(b *branch) event {
 	settings, rounds := r.Settings.Settle, b.StageRounds
 	near := m.estimatedGap(called) <= settings.Tolerance*math.Pow(r.Budget.haste(), 2)*r.Equilibrium.ValueTraded
 	stalled := s.Residual > settings.StalledShare*was
-	done := rounds > 0 && near || rounds > 1 && stalled || rounds >= settings.MostRounds
+	// Fixing ended with every unit fixed, so where calls are dear its last round may count as the first of these.
+	judged := rounds > 0 || r.Budget.dear() && !b.Attempt.SettledAgain && m.every(called) && !r.Coupling.Meshed()
+	done := judged && near || rounds > 1 && stalled || rounds >= settings.MostRounds
 	if done && m.stillSteering(rounds, b.Attempt.Resumed) {
 		done = false
 		m.stiffen(r.Settings.Kirchhoff.SettleGrowth)
