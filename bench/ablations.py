@@ -72,6 +72,7 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "soft-premium": {"IntegerOnly.SoftPremium": 3000},
     "firm-premium": {"IntegerOnly.FirmShare": 0},
     "blind-stiffness": {"IntegerOnly.BlindStiffness": 1},
+    "engine-rest": {"IntegerOnly.RestShare": 0},
     "engine-patience": {"IntegerOnly.PatientCalls": NEVER, "IntegerOnly.StrictCalls": NEVER},
     "sharing": {"Sharing.MostStrokes": 0},
     "steering-secants": {"Kirchhoff.LeastSteering": 2, "Kirchhoff.MostSteering": 2},

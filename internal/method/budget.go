@@ -117,6 +117,17 @@ func (b *budget) roundTime() time.Duration {
 	return longest
 }
 
+// freeRounds is how many rounds the others can play in a small share of an integer-only area's call. Its bids
+// describe them better for each, and that saves calls.
+func (b *budget) freeRounds() (rounds int) {
+	for area, p := range b.Paces {
+		if b.integerOnly(area) {
+			rounds = max(rounds, int(b.settings.IntegerOnly.RestShare*float64(p.Last)/float64(b.roundTime())))
+		}
+	}
+	return rounds
+}
+
 // dear reports whether calls take long enough for a user to care how many there are.
 func (b *budget) dear() bool { return b.roundTime() >= b.settings.Time.DearRound || b.anySlow() }
 

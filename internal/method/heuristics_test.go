@@ -41,6 +41,7 @@ var (
 	fourEnginesDay   = day{areas: 4, units: 10, periods: 3, largestMW: 1200, limitMW: 400, spread: 0.4, load: 0.5, call: brisk, engines: 4}
 	scarceEnginesDay = day{areas: 4, units: 10, periods: 1, largestMW: 150, limitMW: 400, spread: 0.4, load: 0.995, call: dearCall, slowCall: slowCall, engines: 4}
 	tightEnginesDay  = day{areas: 8, units: 10, periods: 2, largestMW: 150, limitMW: 400, spread: 0.4, load: 0.995, call: slowCall, engines: 8}
+	restingDay       = day{areas: 3, units: 10, periods: 2, largestMW: 400, limitMW: 400, spread: 1.5, load: 0.6, call: brisk, slowCall: slowCall, engines: 1}
 	spikyEngineDay   = day{areas: 2, units: 10, periods: 1, largestMW: 400, limitMW: 400, spread: 0.4, load: 0.8, call: brisk, engines: 1, spikes: true}
 
 	congestedDay = day{areas: 3, units: 6, periods: 1, largestMW: 1200, limitMW: 1500, spread: 0.4, load: 0.7, call: dearCall, lineMW: 50}
@@ -85,6 +86,7 @@ func TestHeuristicsThatMakeRunsShorter(t *testing.T) {
 		{"engine-growth", twoEnginesDay, 20, func(s *Settings) { s.IntegerOnly.Growth = 0 }},
 		{"engine-patience", fourEnginesDay, 7, func(s *Settings) { s.IntegerOnly.PatientCalls, s.IntegerOnly.StrictCalls = math.Inf(1), math.Inf(1) }},
 		{"sharing", tightEnginesDay, 20, func(s *Settings) { s.Sharing.MostStrokes = 0 }},
+		{"engine-rest", restingDay, 20, func(s *Settings) { s.IntegerOnly.RestShare = 0 }},
 		{"engine-tempering", spikyEngineDay, 16, func(s *Settings) { s.IntegerOnly.TemperedPrices = 1e6 }},
 		{"blind-stiffness", scarceEnginesDay, 50, func(s *Settings) { s.IntegerOnly.BlindStiffness = 1 }},
 		{"row-firmness", congestedDay, 10, func(s *Settings) { s.Kirchhoff.StuckGrowth = 1 }},

@@ -288,6 +288,8 @@ type IntegerOnlySettings struct {
 	BlindStiffness float64
 	// A plan's prices count as within so many usual prices of those that were offered.
 	TemperedPrices float64
+	// The other areas price for at least this share of the time that an engine's call takes.
+	RestShare float64
 	// Where several such areas plan at once, each curve moves by this Step, as in PriceSettings, and its weights
 	// grow by this share. In a congested period each tie has at least the last share of the weight on net export.
 	Step, Growth, CongestedSplitShare float64
@@ -410,7 +412,7 @@ func DefaultSettings() *Settings {
 			Premium: 30, HeldRounds: 8, Transit: true, PinningTolerance: 3e-3, ManyTies: 9, LongCall: 20 * time.Second,
 		},
 		IntegerOnly: IntegerOnlySettings{
-			NetShare: 0.7, BlindStiffness: 15, TemperedPrices: 3, Step: 0.75, Growth: 0.1, CongestedSplitShare: 1,
+			NetShare: 0.7, BlindStiffness: 15, TemperedPrices: 3, RestShare: 0.09, Step: 0.75, Growth: 0.1, CongestedSplitShare: 1,
 			MostLumps: 0.01, RoundsShare: 0.5, DualTolerance: 0.04, PatientCalls: 10, StrictCalls: 5, SoftPremium: 1, FirmShare: 4e-3, MostPremium: 3000,
 			ReplanningRounds: 2, Stiffness: []float64{0.1, 2, 0.5, 1, 0.25, 4}, ReplanEvery: 3, LostGap: 0.1,
 		},

@@ -121,7 +121,7 @@ func plansAreNear(b *branch) bool {
 // readyForPlans reports whether the slow areas must be heard, and the others have come to rest.
 func (p *pricing) readyForPlans(b *branch) bool {
 	m, s := b.Market, b.run.Settings.SlowAreas
-	rested := p.Rounds > 1 && m.estimatedGap(called) <= max(s.RestTolerance*m.valueTraded(), s.RestShare*m.estimatedGap(standIn))
+	rested := p.Rounds > max(1, b.run.Budget.freeRounds()) && m.estimatedGap(called) <= max(s.RestTolerance*m.valueTraded(), s.RestShare*m.estimatedGap(standIn))
 	return !m.every(called) && (p.Rounds >= s.MostStaleness || rested && !plansAreNear(b))
 }
 
