@@ -90,6 +90,7 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "firming": {"Kirchhoff.Firming": 1},
     "cuts": {"Kirchhoff.MostCuts": 0},
     "plan-firmness": {"Kirchhoff.PlanFirmness": 1},
+    "early-slow-call": {"Kirchhoff.MostSlowConfirmations": 0},
     "size-classes": {"search.class_share": -1},
     "rounding-up": {"search.least_rounded_up": 0.5},
     "window-search": {"search.good_dive_share": NEVER, "search.window_solves": 0},
@@ -99,7 +100,6 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "hopeless-prices": {"search.hopeless_mw": NEVER},
     "patient-tries": {"search.patient_tries": 0},
     "ramp-premium": {"search.ramp_premium": 0},
-    "strained-search": {"search.strained_share": NEVER},
 }
 
 

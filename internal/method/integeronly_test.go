@@ -128,3 +128,16 @@ func TestAnEngineClosesTheLastMWOfALargeSystemInItsSecondCall(t *testing.T) {
 		t.Errorf("it confirmed %d times, and recommitted: %v", east.calls("confirm"), east.recommitted)
 	}
 }
+
+func TestAnEnginesSplitIsHeldStifflyWhereItsTiesPricesDiffer(t *testing.T) {
+	for _, c := range []struct {
+		price     float64
+		congested bool
+	}{{-10, false}, {-15, true}} {
+		b, a := twoNetworks(t)
+		a.Latest.Multipliers = rows(-10, c.price, 0, 0)
+		if b.Market.learnByRounds(a, a.Latest, a.Terms, 1); (a.Penalty.Split[0] >= a.Penalty.Net[0]) != c.congested {
+			t.Errorf("at prices of 10 and %g its weights are %v", -c.price, a.Penalty)
+		}
+	}
+}

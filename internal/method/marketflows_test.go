@@ -150,3 +150,25 @@ func TestThePricesForABoundDifferLittleBetweenTiesThatWereQuotedAlike(t *testing
 		}
 	}
 }
+
+func TestASlowNetworksStandInKeepsNearItsPlan(t *testing.T) {
+	b, a := twoNetworks(t)
+	was := a.Penalty.Net[0]
+	a.Plan = &plan{}
+	a.Plan.ExportsMW = rows(30, 10, 0, 0)
+	if b.Market.followPlan(a); a.Curve.ExportsMW.Net(0) != 40 || a.Penalty.Net[0] < 2*was {
+		t.Errorf("its curve passes through %v, and its weight went from %g to %g", a.Curve.ExportsMW, was, a.Penalty.Net[0])
+	}
+}
+
+func TestASlowNetworkIsCalledBeforeTheOthersHaveClosedTheLastKilowatts(t *testing.T) {
+	b, slow := twoNetworks(t)
+	b.run.Tick(trialDeadline)
+	slow.StandIn, b.Market.Areas[1].Latest.ExportsMW = true, rows(0.1, 0, 0, 0)
+	c := startConfirming(b)
+	clear(b.Calls)
+	b.Stage, b.StageRounds = c, b.run.Settings.Confirm.ExactRounds
+	if c.step(b); b.Calls[slow.Index] == nil {
+		t.Error("only the other area is called")
+	}
+}

@@ -168,15 +168,13 @@ class BuiltinEngine:
 
 
 def _hopeless(diver: Diver, node: Node, converged: Floats) -> Bools:
-    """The periods in which the area is short, or is off its targets at a very high price."""
+    """The periods in which the area is short, or is off a target at a very high price."""
     settings, solution = diver.settings, node.solution
-    off_mw = solution.exports_mw - diver.terms.targets_mw
-    off_mw = np.vstack([off_mw, off_mw[: len(diver.problem.ties)].sum(axis=0)])
-    is_off = np.abs(off_mw).max(axis=0) > settings.hopeless_mw
+    is_off = np.abs(solution.exports_mw - diver.terms.targets_mw) > settings.hopeless_mw
     dear = settings.hopeless_share * diver.terms.line_margin_price
     dear += settings.hopeless_factor * np.abs(converged).max(axis=0)
-    is_dear = np.abs(solution.marginal_cost).max(axis=0) > dear
-    return np.asarray((is_off & is_dear) | (solution.shortfall_mw > NOISE_MW))
+    is_dear = np.abs(solution.marginal_cost) > dear
+    return np.asarray((is_off & is_dear).any(axis=0) | (solution.shortfall_mw > NOISE_MW))
 
 
 def _search(diver: Diver, node: Node, missed: Bools, task: ConfirmTask) -> Node:

@@ -15,7 +15,6 @@ from tieline.area.engines.terms import TermsReader
 from tieline.area.model.assemble import assemble_plan
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
-from tieline.common.arrays import Bools
 from tieline.solvers.backed import BackedRelaxation
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import TieEnd
@@ -46,21 +45,13 @@ class DivingPlanner:
             np.full((len(self._problem.units), self._problem.periods), FREE, np.int8)
         )
         node = polish(diver, diver.advance(root))
-        if (strained := self._strained(root, node)).any():
-            released = to_release(strained, _MARGIN_PERIODS)
+        if node.has_shortfall:
+            released = to_release(node.solution.shortfall_mw > NOISE_MW, _MARGIN_PERIODS)
             node = recommit(diver, node, released, thorough=not diver.large)
         if node.has_shortfall and not root.has_shortfall and diver.left_s:
             on = recommit_exactly(diver, node.solution, released, seed=0)
             node = diver.solve(on.astype(np.int8))
         return node
-
-    def _strained(self, root: Node, node: Node) -> Bools:
-        """The periods in which rounding has left the area short, or taken steps at bad prices."""
-        relaxed, whole = root.solution, node.solution
-        moved_mw = whole.exports_mw - relaxed.exports_mw
-        loss = np.abs((whole.marginal_cost - relaxed.marginal_cost) * moved_mw).sum(axis=0)
-        short = whole.shortfall_mw > NOISE_MW
-        return np.asarray(short | (loss > node.share(self._settings.strained_share)))
 
     def _terms_of(self, bids: Bids) -> Terms:
         dearest = Task(confirm=ConfirmTask(premiums=[np.abs(bids.prices).max(initial=0)]))

@@ -91,9 +91,7 @@ class SearchSettings:
     first_step: float = 0.005
     # A MW that might break a tie's ramp costs so many usual prices more.
     ramp_premium: float = 5
-    # The built-in stand-in for such an engine searches again where a period's rounding lost this
-    # much. With HiGHS as the engine, it stops at the second gap.
-    strained_share: float = 1e-4
+    # With HiGHS as the built-in stand-in for such an engine, it stops at this gap.
     engine_gap_share: float = 5e-4
 
 
