@@ -66,9 +66,10 @@ func startSideAttempts(b *branch) {
 }
 
 // draggingOn reports whether the first attempt has taken more rounds than an untroubled one does. Where rounds are
-// dear, it may then use up all the time for improving, so the others begin without waiting for its end.
+// dear, it may then use up all the time for improving, so the others begin without waiting for its end. In a real network
+// even an untroubled attempt is long.
 func draggingOn(b *branch) bool {
 	r := b.run
-	return r.Attempts == 1 && b.Stage != nil && b.Attempt.Began != 0 && r.Budget.dear() &&
+	return r.Attempts == 1 && b.Stage != nil && b.Attempt.Began != 0 && r.Budget.dear() && !r.Budget.ManyTies &&
 		int(b.Round-b.Attempt.Began) >= r.Settings.Improve.UntroubledRounds
 }
