@@ -115,7 +115,7 @@ def test_networks_agree_near_the_central_optimum_and_the_gap_bound_holds(
 ) -> None:
     study = load_study(meshed)
     run, cost = checked(study, Setting(negotiator, floor=lambda area, _: 40 * (area == slow)))
-    central = solve_central(study, time_limit_s=2, gap=2e-3)
+    central = solve_central(study, time_limit_s=60, gap=2e-3)
     assert central.cost is not None
     assert run.gap_bound is not None
     assert cost - central.cost <= min(run.gap_bound, 0.01 * central.cost)
