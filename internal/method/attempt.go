@@ -1,5 +1,7 @@
 package method
 
+import "slices"
+
 // An attempt is one passage through the fix, settle and confirm stages. This is what outlives each.
 type attempt struct {
 	// Number counts the run's earlier attempts.
@@ -18,6 +20,7 @@ type attempt struct {
 	Traded bool
 	// Replanned says that it began with new plans from the integer-only areas.
 	Replanned bool
+	Strained bool
 	// Unpinned says that the flows do not follow the slow areas' plans.
 	Unpinned bool
 	// Fixed has the areas as settling found them, and Settled as it left them.
@@ -31,6 +34,8 @@ type attempt struct {
 func startAttempt(b *branch) stage {
 	r := b.run
 	b.Attempt = attempt{Number: r.Attempts, Began: b.Round}
+	// A slow area's plan may be what stands in the way of a first agreement.
+	b.Attempt.Unpinned = r.Settings.SlowAreas.UnpinnedAttempts && r.Attempts%2 == 1 && !r.canMove() && !slices.ContainsFunc(b.Market.Areas, integerOnly)
 	r.Attempts++
 	b.returnToEquilibrium()
 	if plansAgain(b) {

@@ -38,6 +38,7 @@ func (f *fixing) step(b *branch) event {
 	switch {
 	case b.StageRounds == 0 && b.Attempt.Move != nil: // The first round only makes that move.
 	case b.StageRounds == 0 && again && slices.ContainsFunc(b.Market.Areas, pinned) && unrest > r.Settings.SlowAreas.PinningTolerance:
+		b.Attempt.Strained = true
 		f.Repriced++ // A slow area's plan is a rounding too, and the others make up for it first.
 	case b.StageRounds == 0:
 		f.climb(b)

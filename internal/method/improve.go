@@ -16,7 +16,7 @@ func (r *Run) gapIsWide() bool { return r.Best.GapBound > r.goodEnoughGap() }
 // goodEnough reports whether the run's best agreement leaves little for an attempt to gain.
 func goodEnough(b *branch) bool {
 	r := b.run
-	return r.Best != nil && (!r.gapIsWide() || r.Best.GapBound-r.Equilibrium.SlowGap <= r.Settings.Improve.OwnShare*r.goodEnoughGap())
+	return r.Best != nil && r.Best.GapBound-r.Equilibrium.SlowGap <= r.goodEnoughGap()
 }
 
 // worthAnotherAttempt is true until many attempts in a row have gained nothing. Much of a wide gap may be
@@ -71,5 +71,5 @@ func startSideAttempts(b *branch) {
 func draggingOn(b *branch) bool {
 	r := b.run
 	return r.Attempts == 1 && b.Stage != nil && b.Attempt.Began != 0 && r.Budget.dear() && !r.Budget.ManyTies &&
-		int(b.Round-b.Attempt.Began) >= r.Settings.Improve.UntroubledRounds
+		(int(b.Round-b.Attempt.Began) >= r.Settings.Improve.UntroubledRounds || b.Attempt.Strained)
 }

@@ -151,8 +151,6 @@ type ImproveSettings struct {
 	SettleAgain bool
 	// A gap within this share, or within this amount of money, is good enough.
 	WideGap, GoodEnoughMoney float64
-	// So is one that exceeds what the slow areas left by this share of that, since no attempt mends their part.
-	OwnShare float64
 	// Otherwise attempts go on, with so many side by side on spare workers, until Patience attempts for each
 	// multiple of that gap, or MostFailures, have not narrowed the best by WorthwhileGain of itself.
 	SideAttempts, MostFailures int
@@ -276,6 +274,8 @@ type SlowAreaSettings struct {
 	HeldRounds int
 	// The others may pass power through it while they fix their units: see transit.go.
 	Transit bool
+	// Until there is an agreement, every second attempt leaves its plan aside and calls it last.
+	UnpinnedAttempts bool
 	// If its plan leaves them an estimated gap of this share of the value traded, they price again before they fix any unit.
 	PinningTolerance float64
 }
@@ -398,7 +398,7 @@ func DefaultSettings() *Settings {
 			ThoroughRound: 12, RoundsPerExactSearch: 12, ExactRounds: 5, StrictRounds: 12, Patience: 24,
 		},
 		Improve: ImproveSettings{
-			NarrowGap: 3e-3, SettleAgain: true, WideGap: 5e-3, OwnShare: 0.75, SideAttempts: 5, UntroubledRounds: 18, MostFailures: 400, Patience: 12, WorthwhileGain: 0.01,
+			NarrowGap: 3e-3, SettleAgain: true, WideGap: 5e-3, SideAttempts: 5, UntroubledRounds: 18, MostFailures: 400, Patience: 12, WorthwhileGain: 0.01,
 			MostTime: -1, UsualTime: 2 * time.Minute, UsualRounds: 85, UsualShare: 0.25, MostShare: 0.57,
 			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, PlanAgain: true, KeptStiffness: 10,
 			MostRepricing: 10, Cutoff: 1.05, MismatchPrices: 100,
@@ -409,7 +409,7 @@ func DefaultSettings() *Settings {
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
 			MostDistance: 2e-3, MostSetbacks: 4, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
-			Premium: 30, HeldRounds: 8, Transit: true, PinningTolerance: 3e-3, ManyTies: 9, LongCall: 20 * time.Second,
+			Premium: 30, HeldRounds: 8, Transit: true, UnpinnedAttempts: true, PinningTolerance: 3e-3, ManyTies: 9, LongCall: 20 * time.Second,
 		},
 		IntegerOnly: IntegerOnlySettings{
 			NetShare: 0.7, BlindStiffness: 15, TemperedPrices: 3, RestShare: 0.09, Step: 0.75, Growth: 0.1, CongestedSplitShare: 1,
