@@ -1,10 +1,8 @@
 package method
 
-import "slices"
-
 // An attempt is one passage through the fix, settle and confirm stages. This is what outlives each.
 type attempt struct {
-	// Number counts the run's earlier attempts.
+	// Number counts the run's earlier attempts, but for those that were given up before they fixed a unit.
 	Number int
 	// Began is the branch's round at its start.
 	Began uint32
@@ -20,9 +18,6 @@ type attempt struct {
 	Traded bool
 	// Replanned says that it began with new plans from the integer-only areas.
 	Replanned bool
-	Strained bool
-	// Unpinned says that the flows do not follow the slow areas' plans.
-	Unpinned bool
 	// Fixed has the areas as settling found them, and Settled as it left them.
 	Fixed, Settled []*area
 	SettledAgain   bool
@@ -33,21 +28,12 @@ type attempt struct {
 // startAttempt begins from the converged prices, with nothing fixed but the slow areas' plans.
 func startAttempt(b *branch) stage {
 	r := b.run
-	b.Attempt = attempt{Number: r.Attempts, Began: b.Round}
-	// A slow area's plan may be what stands in the way of a first agreement.
-	b.Attempt.Unpinned = r.Settings.SlowAreas.UnpinnedAttempts && r.Attempts%2 == 1 && !r.canMove() && !slices.ContainsFunc(b.Market.Areas, integerOnly)
+	b.Attempt = attempt{Number: r.Attempts - r.SlowCalls.Unmet, Began: b.Round}
 	r.Attempts++
 	b.returnToEquilibrium()
 	if plansAgain(b) {
 		return startReplanning(b)
 	}
-	return startCommitting(b)
-}
-
-// startWithoutPins begins the attempt again around the slow areas' stand-ins. They will be called last, to confirm.
-func startWithoutPins(b *branch) stage {
-	b.Attempt.Unpinned = true
-	b.returnToEquilibrium()
 	return startCommitting(b)
 }
 

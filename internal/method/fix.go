@@ -38,7 +38,6 @@ func (f *fixing) step(b *branch) event {
 	switch {
 	case b.StageRounds == 0 && b.Attempt.Move != nil: // The first round only makes that move.
 	case b.StageRounds == 0 && again && slices.ContainsFunc(b.Market.Areas, pinned) && unrest > r.Settings.SlowAreas.PinningTolerance:
-		b.Attempt.Strained = true
 		f.Repriced++ // A slow area's plan is a rounding too, and the others make up for it first.
 	case b.StageRounds == 0:
 		f.climb(b)
@@ -46,7 +45,7 @@ func (f *fixing) step(b *branch) event {
 		return stuck
 	case again:
 		f.Repriced++
-	case f.Rung == 0 && b.Attempt.Move == nil && unrest > s.ClashTolerance:
+	case f.Rung == 0 && b.Attempt.Move == nil && unrest > r.Settings.SlowAreas.RestTolerance && mayRejectPlans(b):
 		return unmet
 	case f.Turns.Taken > 0 && f.Turns.Taken < len(r.Names):
 		f.Turns.Taken, f.Repriced = f.Turns.Taken+1, 0

@@ -70,6 +70,6 @@ func startSideAttempts(b *branch) {
 // even an untroubled attempt is long.
 func draggingOn(b *branch) bool {
 	r := b.run
-	return r.Attempts == 1 && b.Stage != nil && b.Attempt.Began != 0 && r.Budget.dear() && !r.Budget.ManyTies &&
-		(int(b.Round-b.Attempt.Began) >= r.Settings.Improve.UntroubledRounds || b.Attempt.Strained)
+	return b.Attempt.Number == 0 && b.Stage != nil && b.Attempt.Began != 0 && r.Budget.dear() && !r.Budget.ManyTies &&
+		int(b.Round-b.Attempt.Began) >= r.Settings.Improve.UntroubledRounds
 }

@@ -244,11 +244,3 @@ func TestARunGoesOnWhenASlowAreaFailsOrIgnoresATransit(t *testing.T) {
 		}
 	}
 }
-
-// The hub can do with far less than it wants from east, but that is dear.
-func TestSideAttemptsDoWithoutASlowAreasPlanThatStrainsTheOthers(t *testing.T) {
-	m := slowTrial(t, "east")
-	m.traders["east"].committedMW, m.traders["east"].lumpLoss = 100, 0
-	m.run.Settings.Improve.PlanAgain = false
-	m.agree(200, 100, nearMW)
-}

@@ -274,10 +274,10 @@ type SlowAreaSettings struct {
 	HeldRounds int
 	// The others may pass power through it while they fix their units: see transit.go.
 	Transit bool
-	// Until there is an agreement, every second attempt leaves its plan aside and calls it last.
-	UnpinnedAttempts bool
 	// If its plan leaves them an estimated gap of this share of the value traded, they price again before they fix any unit.
+	// If they then do not come to rest, it is called again, at most so many times in a run.
 	PinningTolerance float64
+	MostRejections   int
 }
 
 // IntegerOnlySettings are for areas whose engines return only whole plans. See journal/integer-only.md.
@@ -409,7 +409,7 @@ func DefaultSettings() *Settings {
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
 			MostDistance: 2e-3, MostSetbacks: 4, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
-			Premium: 30, HeldRounds: 8, Transit: true, UnpinnedAttempts: true, PinningTolerance: 3e-3, ManyTies: 9, LongCall: 20 * time.Second,
+			Premium: 30, HeldRounds: 8, Transit: true, MostRejections: 2, PinningTolerance: 3e-3, ManyTies: 9, LongCall: 20 * time.Second,
 		},
 		IntegerOnly: IntegerOnlySettings{
 			NetShare: 0.7, BlindStiffness: 15, TemperedPrices: 3, RestShare: 0.09, Step: 0.75, Growth: 0.1, CongestedSplitShare: 1,

@@ -144,7 +144,7 @@ func (a *area) confirmedState() uint64 {
 // ADMM, or whose calls are quick, will be called again to confirm, and keeps its stand-in until then.
 func pinPlans(b *branch) {
 	for _, a := range b.Market.Areas {
-		if a.StandIn && !b.Attempt.Unpinned {
+		if a.StandIn {
 			a.pin()
 			if a.meshed() {
 				b.Market.followPlan(a)
@@ -154,6 +154,26 @@ func pinPlans(b *branch) {
 			a.Pinned, a.Confirmed, a.Shortfall = false, false, nil
 		}
 	}
+}
+
+// mayRejectPlans reports whether the slow areas can still be asked for plans that suit the others better.
+func mayRejectPlans(b *branch) bool {
+	r := b.run
+	return b.isMain() && len(r.Branches) == 1 && r.Best == nil && !slices.ContainsFunc(b.Market.Areas, integerOnly) &&
+		r.SlowCalls.Unmet < r.Settings.SlowAreas.MostRejections && !r.Budget.late()
+}
+
+// rejectPlans calls them again. The others have just priced against those plans with no unit fixed, so
+// their curves now show where the plans strain them, which the prices alone did not.
+func rejectPlans(b *branch) stage {
+	b.run.SlowCalls.Unmet++
+	b.Attempt = attempt{}
+	for _, a := range b.Market.Areas {
+		if a.StandIn {
+			a.Pinned, a.Confirmed = false, false
+		}
+	}
+	return startPlanning(b)
 }
 
 // presumeSlowAreas pins any other slow area that has no plan to follow, as if it will meet its targets.

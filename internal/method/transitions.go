@@ -80,7 +80,7 @@ var transitions = []transition{
 	{planStage, finished, always, startPricing},
 	{planStage, replanned, always, startCommitting},
 
-	{fixStage, unmet, always, startWithoutPins},
+	{fixStage, unmet, always, rejectPlans},
 	{fixStage, slowed, (*branch).isMain, interruptAttempt},
 	{fixStage, slowed, always, endBranch},
 	{fixStage, stuck, worthAnotherAttempt, startMoreAttempts},
