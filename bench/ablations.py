@@ -62,7 +62,6 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "held-flows": {"SlowAreas.HeldRounds": 0},
     "transits": {"SlowAreas.Transit": False},
     "pricing-after-pinning": {"SlowAreas.PinningTolerance": NEVER},
-    "rejecting-plans": {"SlowAreas.MostRejections": 0},
     "early-side-attempts": {"Improve.UntroubledRounds": NEVER},
     "many-ties": {"SlowAreas.ManyTies": NEVER},
     "folded-weights": {"IntegerOnly.NetShare": 0},

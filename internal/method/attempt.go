@@ -2,7 +2,7 @@ package method
 
 // An attempt is one passage through the fix, settle and confirm stages. This is what outlives each.
 type attempt struct {
-	// Number counts the run's earlier attempts, but for those that were given up before they fixed a unit.
+	// Number counts the run's earlier attempts.
 	Number int
 	// Began is the branch's round at its start.
 	Began uint32
@@ -28,7 +28,7 @@ type attempt struct {
 // startAttempt begins from the converged prices, with nothing fixed but the slow areas' plans.
 func startAttempt(b *branch) stage {
 	r := b.run
-	b.Attempt = attempt{Number: r.Attempts - r.SlowCalls.Unmet, Began: b.Round}
+	b.Attempt = attempt{Number: r.Attempts, Began: b.Round}
 	r.Attempts++
 	b.returnToEquilibrium()
 	if plansAgain(b) {

@@ -67,7 +67,6 @@ func (b *branch) returnToEquilibrium() {
 func returnToPricing(b *branch) stage {
 	b.returnToEquilibrium()
 	b.run.stopSideBranches()
-	b.Attempt.Began = 0
 	if !pricesHaveConverged(b) {
 		b.run.Equilibrium, b.run.Best = nil, nil
 	}

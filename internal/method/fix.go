@@ -21,6 +21,8 @@ type fixing struct {
 	Below     []*area
 	RungBelow int
 	Turns     turns
+	// Replanned says that a slow area has been asked for a plan that suits the others better.
+	Replanned bool
 }
 
 func startFixing(*branch) stage { return &fixing{Stride: 1} }
@@ -45,8 +47,8 @@ func (f *fixing) step(b *branch) event {
 		return stuck
 	case again:
 		f.Repriced++
-	case f.Rung == 0 && b.Attempt.Move == nil && unrest > r.Settings.SlowAreas.RestTolerance && mayRejectPlans(b):
-		return unmet
+	case f.Rung == 0 && unrest > r.Settings.SlowAreas.RestTolerance && f.askForBetterPlan(b):
+		return pending
 	case f.Turns.Taken > 0 && f.Turns.Taken < len(r.Names):
 		f.Turns.Taken, f.Repriced = f.Turns.Taken+1, 0
 	case f.Turns.Taken > 0 && unrest > f.Turns.ClashUnrest:
@@ -80,6 +82,20 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 	}
 	calm := unrest <= tolerance && !b.Market.anywhere((*area).shortIn)
 	return f.Rung <= len(s.RungsMW) && !calm && f.Repriced < most && r.Budget.affords(s.RoundsPerRepricing*(f.Repriced+1))
+}
+
+// askForBetterPlan is for when a slow area's plan strains the others although they have fixed no unit. Their prices
+// now show where, which those of the equilibrium did not. The side attempts meanwhile make do with the old plan.
+func (f *fixing) askForBetterPlan(b *branch) bool {
+	tasks := slowAreasTasks(b)
+	if f.Replanned || b.Attempt.Move != nil || len(tasks) == 0 || b.run.Budget.late() {
+		return false
+	}
+	startSideAttempts(b)
+	f.Replanned, f.Repriced, b.Market = true, 1, b.Market.withCurvesOf(b.run.Equilibrium.Market.Areas)
+	b.Market.stiffen(b.run.Settings.Fix.Stiffness)
+	b.ask(func(a *area) *pb.Task { return tasks[a.Index].task })
+	return true
 }
 
 // climb goes on to a further rung. When time is short it goes as far as the remaining rounds demand.

@@ -13,10 +13,10 @@ func (r *Run) goodEnoughGap() float64 {
 
 func (r *Run) gapIsWide() bool { return r.Best.GapBound > r.goodEnoughGap() }
 
-// goodEnough reports whether the run's best agreement leaves little for an attempt to gain.
+// goodEnough reports whether the run's cheapest agreement leaves little for an attempt to gain.
 func goodEnough(b *branch) bool {
 	r := b.run
-	return r.Best != nil && r.Best.GapBound-r.Equilibrium.SlowGap <= r.goodEnoughGap()
+	return r.Best != nil && r.LeastGap-r.Equilibrium.SlowGap <= r.goodEnoughGap()
 }
 
 // worthAnotherAttempt is true until many attempts in a row have gained nothing. Much of a wide gap may be
@@ -70,6 +70,6 @@ func startSideAttempts(b *branch) {
 // even an untroubled attempt is long.
 func draggingOn(b *branch) bool {
 	r := b.run
-	return b.Attempt.Number == 0 && b.Stage != nil && b.Attempt.Began != 0 && r.Budget.dear() && !r.Budget.ManyTies &&
+	return r.Attempts == 1 && b.Stage != nil && b.Attempt.Began != 0 && r.Budget.dear() && !r.Budget.ManyTies &&
 		int(b.Round-b.Attempt.Began) >= r.Settings.Improve.UntroubledRounds
 }

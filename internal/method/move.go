@@ -135,8 +135,8 @@ func splice(inside func(t int) bool, within, without table.Table) table.Table {
 	})
 }
 
-// outdone reports whether a move's gap is already wider than the best agreement's. To fix more units and
-// to close the mismatch will hardly make it narrower.
+// outdone reports whether the gap of a move, or of a first attempt that others have overtaken, is already wider
+// than the best agreement's. To fix more units and to close the mismatch will hardly make it narrower.
 func outdone(b *branch) bool {
 	return (b.Attempt.Move != nil || b.Attempt.Number == 0 && b.run.Best != nil && !b.run.Best.Held) && b.Market.gap() > b.run.Settings.Improve.Cutoff*b.run.Best.Score
 }

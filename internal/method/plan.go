@@ -40,8 +40,6 @@ type slowCalls struct {
 	LeastDistance float64
 	// LastGap is the slow areas' part of the gap for which they were last called again.
 	LastGap float64
-	// Unmet counts the times that the others have rejected their plans.
-	Unmet int
 	// InterruptedAt is the pace of the area for which an attempt was last given up.
 	InterruptedAt time.Duration
 }

@@ -214,16 +214,22 @@ func TestASlowAreaIsCalledAgainOnlyWhileThatNarrowsItsGap(t *testing.T) {
 	}
 }
 
-func TestNoUnitIsFixedAroundAPlanThatTheOthersCannotMeet(t *testing.T) {
+// The hub needs 190 MW on each tie, and east's plans have only 120 until it is shown what that costs.
+func TestASlowAreaPlansAgainBeforeUnitsAreFixedAroundAPlanThatTheOthersCannotMeet(t *testing.T) {
 	m := slowTrial(t, "east")
-	hub := m.traders["hub"]
-	hub.relaxedMW, hub.committedMW, m.traders["east"].committedMW = -190, -190, 120
-	m.version()
-	for _, task := range hub.tasks {
-		if fix := task.GetFix(); fix.GetShare() > 0 && slices.Max(fix.GetTerms().GetTargetsMw()) > -180 {
-			t.Fatalf("the hub needs 190 MW on each tie, and fixed its units for exports of %.0f", fix.GetTerms().GetTargetsMw())
+	hub, east := m.traders["hub"], m.traders["east"]
+	hub.relaxedMW, hub.committedMW, east.committedMW = -190, -190, 120
+	m.watch = func() {
+		for _, call := range m.run.Calls() {
+			if plan := call.Task.GetPlan(); plan.GetSameBound() && slices.Max(plan.GetTerms().GetMultipliers()) < -hub.price {
+				east.committedMW = trialLimitMW
+			}
+			if call.Branch == 0 && call.Task.GetFix().GetShare() > 0 && east.committedMW == 120 {
+				t.Fatal("units are being fixed around the old plan")
+			}
 		}
 	}
+	m.version()
 }
 
 func TestARunGoesOnWhenASlowAreaFailsOrIgnoresATransit(t *testing.T) {

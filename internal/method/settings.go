@@ -254,8 +254,9 @@ type SlowAreaSettings struct {
 	// or within the second share of its distance from its last answer, or after MostStaleness rounds.
 	RestTolerance, RestShare float64
 	MostStaleness            int
-	// It is not called again while that distance is within this share of the value traded.
-	MostDistance float64
+	// It is not called again while that distance is within this share of the value traded. After the first call of
+	// a cold run the second share applies, because that plan was made for prices that rested on a guess.
+	MostDistance, FirstDistance float64
 	// After the first number of calls that brought it no nearer, its plans become plain rounds of ADMM, which
 	// are slower but do not swing. After the second, the run waits for it in every round.
 	SetbacksBeforeRounds, MostSetbacks int
@@ -275,9 +276,8 @@ type SlowAreaSettings struct {
 	// The others may pass power through it while they fix their units: see transit.go.
 	Transit bool
 	// If its plan leaves them an estimated gap of this share of the value traded, they price again before they fix any unit.
-	// If they then do not come to rest, it is called again, at most so many times in a run.
+	// If they then do not come to rest, it plans once more.
 	PinningTolerance float64
-	MostRejections   int
 }
 
 // IntegerOnlySettings are for areas whose engines return only whole plans. See journal/integer-only.md.
@@ -408,8 +408,8 @@ func DefaultSettings() *Settings {
 		Time:   TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
-			MostDistance: 2e-3, MostSetbacks: 4, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
-			Premium: 30, HeldRounds: 8, Transit: true, MostRejections: 2, PinningTolerance: 3e-3, ManyTies: 9, LongCall: 20 * time.Second,
+			MostDistance: 2e-3, FirstDistance: 8e-4, MostSetbacks: 4, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
+			Premium: 30, HeldRounds: 8, Transit: true, PinningTolerance: 3e-3, ManyTies: 9, LongCall: 20 * time.Second,
 		},
 		IntegerOnly: IntegerOnlySettings{
 			NetShare: 0.7, BlindStiffness: 15, TemperedPrices: 3, RestShare: 0.09, Step: 0.75, Growth: 0.1, CongestedSplitShare: 1,

@@ -113,6 +113,9 @@ func (m *market) distance() float64 {
 func plansAreNear(b *branch) bool {
 	m := b.Market
 	limit := m.settings.SlowAreas.MostDistance * m.valueTraded()
+	if b.run.SlowCalls.Count == 1 && !b.run.Base.Warm {
+		limit = m.settings.SlowAreas.FirstDistance * m.valueTraded()
+	}
 	return m.every(func(a *area) bool { return called(a) || a.Plan != nil }) &&
 		m.distance() <= limit && plansHaveSettled(b) &&
 		m.estimatedGap(func(a *area) bool { return a.ByRounds && !a.IntegerOnly }) <= m.settings.IntegerOnly.RoundsShare*limit
@@ -154,26 +157,6 @@ func pinPlans(b *branch) {
 			a.Pinned, a.Confirmed, a.Shortfall = false, false, nil
 		}
 	}
-}
-
-// mayRejectPlans reports whether the slow areas can still be asked for plans that suit the others better.
-func mayRejectPlans(b *branch) bool {
-	r := b.run
-	return b.isMain() && len(r.Branches) == 1 && r.Best == nil && !slices.ContainsFunc(b.Market.Areas, integerOnly) &&
-		r.SlowCalls.Unmet < r.Settings.SlowAreas.MostRejections && !r.Budget.late()
-}
-
-// rejectPlans calls them again. The others have just priced against those plans with no unit fixed, so
-// their curves now show where the plans strain them, which the prices alone did not.
-func rejectPlans(b *branch) stage {
-	b.run.SlowCalls.Unmet++
-	b.Attempt = attempt{}
-	for _, a := range b.Market.Areas {
-		if a.StandIn {
-			a.Pinned, a.Confirmed = false, false
-		}
-	}
-	return startPlanning(b)
 }
 
 // presumeSlowAreas pins any other slow area that has no plan to follow, as if it will meet its targets.

@@ -41,7 +41,6 @@ const (
 	misled                  // the prices of the warm start are no use today
 	needsPlans              // the slow areas must be heard, or the base version's flows need new plans
 	replanned               // the integer-only areas have new plans for an attempt
-	unmet                   // even with no unit fixed, the others cannot meet the slow areas' plans
 	slowed                  // an area has turned slow
 	declined                // no area makes an offer
 	unsettled               // the flows are too far apart for the pump
@@ -80,7 +79,6 @@ var transitions = []transition{
 	{planStage, finished, always, startPricing},
 	{planStage, replanned, always, startCommitting},
 
-	{fixStage, unmet, always, rejectPlans},
 	{fixStage, slowed, (*branch).isMain, interruptAttempt},
 	{fixStage, slowed, always, endBranch},
 	{fixStage, stuck, worthAnotherAttempt, startMoreAttempts},
