@@ -72,10 +72,25 @@ Calling it before the others are quite at rest, at 0.3 of its distance and not 0
 
 ## On unseen studies
 
-[The result](../docs/performance.md) is short of the target. Of 100 small studies 11 were over 0.5% too dear, where about 28 would have been after the first agreement, to judge by the tuning seeds.
+The result was short of the target, and small areas now [trade in turns](offers.md) as well. Of 100 small studies 11 were over 0.5% too dear, where about 28 would have been after the first agreement, to judge by the tuning seeds.
 With a slow area, none of 80 runs on hard days was refused, but 8 were too dear. Two of those were far off, by 2.4% and 4.5%. We traced the second (`slow-scarce`, seed 20111, intraday), so it is no longer unseen.
 Once the flows were pinned to the slow area's plan, a mismatch of about 150 MW never closed, and the fix stage spent 280 s pricing again and taking turns, which left
 little time to improve. Such a run should probably call the slow area again at once. We have not tried that.
+
+## Rival stations and a few large units
+
+Their gap bounds are 0.15 to 0.76%, so the bound cannot show that they are within 0.1%. We looked for references on tuning seeds, and changed nothing because of them.
+
+| Day | Reference | Studies | Excess, % |
+|---|---|---|---|
+| Rival stations, full size, the first agreement | The method on the hand-made rota, whose own gap bound was at most 0.04% | 8 | 0.02 in the median, 0.054 at worst |
+| Large units, six areas of 100 to 140 units | 300 s of HiGHS on the central problem, from the first agreement | 4 | −0.018 to 0.011 |
+| Large units, full size | The same run for 300 s, with three to six times as many rounds | 2 | 0.011 in both |
+
+The rota of a ninth study had no schedule. With large units at full size, the whole search gained 0.01 to 0.03% on the first agreement in three studies, whose gap bounds stayed at 0.14 to 0.24%.
+
+We also tried a central programme over the large units alone, with each area's small units as one supply curve for each period. It ignores their start-ups and the reserve. Two of its four rotas had no schedule,
+and the others were 0.02% and 0.12% dearer than our first agreement. So we have no independent reference for that day at full size.
 
 ## Wrong guesses
 

@@ -17,7 +17,7 @@ from bench.rehearsal import Setting, build_negotiator, rehearse
 from bench.suite import best_known
 from bench.suite.best_known import Finding
 from bench.suite.cases import Case, add_case_options, chosen_cases, in_parallel, study_key
-from bench.suite.command import PROCESSOR_LIMITS_S
+from bench.suite.command import PROCESSOR_LIMIT_S
 
 GAP = 2e-4
 
@@ -34,8 +34,7 @@ def main(arguments: argparse.Namespace) -> int:
         (case.kind.day, case.kind.units, case.kind.loops, case.seed): case for case in solvable
     }
     with TemporaryDirectory(prefix="tieline-suite-") as scratch:
-        limit_s = PROCESSOR_LIMITS_S[arguments.size]
-        setting = Setting(build_negotiator(Path(scratch)), processor_limit_s=limit_s)
+        setting = Setting(build_negotiator(Path(scratch)), processor_limit_s=PROCESSOR_LIMIT_S)
         work = partial(solve, setting=setting, search_s=arguments.time_limit)
         for finding in in_parallel(work, [*cases.values()], arguments.jobs):
             best_known.record([finding])

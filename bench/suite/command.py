@@ -40,7 +40,7 @@ from bench.suite.circulation import circulating_percent
 
 # A quicker call counts as this long, so that the order of answers does not depend on the machine.
 LEAST_CALL_S = 0.25
-PROCESSOR_LIMITS_S = {"quick": 60, "full": 600}
+PROCESSOR_LIMIT_S = 900
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
@@ -48,7 +48,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add_checker_option(parser)
     use = "switch this part of the method off; may be repeated"
     parser.add_argument("--without", action="append", default=[], metavar="NAME", help=use)
-    use = f"give a run up after this much processor time; by default {PROCESSOR_LIMITS_S}"
+    use = f"give a run up after this much processor time; by default {PROCESSOR_LIMIT_S}"
     parser.add_argument("--processor-limit", type=float, metavar="SECONDS", help=use)
     parser.add_argument("--cluster", action="store_true", help="on real clusters, one at a time")
     parser.add_argument("--workers", type=int, default=6, help="in each area of such a cluster")
@@ -62,7 +62,7 @@ def main(arguments: argparse.Namespace) -> int:
     describe = "git", "describe", "--always", "--dirty"
     commit = subprocess.run(describe, cwd=REPOSITORY, capture_output=True, text=True).stdout.strip()
     with workspace() as scratch:
-        limit_s = arguments.processor_limit or PROCESSOR_LIMITS_S[arguments.size]
+        limit_s = arguments.processor_limit or PROCESSOR_LIMIT_S
         setting = Setting(build_negotiator(scratch), processor_limit_s=limit_s)
         work, cases = partial(play, setting=setting, arguments=arguments), chosen_cases(arguments)
         # A cluster's times are real, so it has the machine to itself.
