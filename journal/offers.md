@@ -56,6 +56,14 @@ Books of only the nearest areas would lift that limit.
 Most gains came within 30 s of the one before. A run in which all the areas trade now stops after 25 fruitless attempts for each of them, where it was allowed 400 in all. An attempt takes more processor time than a move did,
 so a hard small study uses two to three times as much as before, although it ends sooner.
 
+## On unseen studies
+
+[Of 60 studies](../docs/performance.md#small-areas) 58 were within 0.5%, which is still short of the target. Afterwards we ran the two misses with moves alone, so they are no longer unseen. `tiny-areas` 20203 went from 1.5% to 3.0%.
+But `medium-areas` 20204, a solar day with networks, went from 5.8% to 0.07%. We have not traced why. Moves now get only 15% of the later attempts, and an offer knows nothing of a network, so the next thing to try
+is a larger share of moves whenever trading has stopped gaining. That needs tuning studies with congested networks, and fresh seeds to report on.
+
+Twelve areas of 8 to 30 units with 48 periods ran once on real processes. The coordinator took 50 ms a round and 402 MB, and a worker up to 727 MB.
+
 ## What it costs in privacy
 
 A coordinator could always have asked for an area's supply curve point by point. Now an ordinary run with a wide gap does ask, and it passes the sum of the others' curves to the area whose turn it is.
