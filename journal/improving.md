@@ -75,7 +75,7 @@ Calling it before the others are quite at rest, at 0.3 of its distance and not 0
 The result was short of the target, and small areas now [trade in turns](offers.md) as well. Of 100 small studies 11 were over 0.5% too dear, where about 28 would have been after the first agreement, to judge by the tuning seeds.
 With a slow area, none of 80 runs on hard days was refused, but 8 were too dear. Two of those were far off, by 2.4% and 4.5%. We traced the second (`slow-scarce`, seed 20111, intraday), so it is no longer unseen.
 Once the flows were pinned to the slow area's plan, a mismatch of about 150 MW never closed, and the fix stage spent 280 s pricing again and taking turns, which left
-little time to improve. Such a run should probably call the slow area again at once. We have not tried that.
+little time to improve. [Transits](plan-first.md#transits-and-plans-that-the-others-cannot-follow) mended that.
 
 ## Rival stations and a few large units
 

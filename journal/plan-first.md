@@ -43,9 +43,9 @@ version's flows and commitments, and confirms from there.
 On 48 solar days with a slow area, eight intraday runs came to that. Five of them took 516, 639, 307, 874 and 819 s without the repair, and 334, 356, 352, 623 and 572 s with it,
 for up to 0.13% more cost. One took 119 and 92 s. Two had not finished without it when we stopped the trial, and took 416 and 394 s with it.
 
-## A refusal that is left
+## A refusal that was left
 
-One scarce day in about forty is still refused at full size (tuning seed 10030). The slow area's price leaps by thousands at the end of its
+This has since been mended: see [improving.md](improving.md#a-slow-area-on-hard-days). One scarce day in about forty was still refused at full size (tuning seed 10030). The slow area's price leaps by thousands at the end of its
 capacity, its plans swing across that point, and pricing does not converge in its 21 calls. We tried three things on 40 full-size and 60 quick scarce or solar days.
 
 | Tried | Result |
@@ -63,3 +63,42 @@ The stopping test now waits until every called area has answered the last round,
 
 The simulator found a sibling. An area on the verge of slow counted as slow while it fixed its units and as quick while it priced, so the run gave up
 ten attempts in a row and missed its deadline. An attempt is now given up only for an area that is twice as slow as the last time.
+
+## Transits, and plans that the others cannot follow
+
+On unseen scarce and solar days, 8 runs of 80 with a slow area were too dear, two of them by 2.4% and 4.5%. We traced those two
+(seeds 20104 and 20111, which are therefore no longer unseen) and the worst tuning studies, round by round. There were three causes.
+
+**The plan divided its exports among the ties in a way that the neighbours could not take.** An area whose network is not congested does not care how
+its export is divided, so its plans differed from the targets by thousands of MW on single ties. The stopping test rightly counted that as
+costing the slow area nothing. But the flows were then pinned to the plan, and a neighbour's network could not follow. Removing loops made it worse: that
+moved the area's curve, and left its plan 5,000 MW behind.
+
+Such an area can divide its export anew without a solver, because no unit's output changes. It only has to validate the result. So it now takes part in every round with
+a *transit*, and only its net export is pinned. On seed 20111 the first agreement came after 195 s, where it had taken 299 to 415 s.
+
+**One attempt could use up all the time.** With rounds of 2 s, a first attempt that went wrong took 280 s, and only then did the others begin.
+They now begin beside it after 18 rounds. On seed 20104 the gap bound then came to 0.12% of the cost after 241 s.
+
+**In a congested network, the plan itself can be dear for the others.** Transits do not help there. We tried four things on full-size ordinary days with networks in every area.
+
+| Tried | Result |
+|---|---|
+| A premium of 2% or 6% of the price on any departure from the targets, in every plan but the first | On 16 studies the cold runs took 163 and 185 s on average, against 146 s. One was too dear, against two, and the gap bounds grew. We did not commit it. |
+| Leaving the plan aside, and calling the slow area last to confirm (dd599ec) | On seed 10039 the slow area could not meet those flows either, and the agreement had a gap of twice the value traded. |
+| Going back to pricing, with the curves that the others had shown against the plan (5898c51) | In a modelled run the weights ran away, and a day that had a schedule was refused. We did not try it at full size. |
+| One more plan within the attempt, at the others' strained prices, while side attempts use the old plan | On seed 10039 the first agreement had a gap of 2.0% of the value traded after 294 s, against 3.1% after 358 s. We kept this. |
+
+That seed is still too dear. Both sides are near the limits of their lines, and straight supply curves hide those limits from each other. Limits that the neighbours
+declare, as in the earlier trials, remain untried.
+
+With transits, half of the cold runs on ordinary days passed the stopping test after one slow call, in about 85 s. But they were up to 0.084% dearer than the best known schedule, which is
+too near to 0.1%. A first plan must now be nearer to the market than later ones. Ten such studies then took 116 to 130 s, and were at most 0.022% dearer.
+
+### Wrong guesses
+
+- We first gave a pinned area that passes transits a vertical curve in its net export. The clearing over ramps then did not converge, and moved the flows by 250,000 MW in all.
+- We first shortened a transit on all ties alike, to keep the net export. That broke the ramp of a tie that was changing as fast as it could, and the validator rejected every transit.
+- On scarce days the last 10 MW of mismatch can cost 10% of the value traded. We guessed that settling for longer in such hours would help, and on two studies it did not. The shortage is
+  left by the last rounding, and only moves win that money back.
+- The share of the good-enough gap that a run with a slow area had to reach was 0.75. Two ordinary days spent 40 and 120 s on the difference and gained at most 0.015%, so the setting is gone.
