@@ -1,4 +1,4 @@
-"""Audit the results on standard input, one a line, against a study, and print each violation.
+"""Audit the results in a folder, one in each file, against a study, and print each violation.
 
 Each result is also written to a folder of its own, beside files that name its scenario and its
 first open period.
@@ -10,16 +10,17 @@ import sys
 from collections.abc import Iterator
 from dataclasses import replace
 from datetime import datetime
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from hashlib import sha256
 from multiprocessing import Pool
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import Any
 
 from tieline.reference.audit import audit
 from tieline.reference.central import solve_central
 from tieline.study import Result, Study, load_study, parse_area, write_result
+from tieline.study.area_file import AreaFile
+from tieline.study.own_file import OwnFile
 
 Read = dict[str, Any]
 
@@ -45,19 +46,23 @@ def central_cost(folder: Path, scenario: str) -> float:
     return cost
 
 
-def revised(study: Study, read: Read) -> Study:
+@lru_cache(maxsize=100)
+def parsed(folder: Path, scenario: str, area: str, text: str) -> AreaFile | OwnFile:
+    study = study_of(folder, scenario)
+    return parse_area(area, study.brief(area), text.encode(), study.patch_json[area])
+
+
+def revised(folder: Path, read: Read) -> Study:
     """The study with the files that the areas say they used."""
-    areas = {
-        area: parse_area(area, study.brief(area), json.dumps(file).encode(), study.patch_json[area])
-        for area, file in read.get("files", {}).items()
-    }
+    study, files = study_of(folder, read["scenario"]), read.get("files", {})
+    areas = {a: parsed(folder, read["scenario"], a, json.dumps(file)) for a, file in files.items()}
     return replace(study, areas=study.areas | areas)
 
 
 def violations(folder: Path, read: Read, before: Read | None) -> tuple[list[str], float | None]:
     """Each promise that a result breaks, and its cost. `before` is the one it continues."""
     scenario, from_period = read["scenario"], read["from_period"]
-    study, timed = revised(study_of(folder, scenario), read), "start" in read
+    study, timed = revised(folder, read), "start" in read
     base = as_result(before) if before else None
     if base is None and (from_period or (timed and read["base"])):
         return [f"feasible: {read['name']}: the version before it was never read"], None
@@ -114,14 +119,10 @@ def false_bounds(folder: Path, priced: list[Read]) -> Iterator[str]:
             yield f"bounded: {read['name']}: {gap:.2f} can be saved, but its bound is {bound}"
 
 
-def main(folder: Path, out: Path) -> None:
+def main(folder: Path, spool: Path, out: Path) -> None:
     priced = []
-    with TemporaryDirectory() as spool, Pool(min(8, len(os.sched_getaffinity(0)))) as pool:
-        paths = []
-        for line in sys.stdin:
-            paths.append(Path(spool, json.loads(line)["name"]))
-            paths[-1].write_text(line)
-        for found, brief in pool.imap(partial(judge, folder, out), paths):
+    with Pool(min(8, len(os.sched_getaffinity(0)))) as pool:
+        for found, brief in pool.imap(partial(judge, folder, out), sorted(spool.iterdir())):
             print(*found, sep="\n")
             if brief["cost"] is not None and not brief["from_period"]:
                 priced.append(brief)
@@ -129,4 +130,4 @@ def main(folder: Path, out: Path) -> None:
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]), Path(sys.argv[2]))
+    main(*map(Path, sys.argv[1:]))

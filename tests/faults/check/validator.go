@@ -1,15 +1,18 @@
 package check
 
 import (
-	"cmp"
 	_ "embed"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tieline/tests/faults/record"
 )
@@ -45,17 +48,24 @@ var auditScript string
 // Validator audits results against a study, and leaves them in a folder for other tools to check.
 func Validator(study, folder string) Validate {
 	return func(results []Result) (violations []string, err error) {
-		input, lines := io.Pipe() // At full size the results come to gigabytes.
-		defer input.Close()
-		go func() {
-			var err error
-			for _, result := range results {
-				err = cmp.Or(err, json.NewEncoder(lines).Encode(result))
-			}
-			lines.CloseWithError(err)
-		}()
-		audit := exec.Command("python", "-c", auditScript, study, folder)
-		audit.Stdin, audit.Stderr = input, os.Stderr
+		spool, err := os.MkdirTemp("", "tieline-results-") // At full size they come to gigabytes.
+		if err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(spool)
+		var writes errgroup.Group
+		writes.SetLimit(runtime.NumCPU())
+		for _, result := range results {
+			writes.Go(func() error {
+				text, err := json.Marshal(result)
+				return errors.Join(err, os.WriteFile(filepath.Join(spool, result.Name), text, 0o600))
+			})
+		}
+		if err := writes.Wait(); err != nil {
+			return nil, err
+		}
+		audit := exec.Command("python", "-c", auditScript, study, spool, folder)
+		audit.Stderr = os.Stderr
 		output, err := audit.Output()
 		for line := range strings.Lines(string(output)) {
 			violations = append(violations, strings.TrimSpace(line))
