@@ -165,12 +165,27 @@ def test_an_area_is_sent_terms_for_its_own_ties_only(recording: Recording) -> No
             fields = [*kind.ListFields(), *getattr(kind, "terms", kind).ListFields()]
             series = "net_weights", "margins_mw", "kept_periods", "free_periods"
             assert all(len(values) <= PERIODS for f, values in fields if f.name in series)
-            tables = {f.name: v for f, v in fields if f.is_repeated and f.name not in series}
             if task.HasField("offer"):  # These rows are prices for its own net export.
-                periods, bids = size // rows, task.offer.bids
-                assert len(tables.pop("shifts")) == OFFERED_LEVELS * periods
-                assert len(bids.edges_mw) - len(bids.shifts) == periods * kind.HasField("bids")
-            assert {len(values) for values in tables.values()} <= {size}
+                assert len(task.offer.shifts) == OFFERED_LEVELS * size // rows
+            others = *series, "shifts"
+            tables = [values for f, values in fields if f.is_repeated and f.name not in others]
+            assert {len(values) for values in tables} <= {size}
+
+
+def test_the_bids_that_an_area_is_sent_are_one_curve(recording: Recording) -> None:
+    orders = [m.order for _, m in recording.messages() if isinstance(m, Instruction)]
+    turns = [order for order in orders if order.task.offer.HasField("bids")]
+    assert turns
+    for order in turns:
+        bids, by_period = order.task.offer.bids, (-1, PERIODS - order.brief.from_period)
+        widths_mw = np.diff(np.reshape(bids.edges_mw, by_period), axis=0)
+        shifts = np.reshape(bids.shifts, by_period)
+        assert widths_mw.shape == shifts.shape
+        # Each other area adds its steps, and a step is cut in two where the curve starts from.
+        assert len(shifts) <= (len(AREAS) - 1) * (OFFERED_LEVELS + 2)
+        assert (widths_mw >= 0).all()
+        for period_mw, period_shifts in zip(widths_mw.T, shifts.T, strict=True):
+            assert (np.diff(period_shifts[period_mw > 0]) <= 0).all()
 
 
 def replies_of_the_north(recording: Recording) -> Iterator[tuple[str, Report]]:
