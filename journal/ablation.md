@@ -163,15 +163,24 @@ method changes. If that happens, try ten times as many seeds. If the gain is rea
 
 The model can mislead. Nothing links its periods, and in it `polishing` made schedules up to 0.7% dearer, and `stuck-stiffening` and `fading` cost rounds. With the real solvers all three gain.
 
-**No test notices these 16 switches,** so `make ablations` still ends with an error. We found no case in which they reliably help.
+### The last sixteen
 
-| Switches | What we tried |
-|---|---|
-| `varied-attempts` ([since removed](offers.md#another-stiffness-in-each-attempt)), `move-tempering`, `swing-growth` | At least 20 kinds of modelled day each. |
-| `congested-split` | 24 kinds of day with integer-only areas. Those had no networks, which it is meant for. |
-| `network-noise`, `straining`, `proving-split`, `market-premium`, `firming`, `cuts`, `plan-firmness` | 45 kinds of day with a crude model of a network. They were made for large congested grids, which neither that nor a small study imitates. |
-| `easing`, `longer-settling`, `network-tempering` | The same. Here the first two made runs longer, and the last made schedules dearer, on at least 13 kinds each. They should be measured on large grids first. |
-| `strained-search` | 18 generated areas with pinned exports. It changed one plan, by 0.003%. |
+At first no test noticed 16 switches, although we had tried 18 to 45 kinds of modelled day for each. We then measured some of them with the real solvers, on tuning seeds.
+As above, a positive figure is what the heuristic gains.
+
+| Switched off | Runs | Cost, % | Mean rounds: with it, without | Outcome |
+|---|---|---|---|---|
+| `move-tempering` | 56 with small areas or rival stations, improving for 25 s | -0.015 ± 0.014 | 102, 101 | Deleted |
+| `swing-growth` | 40 at full size with a slow area, on scarce and solar days | -0.003 ± 0.003 | 35, 30 | Deleted. The longest run took 876 s with it, and 325 s without. |
+| The same | 35 with one integer-only area | +0.028 ± 0.029 | 28, 29 | One study accounts for that gain. |
+| `easing` | 8 of `loops-small-networks` | +0.24 ± 0.16 | 167, 173 | Kept |
+| `cuts` | The same | +0.034 ± 0.023 | 167, 167 | Kept |
+| `firming` | The same | -0.007 ± 0.006 | 167, 167 | Kept, although these studies show no gain |
+| `proving-split` | The same | -0.13 ± 0.12 | 167, 161 | Kept for [large grids](loop-law.md#prices-for-the-bound) |
+| `longer-settling` | The same | -0.08 ± 0.11 | 167, **85** | Kept for [large grids](loop-law.md#other-choices). It doubles the rounds of small ones. |
+
+`varied-attempts` was [removed too](offers.md#another-stiffness-in-each-attempt). The heuristics for market flows now have tests in `internal/method/marketflows_test.go`.
+Those tests, and that of [`plain-steps`](unusual-days.md), show that each does what it is meant to, and not what it gains.
 
 `fading`, `soft-rungs` and `engine-over-relaxation` are noticed only by accident, by tests of something else. The tests of `polishing`, `jumps`, `windows`, `reversals`
 and `focus` show that they happen, and not what they gain. No setting turns off the removal of loops or the ramps in the clearing. Those have tests of their own in `internal/method/coupling`.

@@ -60,6 +60,23 @@ A stall is a refusal, and we met three.
 As a precaution the weights also double every 20 rounds while the flows have not met. All 160 toy
 studies then left pricing: the median in 12 rounds, nine in ten within 27, and the worst in 161.
 
+Later stalls are in [unusual-days.md](unusual-days.md).
+
+## Fewer rounds when every call takes 2 s
+
+The target is 20 rounds. These trials were on 24 to 40 full-size tuning studies each.
+
+| Tried | Change in the mean rounds | Mean gap bound, % of cost: before, after | Kept |
+|---|---|---|---|
+| Ask for the residuals at three times the estimate and twice the mismatch | +0.1, and 11 runs of 24 over the target instead of 5 | 0.026, 0.037 | No |
+| A step of 0.85 instead of 0.75 | +0.1 | 0.027, 0.025 | No |
+| Accept a tolerable mismatch after one round of confirming | -0.2 | 0.026, 0.026 | No |
+| Four times the least premium | -0.5 | 0.027, 0.027 | No. We did not try it on hard days. |
+| Fix in two rounds instead of three | -0.6 | 0.026, 0.026 | No. It would round rival stations together with much smaller units. |
+| Skip settling if the flows are already near | -0.8 | 0.026, 0.027 | Yes. Ten hard days cost the same, within 0.002%. |
+
+The runs that miss the target do so by a failed test, more pricing between the rungs or a second settling, and none of these trials removed those.
+
 ## When no agreement exists
 
 Multipliers that pass 20 times the typical price are tried as a separating direction, at one call in

@@ -37,13 +37,14 @@ All but one of these failures lay in pricing. The single edits found the first t
 We first blamed the chain's slow pricing on the noise floor of the secants, and let a very high weight fall on smaller moves. That saved three rounds of 123.
 Ending over-relaxation after 20 rounds cured the last study too, but cost 6 and 15 rounds in two others of nine.
 
-With all six cures, 146 new mixtures had no stall and none took 150 rounds.
+With all six cures, 146 new mixtures had no stall and none took 150 rounds. On 20 full-size hard days of the suite the cures changed the cost of the first
+agreement by -0.003 ± 0.009%, and days with price steps took 48 rounds instead of 64.
 
 ## Against eb95a54
 
 Of the 54 single edits with six areas of 100 to 140 units, two came out over 0.1% dearer than with eb95a54, by 0.12% and 0.15%. Those runs were made to publish after 25 s of
-processor time, or had only one period. Of the small studies, two were 2.4% and 3.2% dearer after 20 s of processor time. With the usual two minutes they were
-1.4% and 0.4% cheaper.
+processor time, or had only one period. Of the small studies, four were 0.5% to 3.2% dearer after 20 s of processor time. With 90 to 150 s, three of them were
+cheaper, and the fourth was 0.03% dearer.
 
 ## What is left
 
