@@ -63,6 +63,34 @@ that `tieline central` found in 200 s, or that a run with built-in solvers did. 
 On a cluster with three replicas the summer day also took 4 calls and 120 s, for 0.07%. The winter day misses the aim. The tuning had seen figures for these four days, so they are not a fresh test. We first blamed the summer day's 0.64% on our wrapper. But at the flows of a built-in run
 Egret found the same commitment, and the built-in stand-in for an engine lost the same 0.64%. The bids were too stiff, so the engine moved little in each call and the stopping test passed early.
 
+We later rehearsed these days again, on a very busy machine, and also with Egret's prices withheld. The reference is a run with built-in solvers that could search for 40 s.
+**The aim is missed on two of the four days with prices, and on three without.** The winter day was as dear before [the changes for scarce days](integer-only.md#scarce-days-and-poor-engines).
+
+| Day | With prices | Without prices |
+|---|---|---|
+| 27 January | 2 calls, **0.91%** | 2 calls, **0.87%** |
+| 3 April | 2 calls, 0.17% | 2 calls, 0.22% |
+| 6 July | 3 calls, 0.28% | **17 calls**, 0.21% |
+| 27 October | given up after 300 s of processor time and **6 calls** | the same, after **8 calls** |
+
+## Engines that offer as little as they may
+
+[`tests/adapter/outsiders`](../tests/adapter/outsiders) has three engines that use only what the guide describes, and none gives prices. One is an external program with a priority list
+and a random search. One is a Python class that stops at a wide gap, with a new seed in each call, and may schedule whole MW. The third is an LP file with general integers.
+
+Seven studies of three or four such areas, of 6 to 15 units each, passed `conform` and ran on a replicated cluster: a day-ahead run, a what-if and an intraday run each. All 21 runs
+committed within 19 s and passed `tieline check`. The day-ahead runs cost 0.14 to 1.3% more than a proven bound. An eighth study had a scenario with more demand than supply, by our mistake.
+Its what-if exposed the first of the faults below, and we cancelled its intraday run. We found the others by reading the code. Each passed `conform`.
+
+| Fault | Remedy |
+|---|---|
+| An LP file's binary came back nearly whole, and the validator rejected the plan three times. | Decisions are rounded within a solver's tolerance, as for a solver that can be relaxed. |
+| A heuristic that gave up once had the run refused as infeasible. | After its first plan, that is only a failed call. |
+| Prices that merely repeat the typical price would mislead the rounds. | Prices are kept within the range that the steps taken allow. |
+| `conform` gave the engine's own time limit, and a run may give only 28 s. | It gives 28 s. |
+
+**So `conform` can still pass an engine whose run is refused.** With calls of 40 s, [such small areas do not always settle in time](integer-only.md#scarce-days-and-poor-engines).
+
 ## PyPSA at real size
 
 SciGRID-DE has 585 buses and 24 hours, and is a linear programme. It was cut at its median latitude, which gives 17 ties. PyPSA solves the whole in 7.5 to 10.6 s on the same busy machine.

@@ -14,6 +14,8 @@ behind the bids, unless they say otherwise. *Excess* is over the cost that the o
 
 ## Results
 
+These are from before [the later changes](#scarce-days-and-poor-engines), which have figures of their own.
+
 These are full-size studies on the reporting seeds, with engines at 40 s a call and other areas at 2 s. The validator accepted every schedule.
 Seconds and excess are the median and the worst.
 
@@ -100,8 +102,66 @@ To raise the weights in proportion to the price, so that it climbs faster on a s
 A slow area whose solver proves no tangent is asked for a bound after its plan. The run then named the state of that bound as the one to publish,
 which has no plan. The modelled areas of the tests had hidden this, by keeping a plan through a bound.
 
+## Scarce days and poor engines
+
+**Why scarce days were refused.** Prices climb from 40 to tens of thousands in about 14 calls, which leaves eight. By then most areas are at their
+limit. The pump handed the last 18 MW from one such area to the next, at 40 s a step, until the deadline. The coordinator now shares a mismatch in one clearing,
+among the areas that have missed least often. The tolerances also begin to widen after five calls instead of ten, and the firm premium is four times as high,
+because misses of about 1 MW had cost ordinary days a third call to confirm.
+
+We tuned on twelve quick scarce studies, most of them chosen for being hard. The mean excess counts each run as at most 1%.
+
+| Variant | All engines: refused, worst seconds, mean excess | Four engines: the same |
+|---|---|---|
+| Before | **2**, 900, 0.49% of the others | 0, 714, 0.49% |
+| Sharing | 0, 760, 0.54% | 0, 686, 0.48% |
+| **Sharing, earlier widening and the firmer premium** | 0, 727, 0.59% | 0, 800, 0.55% |
+| The same, and weights that stay low once a price has swung back | 0, 806, 0.63% | 0, 766, 0.61% |
+| The same as the third, and the widest tolerances once the estimated loss rises | 0, 727, 0.59% | 0, 799, 0.55% |
+
+So the refusals went, and **such days are no cheaper**: the worst run of the chosen variant was 6.4% dear. The test can pass while a scarce hour is still some hundreds
+of MW short, and the last MW are then bought at any price. We tried to make prices climb faster, by weights in proportion to the price, by a higher limit on them, and by momentum.
+Some of those lowered the excess with four engines, but none did with all, and the bolder ones brought refusals back.
+
+**Small areas with poor engines are still refused at times.** With three areas of 15 units, no prices, a gap of 2 to 5% and 40 s a call, the estimated loss falls for six calls
+and then rises, because the weights stiffen at the kinks of the costs and the prices swing. Three runs of 16 were refused. A lasting limit on the weights after each swing
+cured that (none of 24), but left a scarce hour of the larger studies too soft, and one of those ended 28% dear. A limit that relaxes again, or falls with the sum of the swings, did not cure it.
+
+**The extra rounds between an engine's calls** (`engine-rest`) gained nothing on 24 quick studies, and we deleted them. Egret then took eight calls instead of three on the summer day of RTS-GMLC,
+and cost 0.61% instead of 0.28%, so they are back. Their test uses the modelled day on which they gained most, of 24 that were mostly even.
+
+**A shortage** is now proven from the relaxation of each integer-only area's pglib-uc file, without a call to its engine. Twelve quick shortages were all refused with a proof, after 60 to 530 s.
+One that is small enough to pass the stopping test still ends at the deadline.
+
+### Figures after these changes
+
+These are full-size studies on the reporting seeds from 20200, with the method of f7d5f60. **None was refused.** Rehearsals were checked by the validator, and runs on
+a cluster by a second checker too. Each cluster had three replicas and six workers an area, on one machine with eight cores.
+
+| Integer-only areas | Run | Rehearsed seconds | Target, and runs of 20 that met it | Excess in % | Within 0.1% | Real cluster, s |
+|---|---|---|---|---|---|---|
+| 1 | cold | 117, **402** | 180 s, 19 | 0.024, **0.82** | 19 | |
+| 1 | intraday | 66, 76 | 130 s, 20 | 0.005, 0.03 | 20 | |
+| 4 | cold | 282, **652** | 390 s, 18 | 0.025, 0.06 | 20 | 245, 283 |
+| 4 | intraday | 152, **758** | 210 s, 19 | 0.019, 0.07 | 20 | 144, 151 |
+| 12 | cold | 400, **560** | 480 s, 18 | 0.028, 0.07 | 20 | 321, 361 |
+| 12 | intraday | 140, **481** | 320 s, 18 | 0.023, **0.11** | 19 | 120, 121 |
+
+One study, 20219, which has a network in every area, gives the worst time of every row. With the earlier settings its run with four engines was refused.
+The real runs were of the first two studies, and took within 5 s of their rehearsals.
+
+| Integer-only areas | Day, cold | Studies | Seconds | Excess in % | Over 0.1% |
+|---|---|---|---|---|---|
+| 4 | scarce | 8 | 448, 638 | 0.024, 0.23 | 1 |
+| 12 | scarce | 8 | 605, **850** | 0.075, 0.37 | 3 |
+| 4 | solar | 4 | 350, 382 | 0.018, 0.05 | 0 |
+| 12 | solar | 4 | 480, 520 | 0.024, 0.04 | 0 |
+
+One scarce study with twelve engines also ran on a real cluster, and committed after 736 s, against 728 s in rehearsal.
+
 ## What is left
 
 - An engine that proves bounds is asked for one after the test, and the run waits for that call. It could run beside the next one.
-- Without bounds nothing proves that no agreement exists, beyond what the ties' limits and the other areas show. Such a run ends at its deadline.
-- Prices climb by about half with each call, so a scarce day with many engines needs 15 calls or more.
+- Nothing proves a shortage among engines that have their own file formats. Such a run ends at its deadline.
+- Prices climb by a half to double with each call, so a scarce day with many engines needs 15 calls or more.
+- The weights should stiffen in a scarce hour and soften at a kink, and we have found no rule that does both.
