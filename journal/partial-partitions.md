@@ -81,6 +81,8 @@ off, it fails within the first 31 seeds, and in the harness no run commits durin
 
 ## What it costs
 
+The probes have [since been made rarer](processor-time.md#probing-less), and [the hand-over quicker](processor-time.md#why-a-hand-over-under-loss-was-slow).
+
 On the same eleven machines, idle, a gateway's replica took 5.1% of a core with probes and 3.3% without. One of the coordinator took 11.9% and 5.4%.
 
 Two things more cross the border: one bit that says that an area has no worker, and the probes themselves, from which the coordinator
