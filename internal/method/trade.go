@@ -20,8 +20,9 @@ type trading struct {
 	FreePeriods []uint32
 	// OfferedMW has, by area, the net export at each level of price in each period.
 	OfferedMW []table.Table
-	// WorthConfirming is false until some area has changed its unit commitment.
-	WorthConfirming bool
+	// Futile says that one area takes a turn alone, and that its offer has not been seen to change. There is then
+	// nothing new to confirm. An area is not asked whether its unit commitment has changed, since that is private.
+	Futile bool
 }
 
 // startTrading returns nil if this attempt is to be of another kind. Beside a slow area, the main branch is kept
@@ -38,8 +39,8 @@ func startTrading(b *branch) stage {
 	switch failures := b.Attempt.Number - r.LastGainAt; {
 	case s.SoloTurns && failures < len(traders):
 		// Even if nothing changes in the first of these, the offers may clear at cheaper flows.
-		next.Order, next.WorthConfirming = []int{traders[failures].Index}, failures == 0
-	case random.Float64() < s.Share*float64(len(traders))/float64(len(best.Areas)):
+		next.Order, next.Futile = []int{traders[failures].Index}, failures > 0
+	case random.Float64() < r.tradingShare(failures)*float64(len(traders))/float64(len(best.Areas)):
 		next.Order = r.drawNeighbours(best, traders[random.IntN(len(traders))], 2+random.IntN(s.MostInTurn-1), random)
 		from, until = r.drawTradingWindow(random)
 		for _, a := range best.Areas { // With many units free, the trade will be near the relaxation's prices.
@@ -54,6 +55,12 @@ func startTrading(b *branch) stage {
 	b.Market, b.Attempt.Traded = best, true
 	b.Market.setFlows(r.Best.FlowsMW)
 	return next
+}
+
+// tradingShare falls as attempts fail. Offers know nothing of networks, and only a move can leave a poor first dive behind.
+func (r *Run) tradingShare(failures int) float64 {
+	s := r.Settings.Offers
+	return s.Share * (1 - float64(failures)/float64(len(r.Names)*s.FailuresAnArea))
 }
 
 // drawTradingWindow makes every order of length equally likely, up to twice the horizon. An offer counts on the same
@@ -112,7 +119,7 @@ func (s *trading) step(b *branch) event {
 		return declined
 	case len(s.Order) > 0:
 		s.giveTurn(b)
-	case s.WorthConfirming:
+	case !s.Futile:
 		b.adoptTrades(s.OfferedMW)
 		return finished
 	default:
@@ -123,11 +130,11 @@ func (s *trading) step(b *branch) event {
 
 // opening asks for the offers that the first turn needs.
 func (s *trading) opening(r *Run, a *area) *pb.Task {
-	if !r.trades(a) || a.Index == s.Order[0] {
+	if !r.trades(a) || a.Index == s.Order[0] && !s.Futile {
 		return nil
 	}
 	offer := r.offerTask(a)
-	if slices.Contains(s.Order, a.Index) {
+	if slices.Contains(s.Order[1:], a.Index) {
 		offer.FreePeriods = s.FreePeriods
 	}
 	return &pb.Task{Kind: &pb.Task_Offer{Offer: offer}}
@@ -135,9 +142,10 @@ func (s *trading) opening(r *Run, a *area) *pb.Task {
 
 func (s *trading) giveTurn(b *branch) {
 	next := b.Market.Areas[s.Order[0]]
-	s.Order, s.OfferedMW[next.Index] = s.Order[1:], nil
+	othersMW := slices.Clone(s.OfferedMW)
+	s.Order, othersMW[next.Index] = s.Order[1:], nil
 	offer := b.run.offerTask(next)
-	offer.FreePeriods, offer.Bids = s.FreePeriods, b.netBids(next, s.OfferedMW)
+	offer.FreePeriods, offer.Bids = s.FreePeriods, b.netBids(next, othersMW)
 	b.ask(func(a *area) *pb.Task {
 		if a != next {
 			return nil
@@ -147,11 +155,11 @@ func (s *trading) giveTurn(b *branch) {
 }
 
 func (s *trading) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
-	periods := b.run.Coupling.Periods
-	if offered := answer.GetOfferedMw(); len(offered) > 0 {
-		s.OfferedMW[a.Index] = table.Unflatten(offered, len(offered)/periods, periods)
-	} else {
+	periods, offered, was := b.run.Coupling.Periods, answer.GetOfferedMw(), s.OfferedMW[a.Index]
+	if s.OfferedMW[a.Index] = table.Unflatten(offered, len(offered)/periods, periods); len(offered) == 0 {
 		b.run.NoOffer[a.Index] = true
 	}
-	s.WorthConfirming = s.WorthConfirming || answer.GetRecommitted()
+	if len(was) > 0 && !slices.EqualFunc(was.Flatten(), offered, func(x, y float64) bool { return math.Abs(x-y) <= toleratedMW }) {
+		s.Futile = false
+	}
 }

@@ -105,7 +105,7 @@ func (f *fleet) offer(task *pb.OfferTask, s *fleetState, answer *pb.Answer) {
 		fixings, isFree := d.fixings, slices.Contains(task.GetFreePeriods(), uint32(t))
 		if isFree && task.GetBids() != nil {
 			fixings = f.bestAgainst(t, price, task.GetBids())
-			d.fixings, answer.Recommitted = fixings, answer.Recommitted || !slices.Equal(fixings, d.fixings)
+			d.fixings = fixings
 		} else if isFree {
 			fixings = make([]decision, len(f.units))
 		}

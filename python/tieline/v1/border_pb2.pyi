@@ -921,7 +921,6 @@ class Answer(_message.Message):
     NO_SOLVER_CALL_FIELD_NUMBER: _builtins.int
     THEVENIN_FIELD_NUMBER: _builtins.int
     OFFERED_MW_FIELD_NUMBER: _builtins.int
-    RECOMMITTED_FIELD_NUMBER: _builtins.int
     RESIDUAL_CHANGE_FIELD_NUMBER: _builtins.int
     status: Global___Answer.Status.ValueType
     state: _builtins.int
@@ -942,11 +941,9 @@ class Answer(_message.Message):
     """For a BoundTask: nothing is proven. Later residuals are measured against the area's latest plan."""
     no_solver_call: _builtins.bool
     """The answer took no optimisation, so it says nothing of the area's pace."""
-    recommitted: _builtins.bool
-    """For an OfferTask with bids: they have led to another unit commitment."""
     residual_change: _builtins.float
-    """With a validated plan: its optimality residual less that of the last such plan on the way to this
-    state, rounded to two digits. Two similar plans often have the same rounded residual.
+    """With a validated plan, from an area that makes offers: its optimality residual less that of the last such plan
+    on the way to this state, rounded to two digits. Two similar plans often have the same rounded residual.
     """
     @_builtins.property
     def exports_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
@@ -992,12 +989,11 @@ class Answer(_message.Message):
         no_solver_call: _builtins.bool = ...,
         thevenin: _abc.Iterable[_builtins.float] | None = ...,
         offered_mw: _abc.Iterable[_builtins.float] | None = ...,
-        recommitted: _builtins.bool = ...,
         residual_change: _builtins.float | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "residual_change", b"residual_change"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "bounded", b"bounded", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "recommitted", b"recommitted", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shortfall", b"shortfall", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "bounded", b"bounded", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shortfall", b"shortfall", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__residual_change: _TypeAlias = _typing.Literal["residual_change"]  # noqa: Y015
     _WhichOneofArgType__residual_change: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change"]  # noqa: Y015

@@ -107,7 +107,6 @@ def test_an_offer_keeps_the_commitment_except_in_the_free_periods() -> None:
 def test_a_unit_starts_if_the_bids_pay_for_all_of_its_minimum(rest: float, starts: bool) -> None:
     bids = NetBids(edges_mw=[0, 0, 10, 10, 80, 80], shifts=[4, 4, rest, rest])
     reply = ask(fix(5), offer=offering(free_periods=[1], bids=bids))
-    assert reply.answer.recommitted == starts
     settled = ask(reply, settle=SettleTask(terms=terms(50))).answer
     assert list(settled.exports_mw) == pytest.approx([0, 50 * starts])
 
@@ -125,6 +124,8 @@ def test_two_plans_with_the_same_rounded_residual_can_still_be_ranked() -> None:
     assert first.answer.residual == second.answer.residual
     assert not first.answer.HasField("residual_change")
     assert second.answer.residual_change == -0.49
+    job = Job(task=Task(confirm=confirming(47.123, price=10, premiums=[10, 10])), state=first.state)
+    assert not responder(offering_units=1).answer(job).answer.HasField("residual_change")
 
 
 def test_the_residual_is_the_distance_from_the_best_answer_to_the_prices() -> None:

@@ -1988,10 +1988,8 @@ type Answer struct {
 	// For an OfferTask: the net export at each level of price, laid out as the shifts are. An area that makes no
 	// offer leaves it empty.
 	OfferedMw []float64 `protobuf:"fixed64,50,rep,packed,name=offered_mw,json=offeredMw,proto3" json:"offered_mw,omitempty"`
-	// For an OfferTask with bids: they have led to another unit commitment.
-	Recommitted bool `protobuf:"varint,51,opt,name=recommitted,proto3" json:"recommitted,omitempty"`
-	// With a validated plan: its optimality residual less that of the last such plan on the way to this
-	// state, rounded to two digits. Two similar plans often have the same rounded residual.
+	// With a validated plan, from an area that makes offers: its optimality residual less that of the last such plan
+	// on the way to this state, rounded to two digits. Two similar plans often have the same rounded residual.
 	ResidualChange *float64 `protobuf:"fixed64,52,opt,name=residual_change,json=residualChange,proto3,oneof" json:"residual_change,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -2130,13 +2128,6 @@ func (x *Answer) GetOfferedMw() []float64 {
 		return x.OfferedMw
 	}
 	return nil
-}
-
-func (x *Answer) GetRecommitted() bool {
-	if x != nil {
-		return x.Recommitted
-	}
-	return false
 }
 
 func (x *Answer) GetResidualChange() float64 {
@@ -3768,7 +3759,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xa7\x06\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\x85\x06\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -3788,8 +3779,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x0eno_solver_call\x18\x17 \x01(\bR\fnoSolverCall\x12\x1a\n" +
 	"\bthevenin\x18\x1e \x03(\x01R\bthevenin\x12\x1d\n" +
 	"\n" +
-	"offered_mw\x182 \x03(\x01R\tofferedMw\x12 \n" +
-	"\vrecommitted\x183 \x01(\bR\vrecommitted\x12,\n" +
+	"offered_mw\x182 \x03(\x01R\tofferedMw\x12,\n" +
 	"\x0fresidual_change\x184 \x01(\x01H\x00R\x0eresidualChange\x88\x01\x01\"\xc2\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x11\n" +

@@ -58,6 +58,7 @@ class BuiltinEngine:
         self._problem = build_problem(inputs)
         self.terms = TermsReader.of(self._problem, settings)
         self.decisions = len(self._problem.units)
+        self.makes_offers = makes_offers(self._problem, settings)
 
     def twin(self) -> Self:
         """An engine that shares this one's model, and has a solver of its own."""
@@ -112,7 +113,7 @@ class BuiltinEngine:
         return reverse_one(self._diver(terms, seed, np.inf), fixings, on, seed)
 
     def offer(self, task: Task, on: Bools) -> Offer:
-        if not makes_offers(self._problem, self._settings):
+        if not self.makes_offers:
             return Offer(np.empty(0), on)
         periods = np.arange(self._problem.periods)
         fixings = fixed_except(on, np.isin(periods, task.offer.free_periods))

@@ -53,6 +53,7 @@ class Engine(Protocol):
 
     status_if_rejected: Answer.Status.ValueType
     """What to report when the validator rejects one of this engine's plans."""
+    makes_offers: bool
 
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
         """Solve the convex relaxation under the fixings."""

@@ -90,7 +90,6 @@ class Tasks:
         offer = self._engine.offer(task, state.on)
         answer = Answer(offered_mw=offer.net_exports_mw.flat)
         answer.no_solver_call = not answer.offered_mw
-        answer.recommitted = bool((offer.on != state.on).any())
         return solved(replace(state, on=offer.on), answer)
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:
@@ -152,7 +151,8 @@ class Tasks:
         state = replace(state, cost=verdict.cost)
         after = replace(state, confirmed_residual=state.residual())
         reply = _confirmed(after, _answer(optimum), plan, remember=remember)
-        if np.isfinite(change := state.residual() - state.confirmed_residual):
+        change = state.residual() - state.confirmed_residual
+        if self._engine.makes_offers and np.isfinite(change):  # Its offers reveal far more anyway.
             reply.answer.residual_change = float(f"{change:.2g}")
         return reply
 

@@ -24,6 +24,7 @@ class OwnEngine:
 
     # The solver called the plan feasible, so other targets would not help.
     status_if_rejected = Answer.STATUS_SOLVER_FAILED
+    makes_offers = False
 
     def __init__(self, inputs: AreaInputs) -> None:
         self._model = OwnModel(inputs)
