@@ -128,3 +128,6 @@ gap was within the old one. An area now also checks whether its same units could
 
 **A chain does not drift**, because a run that keeps the flows hands on the gap of the last search and not its own. Holding lets the gap grow, until one run searches again and
 brings it back. [The figures](earlier-figures.md#intraday-runs-that-keep-the-flows) are for twenty chains.
+
+We later followed five full-size tuning chains to their 96th run. No gap bound passed 0.084% of the cost. About one update in nine moved over 1,000 MWh, none of them before the twelfth.
+Held plans drift towards the allowed gap over several updates, and a search then recovers most of it. We left the allowance alone: the coordinator cannot see the cost, and a wider one could break the 0.1%.
