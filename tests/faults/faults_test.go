@@ -28,7 +28,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	history, validate := wantPromisesKept(t, f)
 
 	dropUnits(t, history)
-	if check.All(history, validate).Broken["feasible"] == nil {
+	if check.All(history, withoutBounds(validate)).Broken["feasible"] == nil {
 		t.Error("the validator accepts a plan without its thermal units")
 	}
 }
@@ -75,6 +75,16 @@ func keptOnFailure(t *testing.T) folder {
 		}
 	})
 	return folder(filepath.Join(parent, "run"))
+}
+
+// withoutBounds spares a check of feasibility the central solves, which only the gap bounds need.
+func withoutBounds(validate check.Validate) check.Validate {
+	return func(results []check.Result) ([]string, error) {
+		for i := range results {
+			results[i].Unbounded = true
+		}
+		return validate(results)
+	}
 }
 
 // dropUnits spoils one plan in a way that only the validator can see.
