@@ -48,4 +48,27 @@ members. The Python tests of such programs shared a process group with the pause
 again. The replicas of those tests, and the nodes of the runbook's tests, now have process groups of their own, and the same trial passes. The runbook's
 tests had been open to this before the steps ran side by side. No limit, timing, workload or seed has changed.
 
+**A central solve found nothing in two seconds.** A test of the loop law gave its reference that long, which is about what it needs on a quiet machine.
+It now has a minute and ends by its gap, so the reference can only be cheaper than before.
+
+**The short fault tests ran out of Go's ten minutes once.** All steps were running side by side on six cores, at a load average of 120 to 150. The first test
+kept every promise but took about 556 s, and the second was cut off. That is a failed run. The check of the validator had repeated five central solves, which take
+28 s of processor time and which it does not need. It now skips them, and somebody else has checked that it is as strict. The limit is unchanged. This did not
+remove the risk, because the next run under a similar load still took 533 s. We have not found where the rest of that time goes. With the steps in turn,
+as `make test` chooses on fewer than eight cores, these tests took about 300 s.
+
 **Left as it is.** The runbook's test of a dead replica fails if it is run alone, because it expects a version that the tests before it have committed.
+
+## All the runs
+
+Other programs were using the same cores in every run. Before these, the Go tests and the Python tests each passed once by themselves.
+
+| Commit | Cores | Steps | Time | Failures |
+|---|---|---|---|---|
+| 1dc32ce, fresh clone | 2 | In turn | 46 min | The test that adds an area |
+| 9e59787 | 6 | In turn | 20 min | None |
+| d0f08a4 | 6 | Side by side | 10 min | None |
+| d243a45 | 6 | Side by side | 11 min | The paused replica |
+| d243a45, fresh clone | 2 | In turn | 44 min | None |
+| dbfd192 | 6 | Side by side | 14 min | The central solve, and the fault tests' time limit |
+| 6e8b651, with the shorter check | 6 | Side by side | 13 min | None |
