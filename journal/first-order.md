@@ -61,3 +61,29 @@ Wrong turns on the way:
 Among three to eight small areas with networks, we made one area take 40 s a call. Three runs of twelve had no agreement by 690 s. The others spent 25 rounds on their last kilowatts before the
 slow area was called again, and then the attempt was given up. It is now called as soon as the others are within 0.5 MW, and all twelve agreed, in 299 to 609 s.
 A firm premium on its market flows from its first call saved up to 100 s, but widened the gap bound of one run from 0.7% to 2.3%. So that premium begins with its second call.
+
+## The rules that no test had noticed
+
+Each was switched off at 804a558, on `case793`, `case2000`, `case2736sp_k` and `case2746wop_k`, up to the first agreement. With all on, those took 175, 127, 104 and 218 rounds.
+One run of each says little: `case793` varies by 1% with any change of path. All that are kept now have a test of what they do, in `marketflows_test.go`, but not of what they gain.
+
+| Switched off | Outcome | Kept |
+|---|---|---|
+| `straining` | Three studies came out dearer, by 0.01 to 0.04%, and their gap bounds were up to six times as wide. `case793` was 0.8% cheaper. | yes |
+| `market-premium` | `case2746` did not close in its first attempt, and `case2736` was 0.17% dearer. | yes |
+| `network-tempering` | `case793` had no agreement after 213 rounds, when we stopped it. The others hardly changed. | yes |
+| `network-noise` | 247, 144, 67 and 101 rounds, at costs within 0.22%. | yes, on no evidence |
+| `easing` | 160, 89, 69 and 95 rounds, which is fewer each time. `case793` was 0.3% dearer. | yes, until it has been tried on the harder grids |
+| `cuts` | No change in the three that we ran. | the same |
+| `congested-split` | In 18 runs with engines, the longest took 538 s in place of 406. | yes |
+| `strained-search` | In those runs, no change in cost or time. | no (5aad5e9) |
+
+`firming`, `proving-split` and `plan-firmness` were not measured again.
+
+## What is left
+
+- **`case3022` commits, but with a gap bound of 42%.** Nearly all of that arises when its units of 600 MW or more are fixed, and the areas then round up in turn. We do not know how much of it is the relaxation's own.
+- **`case793` and `case2312` have gap bounds of about 6%.** Nothing proves that their schedules are near the optimum. The cheapest that we have seen for `case793` is 0.16% below the one published.
+- **Dives now take most of the time,** up to a minute for one rung.
+- **`case10000_goc` is no faster than it was.** `case10192_epigrids` has an agreement after 39 s in place of 132, but then spends the rest of two minutes to save 0.013%.
+- The budget still treats grids with many ties, and grids with loops, as special cases.

@@ -90,4 +90,6 @@ generated full-size studies are solved as before.
 ## Limits
 
 With 60 binding lines an hour and 89 ties, a pricing round still takes 5,000 pivots and about 10 s, because fractional commitments tie all
-periods together. [Real grids](../docs/real-grids.md#large-networks) has the times of whole runs.
+periods together. Such calls now go to [a first-order method](first-order.md), and the compact master is left with those in which few units are free.
+
+At that time `case4661_sdet` took 607 s, `case10000_goc` 43 s against 101 s at eb95a54, and `case10192_epigrids` 230 s against 429 s, in rehearsals on an overloaded machine.

@@ -94,6 +94,5 @@ In `case793` cut to 18 hours, a central search of 300 s ended 3.9% above the rel
 
 ## What is left
 
-- **`case2312`, with 64 ties and 48 hours, takes 12 s a round,** and had not finished pricing after 220 s. Each market flow is a dense row in every period.
-- **A slow area among small areas with networks may be refused.** Of two such studies one was agreed in 513 s, and the other was still confirming at 476 s, when the rehearsal was stopped.
+- `case2312` took 12 s a round, and a slow area among small areas with networks could be refused. [A later entry](first-order.md) deals with both.
 - An engine that only takes bids cannot steer its market flows, so its ties with a reactance must meet at one bus.
