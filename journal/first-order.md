@@ -82,7 +82,9 @@ One run of each says little: `case793` varies by 1% with any change of path. All
 
 ## What is left
 
-- **`case3022` commits, but with a gap bound of 42%.** Nearly all of that arises when its units of 600 MW or more are fixed, and the areas then round up in turn. We do not know how much of it is the relaxation's own.
+- **`case3022` had no agreement after 770 s at 1174952.** It agreed in 298 and 428 s while the search could change a unit only near the miss. Since that reaches further, it takes 15 s a round there,
+  and its changes keep the flows apart. The Polish grids need that reach, so a limit on its work is the next thing to try.
+- **Those schedules had a gap bound of 42%.** Nearly all of that arises when its units of 600 MW or more are fixed, and the areas then round up in turn. We do not know how much of it is the relaxation's own.
 - **`case793` and `case2312` have gap bounds of about 6%.** Nothing proves that their schedules are near the optimum. The cheapest that we have seen for `case793` is 0.16% below the one published.
 - **Dives now take most of the time,** up to a minute for one rung.
 - **`case10000_goc` is no faster than it was.** `case10192_epigrids` has an agreement after 39 s in place of 132, but then spends the rest of two minutes to save 0.013%.
