@@ -12,7 +12,7 @@ from tieline.operations.party.party import Party
 from tests.cluster.rig import BASIN, NORTH, Rig, tieline
 from tests.page.room import read
 from tests.privacy.test_monitoring import totals
-from tests.waiting import eventually
+from tests.waiting import PATIENCE_S, eventually
 
 pytestmark = pytest.mark.xdist_group("expiry")
 
@@ -60,6 +60,17 @@ def test_a_workers_certificate_is_warned_of_until_its_renewal_arrives(
     north.enrol(folder, "worker", WORKER)
     eventually(lambda: tieline("party", "status", north.folder).status == 0)
     eventually(lambda: not warnings(cluster.organisation(None)))
+
+
+def test_an_area_has_its_worker_throughout_a_renewal(rig: Rig) -> None:
+    cluster = Cluster.open(rig.folder)
+    worker = cluster.node(f"{BASIN}-worker-0")
+    Party(cluster.organisation(BASIN)).enrol(worker.folder, "worker", worker.name)
+    give_up, looks_after = time.monotonic() + PATIENCE_S, 5
+    while looks_after:
+        assert totals(cluster, f"{BASIN}-gateway-0")["tieline_workers"] == 1
+        assert time.monotonic() < give_up
+        looks_after -= "took up new credentials" in (worker.folder / "node.log").read_text()
 
 
 def test_a_holder_that_has_expired_is_listed_until_it_is_revoked(rig: Rig, tmp_path: Path) -> None:

@@ -60,14 +60,16 @@ class Replicas(Generic[Stub]):
         for channel in self.channels.values():
             channel.close()
 
-    def refresh(self, endpoint: Endpoint | None = None) -> bool:
-        """Connects anew if the endpoint or its files have changed. Calls under way try again."""
+    def refresh(self, endpoint: Endpoint | None = None, linger_s: float = 0) -> bool:
+        """Connects anew if the endpoint or its files have changed. Calls under way have `linger_s`
+        to end, which this waits for, and otherwise try again."""
         with self._reconnecting:
             endpoint, old = endpoint or self._endpoint, self.channels
             keys = endpoint.credentials.read()
             if (endpoint, keys) == (self._endpoint, self._keys):
                 return False
             self._connect(endpoint, keys)
+        time.sleep(linger_s)
         for channel in old.values():
             channel.close()
         return True

@@ -16,6 +16,8 @@ from tieline.v1.worker_pb2_grpc import WorkerServiceStub
 log = logging.getLogger(__name__)
 
 INTERVAL_S = 3.0
+# A request for a job lasts a second. If it were cut off, the area would seem to have no worker.
+_LINGER_S = 1.5
 
 
 def connect(config: WorkerConfig) -> Replicas[WorkerServiceStub]:
@@ -46,7 +48,7 @@ def _follow(config: WorkerConfig, gateways: Replicas[WorkerServiceStub]) -> NoRe
                 folder = config.tls.trust.parent
                 request = ExchangeTrustRequest(serial=Trust.read(folder).own.serial)
                 exchange.take_latest(folder, exchange.ask(gateways.channels, request))
-            if gateways.refresh(config.endpoint()):
+            if gateways.refresh(config.endpoint(), _LINGER_S):
                 log.info("took up new credentials")
         except Exception as error:
             log.warning("cannot keep the credentials up to date", extra={"error": error})
