@@ -182,5 +182,8 @@ As above, a positive figure is what the heuristic gains.
 `varied-attempts` was [removed too](offers.md#another-stiffness-in-each-attempt). The heuristics for market flows now have tests in `internal/method/marketflows_test.go`.
 Those tests, and that of [`plain-steps`](unusual-days.md), show that each does what it is meant to, and not what it gains.
 
-`fading`, `soft-rungs` and `engine-over-relaxation` are noticed only by accident, by tests of something else. The tests of `polishing`, `jumps`, `windows`, `reversals`
+[The trials of the first-order method](first-order.md) measured the other heuristics for networks. `network-noise` showed no gain there, and has yet to be removed.
+
+At 2f0f393, `make ablations` found a failing test for 86 of 88 switches. `patient-rounds` and `soft-rungs` then got tests of their own.
+`fading` and `engine-over-relaxation` are noticed only by accident, by tests of something else. The tests of `soft-rungs`, `polishing`, `jumps`, `windows`, `reversals`
 and `focus` show that they happen, and not what they gain. No setting turns off the removal of loops or the ramps in the clearing. Those have tests of their own in `internal/method/coupling`.

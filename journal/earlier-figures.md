@@ -615,3 +615,17 @@ On a shared 32-core machine under a load of about 20. [The journal](client.md) h
 |---|---|---|
 | Importing the command line | 0.18 to 0.21 s of processor time, against 0.18 to 0.20 s before there was a Python client | `time python -c 'import tieline.cli.app'` |
 | An area's cost of going alone, 48 periods | 0.1 to 5 s for 23 to 38 units; 4 to 20 s for 401 to 730 | `time tieline report --area northmarch --dir DIR` |
+
+## A slow area before transits
+
+These are 20 rehearsals a row at b0c2792, on the reporting seeds 20100 to 20119. A pair is the median and the worst. The best known
+schedules came from several runs of each study, so the count of dear runs is stricter than that of the later figures.
+
+| Kind of day | Seconds | Target | Gap bound, % of cost | Too dear | Real cluster, s |
+|---|---|---|---|---|---|
+| One area at 40 s | 123, 203 | 135 (**one took 139**), or 240 with networks | 0.06, 0.11 | 0 | 127, 128, 131 |
+| The same, intraday | 47, 70 | 75, 170 | 0.06, 0.13 | 0 | 46, 46, 111 |
+| One area at 40 s, scarce | 220, 431 | 540 | 0.09, 0.36 | **3, to 0.17%** | 135, 146, 419 |
+| The same, intraday | 95, **513** | 360 | 0.07, 4.5 | **2, to 4.5%** | 44, 50, 270 |
+| One area at 40 s, solar | 139, 472 | 540 | 0.11, 2.5 | **2, to 2.4%** | 105, 293, 339 |
+| The same, intraday | 57, **365** | 360 | 0.06, 0.32 | **1, at 0.11%** | 44, 67, 302 |

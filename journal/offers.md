@@ -58,9 +58,9 @@ so a hard small study uses two to three times as much as before, although it end
 
 ## On unseen studies
 
-[Of 60 studies](../docs/performance.md#small-areas) 58 were within 0.5%, which is still short of the target. Afterwards we ran the two misses with moves alone, so they are no longer unseen. `tiny-areas` 20203 went from 1.5% to 3.0%.
-But `medium-areas` 20204, a solar day with networks, went from 5.8% to 0.07%. We have not traced why. Moves now get only 15% of the later attempts, and an offer knows nothing of a network, so the next thing to try
-is a larger share of moves whenever trading has stopped gaining. That needs tuning studies with congested networks, and fresh seeds to report on.
+Of 60 studies at ba4f1fe, 58 were within 0.5%, which is short of the target. Afterwards we ran the two misses with moves alone, so they are no longer unseen. `tiny-areas` 20203 went from 1.5% to 3.0%.
+But `medium-areas` 20204, a solar day with networks, went from 5.8% to 0.07%. Its first dive was very poor, an offer knows nothing of a network, and moves had only 15% of the later attempts.
+The share of trading now falls to nothing as attempts fail. That study then ended 0.48% too dear, and the other stayed at 1.5%. [Fifty further studies](../docs/performance.md#small-areas) had none over 0.52%.
 
 Twelve areas of 8 to 30 units with 48 periods ran once on real processes. The coordinator took 50 ms a round and 402 MB, and a worker up to 727 MB.
 
@@ -68,6 +68,9 @@ Twelve areas of 8 to 30 units with 48 periods ran once on real processes. The co
 
 A coordinator could always have asked for an area's supply curve point by point. Now an ordinary run with a wide gap does ask, and it passes the sum of the others' curves to the area whose turn it is.
 [The guarantees](../docs/guarantees.md#what-the-answers-reveal) say so. We rejected sending each area the others' separate offers, which would have been simpler and would have covered the ties' ramps.
+
+The first version also had an area say whether its turn had changed its unit commitment, which saved the confirming of idle turns. That bit is not a tie value, a multiplier or a
+residual, so it is gone (461d2fe). The coordinator now compares the area's offers before and after a turn. The change of a residual is now sent only by areas that make offers.
 
 ## Another stiffness in each attempt
 

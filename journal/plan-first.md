@@ -89,7 +89,7 @@ They now begin beside it after 18 rounds. On seed 20104 the gap bound then came 
 | Going back to pricing, with the curves that the others had shown against the plan (5898c51) | In a modelled run the weights ran away, and a day that had a schedule was refused. We did not try it at full size. |
 | One more plan within the attempt, at the others' strained prices, while side attempts use the old plan | On seed 10039 the first agreement had a gap of 2.0% of the value traded after 294 s, against 3.1% after 358 s. We kept this. |
 
-That seed is still too dear. Both sides are near the limits of their lines, and straight supply curves hide those limits from each other. Limits that the neighbours
+That seed still ends 0.27% too dear. Both sides are near the limits of their lines, and straight supply curves hide those limits from each other. Limits that the neighbours
 declare, as in the earlier trials, remain untried.
 
 With transits, half of the cold runs on ordinary days passed the stopping test after one slow call, in about 85 s. But they were up to 0.084% dearer than the best known schedule, which is

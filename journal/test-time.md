@@ -57,6 +57,10 @@ kept every promise but took about 556 s, and the second was cut off. That is a f
 remove the risk, because the next run under a similar load still took 533 s. We have not found where the rest of that time goes. With the steps in turn,
 as `make test` chooses on fewer than eight cores, these tests took about 300 s.
 
+**A renewal of a worker's certificate looked like the loss of the worker.** The worker closed its old connection at once, so its gateway counted no worker for a
+tenth of a second, and `tieline status` reported an obstacle. The worker now lets its open request end first. In five renewals, 56 of 2,617 looks at the gateway
+saw no worker before that change, and none of 2,504 after it. A new test looks throughout a renewal.
+
 **Left as it is.** The runbook's test of a dead replica fails if it is run alone, because it expects a version that the tests before it have committed.
 
 ## All the runs
@@ -72,3 +76,4 @@ Other programs were using the same cores in every run. Before these, the Go test
 | d243a45, fresh clone | 2 | In turn | 44 min | None |
 | dbfd192 | 6 | Side by side | 14 min | The central solve, and the fault tests' time limit |
 | 6e8b651, with the shorter check | 6 | Side by side | 13 min | None |
+| d503a6e | 32 | Side by side | 4.6 min | The renewal, and the test after it |

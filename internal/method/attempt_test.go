@@ -70,3 +70,14 @@ func TestSpareWorkersFindACheapCommitmentSooner(t *testing.T) {
 		t.Errorf("the gap is %g after %v", gap, m.now)
 	}
 }
+
+// Under stiff penalties an area starts a large unit for what its neighbours could have spared.
+func TestTheLargestUnitsAreFixedUnderSofterPenaltiesThanPricingEndedWith(t *testing.T) {
+	m := newTrial(t, 1)
+	m.version()
+	tasks := m.traders["hub"].tasks
+	first := tasks[slices.IndexFunc(tasks, func(task *pb.Task) bool { return task.GetFix() != nil })].GetFix()
+	if fixing, pricing := first.GetTerms().GetNetWeights()[0], m.run.Equilibrium.Market.Areas[0].Penalty.Net[0]; fixing >= pricing {
+		t.Errorf("the weight is %g, and was %g", fixing, pricing)
+	}
+}

@@ -128,3 +128,10 @@ func TestPricingThatKeepsFailingItsTestGoesOnAsPlainADMM(t *testing.T) {
 		t.Errorf("the curve moved %g MW of the 100 to the answer", mw)
 	}
 }
+
+// The estimate that decides when to test may stay too high, for example where a solver misstates its prices.
+func TestTheStoppingTestIsTakenInTheEndWhateverTheEstimateSays(t *testing.T) {
+	m := newTrial(t, 1)
+	m.run.Settings.Price.EstimateTolerance = -1
+	m.agree(200, 100, 1)
+}
