@@ -564,6 +564,95 @@ The five promises in `docs/guarantees.md` mean what they did at db0f4dc, apart f
 reactances and for engines without a bound. One sentence had become false: areas that are not slow now send
 `relaxed_exports_mw` too. It is corrected.
 
+## The check at full size
+
+A reader who had written none of the system listed the promises again from the documents, and taught the harness to run
+[twelve full-size areas on separate machines](../tests/faults/README.md#at-full-size). The checker gained *audit log*,
+*answers listed* and *stranger*. *Consistent* now allows a plan 0.25 MW from the schedule, where it allowed 0.5. The two gaps
+that [a second reader](#a-second-reader-of-those-changes-to-the-tests) had left open are closed: a hold needs a fault in every
+worker of that very area, and the reason for a missing bound must name the held area or the engine.
+
+One check became looser, for the new kind alone. Its first trial, on a small study, broke *resumes* four times, because runs
+from period 0 priced again after they had been overtaken and a file had been revised. The documents promise exactly that,
+so the check now allows it. Somebody else reviewed the change.
+
+Each machine injures its own nodes by a shared seed. The alternative was a controller that commands them, which would have
+needed a remote channel and would itself have been cut off by the partitions. Only a triangle of ties has reactances,
+because with all of them three trial runs took 21 to 85 s each, and hundreds of runs would have cost too much.
+
+These are all the runs. "Nine machines" means three of two cores for the coordinator, three for the gateways, two of eight
+cores for the workers, and a client. Besides the rota they had six partitions, packet loss, delay, three power cuts of one
+machine and one of all. The others shared one busy machine with other work and with each other.
+
+| Run | Commit | Faults | Versions | What-ifs | Verdict |
+|---|---|---|---|---|---|
+| the full-size load on a small study, as a trial | 1dc32ce | 45 | 38 | 7 | *Resumes* broken four times, by the mistake above. |
+| full size, slow area at 4 s, nine machines | d8a3314 | 204 | 254 | 44 | ***Steady* broken once.** |
+| full size, slow area at 40 s | f7d5f60 | 165 | 23 | 4 | ***Prompt* broken six times.** |
+| full size, slow area at 4 s, nine machines, the same seeds | 461d2fe | 204 | 181 | 33 | All kept. Five versions held an area. |
+| first kind | 461d2fe | 549 | 381 | 37 | All kept. |
+| slow | 461d2fe | 284 | 121 | 12 | All kept. |
+| hold | 461d2fe | 352 | 213 | 13 | All kept. Twelve versions held an area. |
+| loops | 461d2fe | 91 | 28 | 2 | All kept. |
+| bids | 461d2fe | 91 | 58 | 3 | All kept. |
+| partitions | 461d2fe | 55 | 227 | 19 | All kept. |
+| clocks | 461d2fe | 150 | 260 | 22 | All kept. |
+| events | 461d2fe | 336 | 217 | 19 | All kept. |
+| pool | 461d2fe | 354 | 123 | 212 | All kept. |
+| day | 2f0f393 | 329 | 124 | 0 | **Failed: three runs never left the price stage.** |
+
+***Steady* was a bug.** A run from period 0 followed an intraday version on the same data, and moved flows by up to 731 MW to
+a schedule that cost 40 more. The intraday run had stored the flow that a tie's ramp forced in its first open period. The
+next run took that for a loop that could now go, and never tried the old flows. Nine of 20 such runs skipped them. After the
+fix (aa1ac70), all 13 tried them.
+
+***Prompt* was probably the machine,** whose load average was over 100 on 32 cores. The five replies that the report shows
+took 5.2 to 6.5 s, all within 17 s, at a time when 26 replicas logged slow disks or reads. That is not a proof. The run counts as failed, and has not
+been repeated on separate machines.
+
+**The day found pricing that does not end.** Just after the horizon had rolled, a publishing run took over 16,000 rounds of
+pricing, and two what-ifs over 3,000 each, with no fault in force. In the first, the mismatch stayed at 0.016 MW, and the
+stopping test failed 53 times. Each failure softens the weights, which fell from 0.2 to 0.00008. Why the test failed is not
+known. The harness gave up after four minutes and read nothing back, so it also reported *one outcome*, *atomic*,
+*archived* and *admission* as broken. This was not fixed when these runs ended, and the run was not repeated.
+
+### The wait under faults
+
+These are the timed runs, in seconds. With so few runs, the slowest 1% is the worst run. The aim is at most 10 s more under
+faults, over 300 runs.
+
+| Slow area | Commit | Without faults: runs, median, worst | Under faults: runs, median, worst |
+|---|---|---|---|
+| 4 s | d8a3314 | 32, 5.3, 13.2 | 59, 8.5, 18.9 |
+| 4 s | 461d2fe | 33, 8.9, 14.1 | 57, 9.0, 18.4 |
+| 40 s | f7d5f60 | 2, 40.8, 41.0 | 9, 45.3, 84.7 |
+
+A run takes about 5 s if it keeps the flows and about 10 s if it negotiates, so the median depends on which kind happens to be
+more common. Runs that overlap are not timed, and the slowest of them took 34 s and 50 s. The power cut of every machine fell
+among those both times. Two scenarios replace an area's demand, so a revision changes nothing under them, although
+*revisions* still checks which file was used.
+
+### The upgrade from eb95a54
+
+Four parties, each with its own installation, followed the runbook's procedure from protocol 1 while runs and reads went on.
+It was done on one machine, with a small study and without systemd. Runs were refused for about a minute, each with a reason that
+said what to do. Versions, plans, keys and an outage were kept. One step was wrong: every build has the same version
+number, so `pip install` of a new wheel over an old one did nothing. The runbook has been corrected.
+
+### Changes to the tests since 1dc32ce
+
+| Change | As strict? |
+|---|---|
+| The test that an area is sent terms for its own ties only learnt of offers | **No.** It lost sight of the task *keep*'s own tables, and did not bound the size of the bids. Both are restored (9e4a584). |
+| The case `engine-patience` switched off two settings at once | **No.** Each has its own case again (bc52e12). |
+| The case `kept-stiffness` is gone | **No.** Its replacement shows that the weights are stiffer, and no longer that schedules are cheaper for it. |
+| The runbook's test of a new area, and the benchmark's test, limit the search to 3 s | Yes in their assertions. The first no longer changes the grid late in a long search. |
+| The simulator's probes rest as the daemon's now do | Yes. As before, it probes workers more often than the daemon does. |
+| Paused nodes have their own process groups | Yes. Other tests can no longer wake them. |
+| The short fault test's check of a spoilt plan skips the central solves | Yes. It asks only about *feasible*. |
+| The privacy tests and the modelled areas know transits and offers | Yes. But the simulator's worker refuses every transit and makes no offer, so only real runs meet those under faults. |
+| The trace of a small run has no round of settling; a central solve may take 60 s; renamings | Yes. |
+
 ## Planted bugs
 
 `make planted` builds each of the first six into the daemon, and caught them all again at efa45fd, 5a286fb and 3f80413. The
