@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -84,4 +85,16 @@ func (l *Leader) inherited(r *run) []byte {
 	past := l.pastOf(r)
 	shift, _ := past.Shift(r.horizon())
 	return method.Roll(past.Basis.GetWarmStart(), shift)
+}
+
+// withCarriedFlows has the ties' ramps start where the areas will start them. Otherwise the method would seek
+// other flows than the areas can have, and prove its bound against those.
+func withCarriedFlows(grid *pb.Grid, carried []*pb.Flow) *pb.Grid {
+	grid = proto.CloneOf(grid)
+	for _, tie := range grid.Ties {
+		if i := slices.IndexFunc(carried, func(flow *pb.Flow) bool { return flow.Tie == tie.Name }); i >= 0 {
+			tie.FlowT0Mw = proto.Float64(carried[i].Mw[0])
+		}
+	}
+	return grid
 }

@@ -28,6 +28,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 				Scenario: r.Request.Scenario, Grid: r.grid, WarmStart: method.Backfill(agreement.WarmStart, l.inherited(r)),
 				Prices:        borderPrices(r.grid, agreement.Prices, l.pastOf(r).PricesIn(r.horizon())),
 				PhysicalFlows: physicalFlows(r.grid, agreement.PhysicalFlows, l.pastOf(r).PhysicalFlowsIn(r.horizon())),
+				CarriedFlows:  l.pastOf(r).CarriedInto(r.horizon()),
 			},
 		}
 		stateGap(r.proposal, agreement)

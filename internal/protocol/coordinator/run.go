@@ -172,6 +172,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	r.grid, r.base, r.unsaved = grid, l.latest.Version.Number, true
 	clear(r.orders)
 	flows := past.FlowsIn(r.horizon())
+	grid = withCarriedFlows(grid, past.CarriedInto(r.horizon()))
 	r.negotiation = l.Method.New(method.Problem{
 		Grid: r.withHeldFlows(grid, flows), Held: r.held, FromPeriod: from, Base: flows, WarmStart: warmStart, Settings: l.settingsFor(r),
 	})

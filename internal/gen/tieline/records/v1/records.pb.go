@@ -240,6 +240,8 @@ type Basis struct {
 	// The scenario that the version was made under, or empty.
 	Scenario      string     `protobuf:"bytes,10,opt,name=scenario,proto3" json:"scenario,omitempty"`
 	PhysicalFlows []*v1.Flow `protobuf:"bytes,40,rep,name=physical_flows,json=physicalFlows,proto3" json:"physical_flows,omitempty"`
+	// Once the horizon has rolled: each tie's flow in the one period before it.
+	CarriedFlows  []*v1.Flow `protobuf:"bytes,41,rep,name=carried_flows,json=carriedFlows,proto3" json:"carried_flows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,13 @@ func (x *Basis) GetScenario() string {
 func (x *Basis) GetPhysicalFlows() []*v1.Flow {
 	if x != nil {
 		return x.PhysicalFlows
+	}
+	return nil
+}
+
+func (x *Basis) GetCarriedFlows() []*v1.Flow {
+	if x != nil {
+		return x.CarriedFlows
 	}
 	return nil
 }
@@ -878,7 +887,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
-	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\xcc\x01\n" +
+	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\x83\x02\n" +
 	"\x05Basis\x12$\n" +
 	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12\x1d\n" +
 	"\n" +
@@ -886,7 +895,8 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x06prices\x18\x03 \x03(\v2\x11.tieline.v1.PriceR\x06prices\x12\x1a\n" +
 	"\bscenario\x18\n" +
 	" \x01(\tR\bscenario\x127\n" +
-	"\x0ephysical_flows\x18( \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\"\x96\x02\n" +
+	"\x0ephysical_flows\x18( \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\x125\n" +
+	"\rcarried_flows\x18) \x03(\v2\x10.tieline.v1.FlowR\fcarriedFlows\"\x96\x02\n" +
 	"\bProposal\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x1b\n" +
@@ -983,21 +993,22 @@ var file_tieline_records_v1_records_proto_depIdxs = []int32{
 	17, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
 	18, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
 	19, // 6: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
-	14, // 7: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	19, // 8: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
-	4,  // 9: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	20, // 10: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	20, // 11: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	21, // 12: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	16, // 13: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	22, // 14: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	23, // 15: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	24, // 16: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 7: tieline.records.v1.Basis.carried_flows:type_name -> tieline.v1.Flow
+	14, // 8: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	19, // 9: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	4,  // 10: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
+	20, // 11: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	20, // 12: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	21, // 13: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	16, // 14: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	22, // 15: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	23, // 16: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	24, // 17: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
