@@ -612,9 +612,16 @@ been repeated on separate machines.
 
 **The day found pricing that does not end.** Just after the horizon had rolled, a publishing run took over 16,000 rounds of
 pricing, and two what-ifs over 3,000 each, with no fault in force. In the first, the mismatch stayed at 0.016 MW, and the
-stopping test failed 53 times. Each failure softens the weights, which fell from 0.2 to 0.00008. Why the test failed is not
-known. The harness gave up after four minutes and read nothing back, so it also reported *one outcome*, *atomic*,
-*archived* and *admission* as broken. This was not fixed when these runs ended, and the run was not repeated.
+stopping test failed 53 times. Each failure softens the weights, which fell from 0.2 to 0.00008.
+The harness gave up after four minutes and read nothing back, so it also reported *one outcome*, *atomic*,
+*archived* and *admission* as broken.
+
+After a roll, the areas started a tie's ramp from the flow that they had carried over, which was 78 MW. The coordinator started it
+from `flow_t0_mw`, which was 12.78 MW. The clearing thus kept the first period's flow within a limit that no area had, and the
+areas' residuals could never vanish. A gap bound in such a run was also against the wrong limits. A version now records the carried flows, and
+the method starts from those (bae4b71). `tests/cluster/test_carried_flows.py` fails without that. We did not replay the stuck run itself.
+`make faults-day` then kept every promise at bae4b71, with the same seed, through 15 horizons and 204 versions. A version that rolled
+under an earlier build has no such record, so the fault can persist there until the next roll.
 
 ### The wait under faults
 
