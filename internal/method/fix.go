@@ -87,8 +87,11 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 // askForBetterPlan is for when a slow area's plan strains the others although they have fixed no unit. Their prices
 // now show where, which those of the equilibrium did not. The side attempts meanwhile make do with the old plan.
 func (f *fixing) askForBetterPlan(b *branch) bool {
+	if f.Replanned || b.Attempt.Move != nil || b.run.Budget.late() {
+		return false
+	}
 	tasks := slowAreasTasks(b)
-	if f.Replanned || b.Attempt.Move != nil || len(tasks) == 0 || b.run.Budget.late() {
+	if len(tasks) == 0 {
 		return false
 	}
 	startSideAttempts(b)

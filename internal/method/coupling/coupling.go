@@ -91,19 +91,6 @@ func readTie(public *pb.Tie, fromPeriod int, base []*pb.Flow) Tie {
 	return tie
 }
 
-// RangeMW has the flows that the tie may carry in one period while those of all the others stay.
-func (tie Tie) RangeMW(flowsMW []float64, t int) (lowMW, highMW float64) {
-	beforeMW := tie.InitialMW
-	if t > 0 {
-		beforeMW = flowsMW[t-1]
-	}
-	lowMW, highMW = max(tie.LowMW[t], beforeMW-tie.RampMW[t]), min(tie.HighMW[t], beforeMW+tie.RampMW[t])
-	if t+1 < len(flowsMW) {
-		lowMW, highMW = max(lowMW, flowsMW[t+1]-tie.RampMW[t+1]), min(highMW, flowsMW[t+1]+tie.RampMW[t+1])
-	}
-	return lowMW, highMW
-}
-
 // FlowIn returns the tie's own among a version's flows, or nil.
 func (tie Tie) FlowIn(flows []*pb.Flow) []float64 {
 	if k := slices.IndexFunc(flows, func(flow *pb.Flow) bool { return flow.GetTie() == tie.Name }); k >= 0 {

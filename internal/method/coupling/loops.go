@@ -36,7 +36,7 @@ func (c *Coupling) cancelLoop(flowsMW table.Table, t int, junctions Junctions) b
 		if flowsMW[k][t] < 0 {
 			from, to = to, from
 		}
-		low, high := tie.room(flowsMW[k], t)
+		low, high := tie.RangeMW(flowsMW[k], t)
 		if spareMW[k] = max(flowsMW[k][t]-max(low, 0), min(high, 0)-flowsMW[k][t]); spareMW[k] > negligibleMW && tie.IsControllable() {
 			exits[from] = append(exits[from], arc{k, from, to})
 		}

@@ -34,8 +34,8 @@ func (tie Tie) breaksRamps(flowsMW []float64) bool {
 // negligibleMW is more than the rounding of flows leaves, even beside a limit of a billion MW.
 const negligibleMW = 1e-4
 
-// room returns the range in which the flow of one period may move while the others stay.
-func (tie Tie) room(flowsMW []float64, t int) (lowMW, highMW float64) {
+// RangeMW returns the range in which the flow of one period may move while the others stay.
+func (tie Tie) RangeMW(flowsMW []float64, t int) (lowMW, highMW float64) {
 	beforeMW := tie.InitialMW
 	if t > 0 {
 		beforeMW = flowsMW[t-1]
@@ -49,7 +49,7 @@ func (tie Tie) room(flowsMW []float64, t int) (lowMW, highMW float64) {
 
 // IsFree reports whether neither a limit nor a ramp holds the flow of one period.
 func (tie Tie) IsFree(flowsMW []float64, t int) bool {
-	lowMW, highMW := tie.room(flowsMW, t)
+	lowMW, highMW := tie.RangeMW(flowsMW, t)
 	return lowMW+negligibleMW < flowsMW[t] && flowsMW[t] < highMW-negligibleMW
 }
 
