@@ -2,13 +2,16 @@
 package main
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime/pprof"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"tieline/internal/host/machine"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/release"
 	"tieline/internal/platform/replica"
@@ -30,5 +33,11 @@ func serve(command *cobra.Command, node *config.Node, _ []string) error {
 	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("node", node.Name)
-	return daemon.Serve(ctx, node, coordinator.ADMM, log, replica.RestartInPlace)
+	err := daemon.Serve(ctx, node, coordinator.ADMM, log, replica.RestartInPlace)
+	if errors.As(err, new(*machine.Stuck)) && ctx.Err() == nil {
+		log.Error("the replica must start again", "cause", err)
+		_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1) // This shows where it is stuck.
+		replica.Restart(err)
+	}
+	return err
 }

@@ -6,6 +6,8 @@ type attempt struct {
 	Number int
 	// Began is the branch's round at its start.
 	Began uint32
+	// Called says that it has waited for some area's answer.
+	Called bool
 	// Holding says that this one only confirms the base version's flows: see keep.go.
 	Holding bool
 	// FromBase has the areas that are yet to confirm from the base version's unit commitments.
@@ -39,7 +41,7 @@ func startAttempt(b *branch) stage {
 
 // startCommitting pins the plans that stay, and has the other areas fix their units.
 func startCommitting(b *branch) stage {
-	if pinPlans(b); b.Market.every(standIn) {
+	if pinPlans(b); nobodyFixes(b) {
 		b.Attempt.SettledAgain = true // There is nobody to fix or to settle.
 		return startConfirming(b)
 	}
@@ -49,6 +51,11 @@ func startCommitting(b *branch) stage {
 		}
 	}
 	return startDiving(b)
+}
+
+// nobodyFixes reports whether every area keeps its units as they are in its plan.
+func nobodyFixes(b *branch) bool {
+	return b.Market.every(func(a *area) bool { return a.StandIn || b.run.isHeld(a.Index) })
 }
 
 // departs reports whether the attempt starts from the best agreement.

@@ -56,12 +56,30 @@ func (b *branch) fork() *branch {
 // advance steps through the stages until one of them has opened a round.
 func (b *branch) advance() {
 	b.withdrawOverdueCalls()
-	for b.Stage != nil && !b.waiting() {
+	for steps := 0; b.Stage != nil && !b.waiting(); steps++ {
+		if steps == mostIdleSteps {
+			b.endStandstill()
+			return
+		}
 		if e := b.Stage.step(b); e != pending {
 			b.follow(e)
 		}
 		b.answerForHeldAreas()
 	}
+	b.Attempt.Called = true
+}
+
+// mostIdleSteps bounds the steps between two calls. The clock stands still meanwhile, so no deadline would end them.
+// The longest sound series is that of pricing in which every area has a stand-in, which is a few dozen.
+const mostIdleSteps = 1000
+
+// endStandstill gives up a branch whose stages have stopped calling the areas. An agreement that the run has is still good.
+func (b *branch) endStandstill() {
+	if b.isMain() && !b.run.canPublish() {
+		b.run.Failure = &Failure{Refusal: pb.Run_REFUSAL_COORDINATOR_FAILED, Reason: "the coordinator met an internal error: it went on calculating without calling any area"}
+	}
+	b.stop()
+	endBranch(b)
 }
 
 // follow takes the transition for an event.

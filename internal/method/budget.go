@@ -12,7 +12,7 @@ import (
 // depends on the clock is one of its methods.
 type budget struct {
 	settings *Settings
-	// integerOnly tells from the main branch's market whether an area is left out of the rounds, whatever its pace.
+	// integerOnly tells whether an area is left out of the rounds, whatever its pace.
 	integerOnly func(area int) bool
 	// Left and Span are the time until the deadline: now, and when the run was first told.
 	Left, Span time.Duration

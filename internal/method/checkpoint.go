@@ -45,12 +45,9 @@ func Restore(checkpoint []byte) (*Run, error) {
 
 // link sets the pointers that a checkpoint leaves out.
 func (r *Run) link() {
-	r.Budget.settings = r.Settings
+	r.Budget.settings, r.Budget.integerOnly = r.Settings, r.isIntegerOnly
 	for _, b := range r.Branches {
 		b.run, b.Market.coupling, b.Market.settings = r, r.Coupling, r.Settings
-		if b.isMain() {
-			r.Budget.integerOnly = func(area int) bool { return b.Market.Areas[area].IntegerOnly }
-		}
 		if b.Calls == nil {
 			b.Calls = map[int]*call{}
 		}

@@ -21,10 +21,13 @@ func goodEnough(b *branch) bool {
 
 // worthAnotherAttempt is true until many attempts in a row have gained nothing. Much of a wide gap may be
 // the relaxation's own, so only that, or the time, can say when to stop. Without an agreement the run never
-// gives up, and a side branch goes on for as long as the main one does.
+// gives up, and a side branch goes on for as long as the main one does, unless its attempts call nobody.
 func worthAnotherAttempt(b *branch) bool {
 	r, s := b.run, b.run.Settings.Improve
-	if r.Best == nil || !b.isMain() {
+	if !b.isMain() {
+		return b.Attempt.Called
+	}
+	if r.Best == nil {
 		return true
 	}
 	if r.Best.Held && r.Attempts == 1 && !r.Budget.dear() && !r.Budget.late() {

@@ -15,6 +15,14 @@ import (
 
 func integerOnly(a *area) bool { return a.IntegerOnly }
 
+// isIntegerOnly asks the main branch, or the equilibrium once the run is over.
+func (r *Run) isIntegerOnly(area int) bool {
+	if len(r.Branches) > 0 {
+		return r.Branches[0].Market.Areas[area].IntegerOnly
+	}
+	return r.Equilibrium != nil && r.Equilibrium.Market.Areas[area].IntegerOnly
+}
+
 // noteKind takes in what an answer says of the area's solver. It reports whether the run must start over,
 // because the area cannot do a task that the run has counted on.
 func (b *branch) noteKind(a *area, task *pb.Task, answer *pb.Answer) (startOver bool) {
@@ -91,11 +99,14 @@ func (c *confirming) enginePremium(b *branch, a *area) float64 {
 	return min(max(harmless, math.Pow(s.Confirm.PremiumGrowth, float64(calls))), s.IntegerOnly.MostPremium*math.Pow(s.Confirm.PremiumGrowth, float64(calls-1)))
 }
 
+// replans reports whether the area is an engine that can be asked for another plan.
+func (r *Run) replans(a *area) bool { return a.IntegerOnly && a.StandIn && !r.isHeld(a.Index) }
+
 // plansAgain reports whether an attempt is to begin with new plans, because the same targets would only lead
 // an engine to the same plan. Where other areas can search without them, dear calls are spent on it only once.
 func plansAgain(b *branch) bool {
 	r, n := b.run, b.Attempt.Number
-	return n > 0 && slices.ContainsFunc(b.Market.Areas, integerOnly) && (r.Best == nil || b.Market.every(standIn) ||
+	return n > 0 && slices.ContainsFunc(b.Market.Areas, r.replans) && (r.Best == nil || nobodyFixes(b) ||
 		n == 1 && worthReplanning(b) || !r.Budget.anySlow() && n%r.Settings.IntegerOnly.ReplanEvery == 1)
 }
 

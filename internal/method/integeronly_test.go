@@ -141,3 +141,18 @@ func TestAnEnginesSplitIsHeldStifflyWhereItsTiesPricesDiffer(t *testing.T) {
 		}
 	}
 }
+
+func TestARunWithAnEngineCanBeRestoredAfterItsAgreement(t *testing.T) {
+	m := engineTrial(t, 0, "east")
+	before := m.version()
+	restored, err := Restore(m.run.Checkpoint())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if after, _ := restored.Outcome(); !sameFlows(before, after) || !slices.Equal(before.WarmStart, after.WarmStart) {
+		t.Errorf("the agreement %v became %v", before, after)
+	}
+	m.run = restored
+	m.run.Reopen()
+	m.agree(200, 100, nearMW)
+}

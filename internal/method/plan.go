@@ -91,6 +91,9 @@ func (p *planning) step(b *branch) event {
 		}
 		return &pb.Task{Kind: &pb.Task_Plan{Plan: &pb.PlanTask{Terms: terms, Exploring: a.ByRounds, Premiums: premiums.Flatten()}}}
 	})
+	if p.Again && len(b.Calls) == 0 { // The engines have since said that they are none.
+		return replanned
+	}
 	return pending
 }
 

@@ -43,6 +43,7 @@ type Loop struct {
 	ctx     context.Context
 	mu      sync.Mutex
 	effects sync.WaitGroup
+	watched watchdog
 }
 
 // NewLoop returns a loop that has no machine yet.
@@ -65,6 +66,7 @@ func (l *Loop) Do(event func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.ctx.Err() == nil {
+		defer l.Watch("")()
 		began := time.Now()
 		event()
 		eventSeconds.Observe(time.Since(began).Seconds())
@@ -74,8 +76,18 @@ func (l *Loop) Do(event func()) {
 // Done is closed when the loop ends.
 func (l *Loop) Done() <-chan struct{} { return l.ctx.Done() }
 
-// Run ticks until the loop ends, and then waits for its effects.
-func (l *Loop) Run(tick func()) {
+// Run ticks until the loop ends, and then waits for its effects. It returns a *Stuck if an event, or other work that is
+// watched, does not end. Nothing can stop that work, so the process must then start again.
+func (l *Loop) Run(tick func()) error {
+	running, ended := context.WithCancel(context.Background())
+	go func() {
+		defer ended()
+		l.run(tick)
+	}()
+	return l.watched.keepWatch(running)
+}
+
+func (l *Loop) run(tick func()) {
 	for l.Do(tick); AwaitBeat(l.ctx, TickInterval); {
 		l.Do(tick)
 	}

@@ -20,16 +20,19 @@ const failedVariable = "TIELINED_RESTARTED"
 // option the replica panics.
 func RestartInPlace(s *settings) {
 	_, s.failedBefore = os.LookupEnv(failedVariable)
-	s.abort = func(cause error) {
-		program, err := os.Executable()
-		if err == nil {
-			err = os.Setenv(failedVariable, "1")
-		}
-		if err == nil {
-			err = syscall.Exec(program, os.Args, os.Environ())
-		}
-		panic(errors.Join(cause, err))
+	s.abort = Restart
+}
+
+// Restart runs this program again in place of the process. It does not return.
+func Restart(cause error) {
+	program, err := os.Executable()
+	if err == nil {
+		err = os.Setenv(failedVariable, "1")
 	}
+	if err == nil {
+		err = syscall.Exec(program, os.Args, os.Environ())
+	}
+	panic(errors.Join(cause, err))
 }
 
 // fail does not return.

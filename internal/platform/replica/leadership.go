@@ -83,11 +83,12 @@ func (r *Replica) readWithClaim(ctx context.Context, spans []store.Span) (Claim,
 
 // Lead calls lead once for each term of this replica, with a context that ends
 // with the term, until ctx ends or the replica is closed. If lead returns
-// early, the term ends and the replica claims another.
+// early, the term ends and the replica claims another. But if it returns a
+// *machine.Stuck, Lead returns that: the replica must be closed and restarted.
 //
 // Terms follow raft's leadership instead of a lease, which would add its own
 // expiry to each election.
-func (r *Replica) Lead(ctx context.Context, lead func(context.Context, *Term) error) {
+func (r *Replica) Lead(ctx context.Context, lead func(context.Context, *Term) error) error {
 	ctx, cancel := within(ctx, r.closed)
 	defer cancel()
 	e := r.awaitEtcd(ctx)
@@ -104,11 +105,14 @@ func (r *Replica) Lead(ctx context.Context, lead func(context.Context, *Term) er
 			sleep(ctx, heartbeat)
 			continue
 		}
-		if err := r.serveTerm(ctx, e, lead); err != nil && ctx.Err() == nil && !errors.Is(err, context.Canceled) {
+		if err := r.serveTerm(ctx, e, lead); errors.As(err, new(*machine.Stuck)) {
+			return err
+		} else if err != nil && ctx.Err() == nil && !errors.Is(err, context.Canceled) {
 			r.log.Warn("leading failed", "cause", err)
 		}
 		sleep(ctx, heartbeat)
 	}
+	return nil
 }
 
 func (r *Replica) serveTerm(ctx context.Context, e *etcd, lead func(context.Context, *Term) error) error {

@@ -46,6 +46,8 @@ type Term struct {
 	Missed func()
 	// Mismatch, if set, says who must upgrade if that is why an area cannot answer. Only events call it.
 	Mismatch func(area string) error
+	// Watch, if set, is told when an event or an effect begins to calculate for a run. See RefuseStuck.
+	Watch func(run string) (done func())
 	// Random returns 64 random bits.
 	Random func() uint64
 

@@ -88,6 +88,9 @@ func (l *Leader) guard(r *run, event func()) {
 }
 
 func (l *Leader) panics(r *run, work func()) (panicked bool) {
+	if l.Watch != nil {
+		defer l.Watch(r.Id)()
+	}
 	defer func() {
 		if cause := recover(); cause != nil {
 			l.Log.Error("a run panicked", "run", r.Id, "cause", cause, "stack", string(debug.Stack()))
@@ -100,6 +103,13 @@ func (l *Leader) panics(r *run, work func()) (panicked bool) {
 
 func (r *run) refuseForPanic() {
 	r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, "the coordinator met an internal error, which its log describes")
+}
+
+// RefuseStuck decides against a run whose calculation does not end, so that no later leader takes it up. It needs
+// no Leader, since the calculation may be holding that up.
+func (d Frontend) RefuseStuck(ctx context.Context, id string) error {
+	refusal := publish.Refusal{Kind: pb.Run_REFUSAL_COORDINATOR_FAILED, Reason: "the coordinator met an internal error: its calculation for this run did not end"}
+	return d.Ledger.RefuseOpenRuns(ctx, func(run *pb.Run) bool { return run.Id == id }, refusal, d.Clock)
 }
 
 // left is the time that the run still has to get its proposal on disk.

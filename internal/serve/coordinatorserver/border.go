@@ -72,7 +72,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	}
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
 		Epoch: term.Epoch, Host: s.loop, Clock: b.replica.Clocks().Now, Ledger: publish.Ledger{Store: archive.Behind(term, b.node)},
-		Method: b.method, Limits: b.limits, Send: s.send, Random: rand.Uint64,
+		Method: b.method, Limits: b.limits, Send: s.send, Watch: s.loop.Watch, Random: rand.Uint64,
 		Log: b.log.With("epoch", term.Epoch), Decided: observe, Missed: missedSlots.Inc, Mismatch: s.mismatch,
 		TrustedAreas: b.node.Credentials.Areas, RaiseEpoch: term.RaiseEpoch, Resign: resign,
 	})
@@ -87,11 +87,23 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	go archive.Keep(ctx, term, b.node, b.log)
 	go s.watch(b.replica.Watch(ctx, publish.OpenPrefix))
 	present := presence.Register{Host: s.loop, Store: term, Epoch: term.Epoch}
-	s.loop.Run(func() {
+	err = s.loop.Run(func() {
 		s.machine.Tick()
 		present.Update(s.attendingAreas())
 	})
-	return nil
+	if stuck := new(machine.Stuck); errors.As(err, &stuck) && stuck.Subject != "" {
+		b.refuseStuck(stuck.Subject)
+	}
+	return err
+}
+
+// refuseStuck does not depend on the term, which may be over. If it fails, the next leader gets stuck too and tries again.
+func (b *border) refuseStuck(run string) {
+	ctx, cancel := context.WithTimeout(context.Background(), machine.EffectTimeout)
+	defer cancel()
+	if err := (coordinator.Frontend{Ledger: b.ledger, Clock: b.replica.Clocks().Now}).RefuseStuck(ctx, run); err != nil {
+		b.log.Error("cannot refuse a run whose calculation does not end", "run", run, "error", err)
+	}
 }
 
 func (s *session) watch(changed <-chan struct{}) {

@@ -129,10 +129,10 @@ func (s *Service) Handler() http.Handler {
 	return policy.Guard("", &s.border.mismatches, mux)
 }
 
-// Run leads whenever this replica is elected, until the context ends.
-func (s *Service) Run(ctx context.Context) {
+// Run leads whenever this replica is elected, until the context ends or its leader is stuck.
+func (s *Service) Run(ctx context.Context) error {
 	go s.clock.Run(ctx)
-	s.replica.Lead(ctx, s.border.lead)
+	return s.replica.Lead(ctx, s.border.lead)
 }
 
 func (s *Service) LoadGrid(ctx context.Context, request *pb.LoadGridRequest) (*pb.LoadGridResponse, error) {

@@ -2,10 +2,12 @@ package daemon_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/host/machine"
 	"tieline/internal/platform/identity"
 	"tieline/internal/platform/identity/identitytest"
 	"tieline/internal/platform/release"
@@ -36,6 +39,8 @@ type cluster struct {
 	stop map[[2]string]func()
 	// clocksAhead has a time.Duration, under the same key, for each replica whose clock is wrong.
 	clocksAhead sync.Map
+	// restarts counts the replicas that started again because they were stuck.
+	restarts atomic.Int32
 }
 
 // group has a client for each replica.
@@ -97,7 +102,13 @@ func (c *cluster) serve(members []replicatest.Member, method coordinator.Method,
 			return time.Now().Add(ahead.(time.Duration))
 		})
 		c.stop[key] = c.background(func(ctx context.Context) {
-			if err := daemon.Serve(ctx, member.Node, method, slog.New(slog.DiscardHandler), clock); err != nil {
+			serve := func() error { return daemon.Serve(ctx, member.Node, method, slog.New(slog.DiscardHandler), clock) }
+			err := serve()
+			if errors.As(err, new(*machine.Stuck)) {
+				c.restarts.Add(1)
+				err = serve()
+			}
+			if err != nil {
 				c.Error(err)
 			}
 		})

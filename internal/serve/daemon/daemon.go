@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/connlimit"
@@ -23,11 +22,12 @@ import (
 type service interface {
 	Handler() http.Handler
 	Page() http.Handler
-	Run(context.Context)
+	Run(context.Context) error
 	monitor.Subject
 }
 
-// Serve runs a replica until the context ends. A gateway has no use for the method.
+// Serve runs a replica until the context ends. A gateway has no use for the method. If the error is a
+// *machine.Stuck, the replica has stopped in order, and the process must start again.
 func Serve(ctx context.Context, node *config.Node, method coordinator.Method, log *slog.Logger, options ...replica.Option) error {
 	listener, err := connlimit.Bind(node.Listen.API)
 	if err != nil {
@@ -75,16 +75,20 @@ func serveAPI(ctx context.Context, listener net.Listener, node *config.Node, r *
 	}()
 	go notify(ctx, r.Ready)
 	log.Info("serving", "api", node.Listen.API)
-	var running sync.WaitGroup
-	running.Go(func() { s.Run(ctx) })
+	ran := make(chan error, 1)
+	go func() {
+		err := s.Run(ctx)
+		ran <- err
+		stop(err)
+	}()
 	<-ctx.Done()
 	log.Info("stopping", "cause", context.Cause(ctx)) // At once, in case stopping takes so long that we are killed.
-	running.Wait()
+	stuck := <-ran
 
 	// Nothing is drained: every call is safe to repeat at another replica.
 	_ = server.Close()
 	if err := <-served; !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
-	return nil
+	return stuck
 }

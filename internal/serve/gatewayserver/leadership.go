@@ -62,13 +62,15 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	defer ls.current.Store(nil)
 	go archive.Keep(ctx, term, ls.node, ls.log)
 	wait := uplink.attend(ctx, func(instruction *pb.Instruction) { loop.Do(func() { leader.Receive(instruction) }) })
-	defer wait()
 	present := presence.Register{Host: loop, Store: term, Epoch: term.Epoch}
-	loop.Run(func() {
+	err = loop.Run(func() {
 		leader.Tick()
 		present.Update(leader.Workers())
 	})
-	return nil
+	if err == nil { // Otherwise the uplink may be waiting for the loop that is stuck.
+		wait()
+	}
+	return err
 }
 
 // do gives the leader an event, if this replica has one.

@@ -96,12 +96,14 @@ func (s *Service) Handler() http.Handler {
 	return policy.Guard(s.node.Area, &s.leadership.mismatches, mux)
 }
 
-// Run leads whenever this replica is elected, until the context ends.
-func (s *Service) Run(ctx context.Context) {
+// Run leads whenever this replica is elected, until the context ends or its leader is stuck.
+func (s *Service) Run(ctx context.Context) error {
 	var probing sync.WaitGroup
 	defer probing.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	probing.Go(func() { s.leadership.coordinator.probe(ctx, s.replica) })
-	s.replica.Lead(ctx, s.leadership.lead)
+	return s.replica.Lead(ctx, s.leadership.lead)
 }
 
 func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {

@@ -1,0 +1,50 @@
+package machine
+
+import (
+	"testing"
+	"time"
+)
+
+// beatsUntilStuck gives the process so much processor time in each beat.
+func beatsUntilStuck(w *watchdog, used time.Duration, between func()) (beats int, stuck *Stuck) {
+	for ; stuck == nil && beats < 1000; beats++ {
+		between()
+		stuck = w.beat(used)
+	}
+	return beats, stuck
+}
+
+func TestWorkIsStuckOnlyOnceItHasHadItsTime(t *testing.T) {
+	for name, c := range map[string]struct{ used, want time.Duration }{
+		"it spins":                    {watchdogBeat, 15 * time.Second},
+		"other threads are busy too":  {30 * watchdogBeat, 15 * time.Second},
+		"it has half of a processor":  {watchdogBeat / 2, 30 * time.Second},
+		"it waits, or it is starving": {0, time.Minute},
+	} {
+		var w watchdog
+		w.begin("")
+		w.begin("run 7")
+		if beats, stuck := beatsUntilStuck(&w, c.used, func() {}); time.Duration(beats)*watchdogBeat != c.want || stuck.Subject != "run 7" {
+			t.Errorf("%s: after %d beats: %v", name, beats, stuck)
+		}
+	}
+}
+
+func TestALongEventThatMakesProgressIsNotStuck(t *testing.T) {
+	var w watchdog
+	w.begin("")
+	if _, stuck := beatsUntilStuck(&w, watchdogBeat, func() { w.begin("one of many runs")() }); stuck != nil {
+		t.Fatal(stuck)
+	}
+	if _, stuck := beatsUntilStuck(&w, watchdogBeat, func() {}); stuck == nil || stuck.Subject != "" {
+		t.Errorf("without progress: %v", stuck)
+	}
+}
+
+func TestAnEffectIsStuckAlthoughEventsGoOn(t *testing.T) {
+	var w watchdog
+	w.begin("a what-if")
+	if _, stuck := beatsUntilStuck(&w, watchdogBeat, func() { w.begin("")() }); stuck == nil || stuck.Subject != "a what-if" {
+		t.Errorf("got %v", stuck)
+	}
+}

@@ -1,0 +1,29 @@
+# H1: one run's calculation could hang the coordinator's leader for ever
+
+**State:** fixed.
+
+**How it showed.** The leader spun with its lock held, while raft's heartbeats kept it in place. No run got an outcome. It
+happened with an area held beside integer-only engines, and when one area changed its `plans_only` flag during a run.
+
+**Cause.** `branch.advance` steps until a call is open, and the clock stands still meanwhile. A held area answers on the spot, so
+a side branch made attempt after attempt in no time. A plan stage that found no engine to ask never ended. Nothing bounded either.
+
+**Fix.** There are three layers.
+
+1. The guards. A held area no longer counts as one that can fix units or plan again. A plan stage that asks nobody ends, and so
+   does a side branch whose attempt called nobody.
+2. A branch that takes 1,000 steps without a call is given up. The run publishes its best agreement if its prices had converged,
+   and is otherwise refused as `coordinator_failed`.
+3. A watchdog in `machine.Loop` watches every event, and every calculation for a run, what-ifs included. When one is stuck, the
+   coordinator stores that run's refusal without the loop and without the term. The replica then stops in order, so that it hands
+   over and may vote again at once, and restarts in place. A gateway's loop is watched too. An event that is stuck outside any
+   run's calculation refuses nothing.
+
+The watchdog counts its own beats, each for the processor time that the process used in it, and for at least a quarter of its
+length. So work that spins is stuck after 15 s, work that waits or is starved after a minute, and a pause of any length is one beat.
+
+**Tests.** `standstill_test.go` in `internal/method` (all three hang on the old code), `watchdog_test.go`, and
+`TestACalculationWithoutEndCostsItsOwnRunAlone`, which plants an endless loop in real daemons.
+
+**Cost.** In the last resort other runs pause for 15 s and a failover. One step of a sound run that needs over 15 s of processor time
+would be refused. Go cannot recover from a stack overflow or a lack of memory, so these still end the process.
