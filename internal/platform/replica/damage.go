@@ -71,7 +71,7 @@ func (r *Replica) repair(ctx context.Context, e *etcd) {
 
 // complain tells a member that the state which it sent was damaged, if that is what err means.
 func (p peers) complain(ctx context.Context, source string, err error) {
-	if !errors.Is(err, disk.ErrUnusable) {
+	if !errors.Is(err, disk.ErrUnusable) || errors.Is(err, disk.ErrGap) {
 		return
 	}
 	if body, err := p.post(ctx, source, damagedPath); err == nil {

@@ -82,7 +82,7 @@ func (r *Replica) etcdConfig(databaseBytes int64) etcdconfig.ServerConfig {
 	c.MaxTxnOps = 1 << 16
 	// Entries here are kilobytes to megabytes, so far fewer than etcd's
 	// thousands may stay in memory and in the log files.
-	c.SnapshotCount, c.SnapshotCatchUpEntries, c.MaxWALFiles = 512, 256, 2
+	c.SnapshotCount, c.SnapshotCatchUpEntries, c.MaxWALFiles = r.settings.snapshotEntries, 256, 2
 	// The log is what makes a write durable. The database is written by keepUp, with a manifest.
 	c.BackendBatchInterval = time.Minute
 	return c

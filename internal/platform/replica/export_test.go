@@ -39,3 +39,9 @@ func (r *Replica) RaftTerm() uint64 { return r.etcd.Load().server.Term() }
 func (r *Replica) AskToTakeOver(ctx context.Context, member string, raftTerm uint64) error {
 	return r.peers.askToTakeOver(ctx, member, uint64(r.etcd.Load().server.MemberID()), raftTerm)
 }
+
+// SnapshotEvery has etcd move the beginning of its log on after so many entries.
+func SnapshotEvery(entries uint64) Option { return func(s *settings) { s.snapshotEntries = entries } }
+
+// AppliedIndex returns the index of the last entry that was applied.
+func (r *Replica) AppliedIndex() uint64 { return r.etcd.Load().server.AppliedIndex() }

@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"tieline/internal/platform/connlimit"
 	"tieline/internal/platform/identity"
@@ -159,22 +160,30 @@ func (r *Replica) report(state rejoin.State, log disk.Log) rejoin.Report {
 	}
 }
 
-// snapshot begins with a commit, which a damaged page can cut short with etcd's locks held.
-func (r *Replica) snapshot(e *etcd) backend.Snapshot {
-	defer disk.Survive(r.fail)()
-	return e.server.Backend().Snapshot()
+// snapshot returns a running member's log, and a database that it continues. The log is read first,
+// since etcd may move its beginning on at any time. A database that is ahead of the log stands for it.
+func (r *Replica) snapshot(e *etcd) (disk.Log, backend.Snapshot, error) {
+	log, err := r.readLiveLog()
+	if err != nil {
+		return log, nil, err
+	}
+	defer disk.Survive(r.fail)() // A snapshot begins with a commit, which a damaged page can cut short with etcd's locks held.
+	database := e.server.Backend()
+	if applied, _ := schema.ReadConsistentIndex(database.ReadTx()); applied < log.Base.Index {
+		return log, nil, errors.New("it is taking over its leader's database")
+	}
+	return log, database.Snapshot(), nil
 }
 
 func (r *Replica) serveTransfer(w http.ResponseWriter, _ *http.Request) error {
 	r.files.RLock()
 	defer r.files.RUnlock()
 	if e := r.etcd.Load(); e != nil {
-		database := r.snapshot(e)
-		defer database.Close()
-		log, err := r.readLiveLog() // second, so that it reaches at least as far
+		log, database, err := r.snapshot(e)
 		if err != nil {
 			return err
 		}
+		defer database.Close()
 		return disk.Send(w, log, database)
 	}
 	held := r.held.Load()

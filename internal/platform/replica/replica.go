@@ -56,12 +56,13 @@ type Replica struct {
 }
 
 type settings struct {
-	quotaBytes     int64
-	upkeepInterval time.Duration
-	slackBytes     int64 // the free space in a database that is worth a defragmentation
-	abort          func(cause error)
-	failedBefore   bool
-	wallClock      func() time.Time
+	quotaBytes      int64
+	upkeepInterval  time.Duration
+	slackBytes      int64  // the free space in a database that is worth a defragmentation
+	snapshotEntries uint64 // how many entries etcd applies before it moves the beginning of its log on
+	abort           func(cause error)
+	failedBefore    bool
+	wallClock       func() time.Time
 }
 
 // Option changes how a Replica runs.
@@ -81,11 +82,12 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 		done:       make(chan struct{}),
 		witness:    witness{stops: rejoin.Witness{}},
 		settings: settings{
-			quotaBytes:     node.Store.QuotaBytes(),
-			upkeepInterval: 10 * time.Second,
-			slackBytes:     64 << 20,
-			wallClock:      time.Now,
-			abort:          func(cause error) { panic(cause) },
+			quotaBytes:      node.Store.QuotaBytes(),
+			upkeepInterval:  10 * time.Second,
+			slackBytes:      64 << 20,
+			snapshotEntries: 512,
+			wallClock:       time.Now,
+			abort:           func(cause error) { panic(cause) },
 		},
 	}
 	r.candidacy.peers = probe.NewLinks[placement.Position](r.Standing(func(p placement.Position) placement.Distance { return p.Majority }))
@@ -95,10 +97,11 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 	r.waitingFor.Store(new(errors.New("checking the disk")))
 	r.RequireToLead(r.checkUndamaged)
 	r.askPeersForTrust()
+	r.closed, r.close = context.WithCancel(context.Background()) // before any call can ask for it
 	if err := r.servePeers(); err != nil {
+		r.close()
 		return nil, fmt.Errorf("listen.peer: %w", err)
 	}
-	r.closed, r.close = context.WithCancel(context.Background())
 	go r.run(r.closed)
 	return r, nil
 }

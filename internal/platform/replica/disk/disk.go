@@ -31,6 +31,10 @@ const (
 // ErrUnusable means that a state is missing or damaged.
 var ErrUnusable = errors.New("no usable state")
 
+// ErrGap means that entries are missing between a database and its log. Builds up to protocol 3 can send such a
+// pair from a sound disk.
+var ErrGap = fmt.Errorf("%w", ErrUnusable)
+
 // ErrInterrupted means that a directory must be opened and inspected again.
 var ErrInterrupted = errors.New("replacing the state was interrupted")
 

@@ -43,14 +43,15 @@ func readTransfer(r io.Reader, database io.Writer) (Log, error) {
 	return log, err
 }
 
-// CheckTransfer reads a transfer, and checks its database in a temporary file in a folder.
+// CheckTransfer reads a transfer, and checks it as Receive would, in a temporary file in a folder.
 func CheckTransfer(r io.Reader, folder string) error {
 	file, err := os.CreateTemp(folder, "unchecked")
 	if err != nil {
 		return err
 	}
-	if _, err = readTransfer(r, file); err == nil {
-		_, err = checkDatabase(file.Name())
+	log, err := readTransfer(r, file)
+	if err == nil {
+		_, err = assemble(file.Name(), log)
 	}
 	return errors.Join(err, file.Close(), os.Remove(file.Name()))
 }
