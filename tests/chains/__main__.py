@@ -1,0 +1,42 @@
+"""Plays many chains side by side: python -m tests.chains FOLDER --seeds 0:200."""
+
+import argparse
+import os
+import shutil
+import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from tests.chains.events import play
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="where each chain that fails is kept")
+    parser.add_argument("--seeds", default="0:200", help="FIRST:END, or a list with commas")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--deadline", type=int, default=60, help="of a feasible run, in seconds")
+    options = parser.parse_args()
+    first, _, end = options.seeds.partition(":")
+    seeds = range(int(first), int(end)) if end else [int(seed) for seed in first.split(",")]
+
+    def one(seed: int) -> Counter[str]:
+        folder = options.folder.absolute() / f"seed-{seed}"
+        folder.mkdir(parents=True)
+        try:
+            counts = play(seed, folder, options.deadline)
+        except AssertionError as error:
+            print(f"seed {seed} FAILED: {error}", flush=True)
+            return Counter(["chains that failed"])
+        print(f"seed {seed} passed", flush=True)
+        shutil.rmtree(folder)
+        return counts + Counter(["chains that passed"])
+
+    with ThreadPoolExecutor(options.jobs) as pool:
+        total = sum(pool.map(one, seeds), Counter[str]())
+    print(", ".join(f"{name}: {count}" for name, count in sorted(total.items())))
+    return int("chains that failed" in total)
+
+
+sys.exit(main())

@@ -1,0 +1,177 @@
+"""The cheapest schedule of all areas together, as one mixed-integer program."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from scipy.optimize import Bounds, LinearConstraint, milp
+
+from tests.chains.history import SCHEDULE, Period
+from tests.chains.problem import TOLERANCE_MW, OpenTie, OpenUnit, Problem
+from tests.chains.system import HOT_PERIODS, RESERVE_PRICE, SHEDDING_PRICE
+
+Terms = list[tuple[float, int]]  # coefficients and variables
+
+_MORE_THAN_ANY_MW = 1000
+
+
+class _Program:
+    def __init__(self) -> None:
+        self._variables: list[tuple[float, float, float, bool]] = []
+        self._rows: list[tuple[Terms, float, float]] = []
+
+    def variable(self, low: float, high: float, cost: float = 0, *, integer: bool = False) -> int:
+        self._variables.append((low, high, cost, integer))
+        return len(self._variables) - 1
+
+    def constant(self, value: float) -> int:
+        return self.variable(value, value)
+
+    def require(self, terms: Terms, *, low: float = -np.inf, high: float = np.inf) -> None:
+        self._rows.append((terms, low, high))
+
+    def solve(self) -> list[float] | None:
+        matrix = np.zeros((len(self._rows), len(self._variables)))
+        for row, (terms, _, _) in zip(matrix, self._rows, strict=True):
+            for coefficient, variable in terms:
+                row[variable] += coefficient
+        low, high, cost, integer = np.array(self._variables).T
+        rows = LinearConstraint(matrix, [r[1] for r in self._rows], [r[2] for r in self._rows])
+        found = milp(
+            cost,
+            integrality=integer.astype(int),
+            bounds=Bounds(low, high),
+            constraints=rows,
+            options={"mip_rel_gap": 1e-8},
+        )
+        assert found.status in (0, 2), found.message
+        return None if found.x is None else found.x.tolist()
+
+
+@dataclass(frozen=True)
+class _Dispatch:
+    on: int
+    mw: int
+    reserve: int
+
+
+def cheapest(problem: Problem, held: Sequence[Period] = (), area: str = "") -> list[Period] | None:
+    """None if there is no schedule. With `area`, its ties keep the flows that they have in `held`.
+
+    The past is only as exact as a plan, so if need be the first step may use that tolerance.
+    """
+    return _solve(problem, held, area, 0) or _solve(problem, held, area, TOLERANCE_MW / 2)
+
+
+def _solve(
+    problem: Problem, held: Sequence[Period], held_area: str, slack_mw: float
+) -> list[Period] | None:
+    program, count = _Program(), len(problem.periods)
+    units = {n: _add_unit(program, unit, count, slack_mw) for n, unit in problem.units.items()}
+    flows = {n: _add_tie(program, tie, count, slack_mw) for n, tie in problem.ties.items()}
+    supply: dict[tuple[str, int], Terms] = defaultdict(list)
+    reserve: dict[tuple[str, int], Terms] = defaultdict(list)
+    shortages = {}
+    for t, period in enumerate(problem.periods):
+        for name, each in problem.units.items():
+            supply[each.unit.area, t].append((1, units[name][t].mw))
+            reserve[each.unit.area, t].append((1, units[name][t].reserve))
+        for name, tie in problem.ties.items():
+            for sign, end in zip((-1, 1), tie.tie.ends, strict=True):
+                supply[end, t].append((sign, flows[name][t]))
+            if held_area in tie.tie.ends:
+                mw = held[t].flow_mw(name)
+                program.require([(1, flows[name][t])], low=mw - slack_mw, high=mw + slack_mw)
+        for name, area in problem.system.areas.items():
+            mw = area.demand_mw[period]
+            shed = program.variable(0, area.prices_shortage * mw, SHEDDING_PRICE)
+            short = program.variable(0, area.prices_shortage * area.reserve_mw, RESERVE_PRICE)
+            program.require([*supply[name, t], (1, shed)], low=mw, high=mw)
+            program.require([*reserve[name, t], (1, short)], low=area.reserve_mw)
+            shortages[name, t] = shed, short
+    if (x := program.solve()) is None:
+        return None
+    return [
+        Period(
+            running={
+                n: (x[d[t].mw], x[d[t].reserve]) for n, d in units.items() if x[d[t].on] > 0.5
+            },
+            flows_mw={
+                (name, party): x[flows[name][t]]
+                for name, tie in problem.ties.items()
+                for party in tie.start_mw
+            },
+            shed_mw={area: x[shortages[area, t][0]] for area in problem.system.areas},
+            reserve_short_mw={area: x[shortages[area, t][1]] for area in problem.system.areas},
+        )
+        for t in range(count)
+    ]
+
+
+def _add_tie(program: _Program, each: OpenTie, count: int, slack_mw: float) -> list[int]:
+    flows = [program.constant(each.start_mw[SCHEDULE])]
+    for t in range(count):
+        flows.append(program.variable(*each.range_mw(t)))
+        if each.tie.ramp_mw is not None and t != each.trip:
+            ramp_mw = each.tie.ramp_mw + slack_mw * (t == 0)
+            program.require([(1, flows[-1]), (-1, flows[-2])], low=-ramp_mw, high=ramp_mw)
+    return flows[1:]
+
+
+def _add_unit(program: _Program, each: OpenUnit, count: int, slack_mw: float) -> list[_Dispatch]:
+    unit, state = each.unit, each.state
+    steps = [_Dispatch(*map(program.constant, (state.on, state.mw, state.reserve_mw)))]
+    starts: Terms = []
+    stops: Terms = []
+    cold_periods = unit.down_periods + HOT_PERIODS
+    for t in range(count):
+        before = steps[-1]
+        now = _Dispatch(
+            program.variable(0, t not in each.out, unit.idle_cost, integer=True),
+            program.variable(0, np.inf, unit.price),
+            program.variable(0, np.inf),
+        )
+        start = program.variable(0, 1, unit.cold_cost, integer=True)
+        stop = program.variable(0, 1, integer=True)
+        program.require([(1, now.on), (-1, before.on), (-1, start), (1, stop)], low=0, high=0)
+        _add_output_limits(program, each, t, (before, now), (start, stop), slack_mw * (t == 0))
+
+        hot = program.variable(0, 1, unit.hot_cost - unit.cold_cost)
+        still_hot = not state.on and state.periods + t < cold_periods
+        program.require([(1, hot), (-1, start)], high=0)
+        program.require([(-1, hot), *stops[1 - cold_periods :]], low=-still_hot)
+
+        steps.append(now)
+        starts.append((1, start))
+        stops.append((1, stop))
+        program.require([*starts[-unit.up_periods :], (-1, now.on)], high=0)
+        program.require([*stops[-unit.down_periods :], (1, now.on)], high=1)
+        has_tripped = each.trip is not None and t >= each.trip
+        kept_on = state.on and state.periods + t < unit.up_periods and not has_tripped
+        kept_off = not state.on and state.periods + t < unit.down_periods
+        program.require([(1, now.on)], low=kept_on or t in each.obliged)
+        program.require([(1, now.on)], high=not kept_off)
+    return steps[1:]
+
+
+def _add_output_limits(
+    program: _Program,
+    each: OpenUnit,
+    t: int,
+    step: tuple[_Dispatch, _Dispatch],
+    switches: tuple[int, int],
+    slack_mw: float,
+) -> None:
+    unit, (before, now), (start, stop) = each.unit, step, switches
+    loaded: Terms = [(1, now.mw), (1, now.reserve)]
+    rise = [(1, now.mw), (-unit.minimum_mw, now.on), (-1, before.mw), (unit.minimum_mw, before.on)]
+    switching_mw = unit.switching_mw + _MORE_THAN_ANY_MW + slack_mw
+    program.require([(1, now.mw), (-unit.minimum_mw, now.on)], low=0)
+    program.require([*loaded, (-unit.maximum_mw, now.on)], high=0)
+    program.require([*loaded, (_MORE_THAN_ANY_MW, start)], high=switching_mw)
+    program.require([*rise, (1, now.reserve)], high=unit.ramp_mw + slack_mw)
+    if t != each.trip:
+        program.require(rise, low=-unit.ramp_mw - slack_mw)
+        last = [(1, before.mw), (1, before.reserve), (_MORE_THAN_ANY_MW, stop)]
+        program.require(list(last), high=switching_mw)

@@ -1,0 +1,262 @@
+"""The events of a chain, drawn from its seed."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+from random import Random
+
+from tests.chains.chain import Chain, Request
+from tests.chains.system import FORECAST_PERIODS, PERIODS, System, random_system
+
+EVENTS = 16
+COORDINATOR = ""
+
+
+def play(seed: int, folder: Path, deadline_s: int) -> Counter[str]:
+    """Plays one chain on a new cluster, and counts what happened."""
+    chain = Chain(folder, random_system(Random(seed)), deadline_s)
+    try:
+        chain.up()
+        _Events(chain, seed).play()
+    finally:
+        chain.down()
+    return chain.counts
+
+
+class _Events:
+    def __init__(self, chain: Chain, seed: int) -> None:
+        self._chain, self._seed, self._rng = chain, seed, Random()
+        self._original = chain.system
+        # The party whose group is backed up, with the system and the version at that time.
+        self._backup: tuple[str, System, int] | None = None
+        self._stranded = False
+
+    @property
+    def _system(self) -> System:
+        return self._chain.system
+
+    def play(self) -> None:
+        weights: dict[Callable[[], object], int] = {
+            self._run: 12,
+            self._run_with_scenario: 8,
+            self._unit_outage: 4,
+            self._tie_outage: 4,
+            self._cancel_outage: 2,
+            self._revise_forecast: 2,
+            self._revise_unit: 2,
+            self._correct_initial_state: 1,
+            self._change_grid: 4,
+            self._hold: 1,
+            self._back_up_or_restore: 3,
+        }
+        for step in range(EVENTS):
+            # Each step has its own numbers, so that a different result moves no later event.
+            self._rng.seed(f"{self._seed}/{step}")
+            event = self._rng.choices(list(weights), list(weights.values()))[0]
+            if step in (0, EVENTS - 1) and event != self._run_with_scenario:
+                event = self._run
+            self._chain.note(f"step {step}: {event.__name__.strip('_').replace('_', ' ')}")
+            event()
+            if self._stranded:
+                return
+
+    # Runs.
+
+    def _request(self) -> Request:
+        rng, versions = self._rng, self._chain.versions
+        base = rng.choice(versions) if rng.random() < 0.08 else versions[-1]
+        base = base if base.version else versions[-1]
+        improve_for_s = rng.choice([0, 0, 1])
+        if not base.version:
+            return Request(base, improve_for_s=improve_for_s)
+        rolls = self._system.timed and rng.random() < (0.3 if base.offset else 0.6)
+        shift = rng.randint(1, PERIODS) if rolls else 0
+        first = rng.choice([0, rng.randint(0, min(PERIODS - shift, PERIODS - 1))])
+        if any(tie.sign != base.signs[name] for name, tie in self._system.ties.items()):
+            first = 0  # No run may keep periods in which a tie's ends were the other way round.
+        return Request(base, shift, first, rng.random() < 0.2, improve_for_s=improve_for_s)
+
+    def _run(self) -> None:
+        self._chain.run(self._request())
+
+    def _run_with_scenario(self) -> None:
+        request, system = self._request(), self._system
+        unit, tie = self._slow_unit(), self._rng.choice(list(system.ties))
+        changed = [
+            self._derated(unit),
+            self._narrowed(tie),
+            system.with_unit(unit, replace(system.units[unit], maximum_mw=0)),
+            system.with_tie(tie, replace(system.ties[tie].within(0, 0), ramp_mw=None)),
+            system.with_tie(tie, replace(system.ties[tie], removed=True)),
+        ]
+        # A unit that no version has had would be a new one, whose state only its file can tell.
+        if request.what_if or request.offset + request.first:
+            changed.append(system.with_unit(unit, replace(system.units[unit], removed=True)))
+        self._chain.run(replace(request, scenario=self._rng.choice(changed)))
+
+    def _hold(self) -> None:
+        """Only a plan that was confirmed on the present files can be held, so a run comes first."""
+        if not self._chain.run(replace(self._request(), what_if=False)):
+            return
+        held, other = self._rng.sample(list(self._system.areas), 2)
+        self._chain.load(self._new_forecast(other, 5))
+        self._chain.kill_worker(held)
+        base = self._chain.latest
+        self._chain.run(Request(base, first=self._rng.randrange(base.first, PERIODS), held=held))
+        self._chain.up()
+
+    # Outages.
+
+    def _record(self, name: str, outage: range) -> None:
+        when = self._system.when
+        until = ["--until", when(outage.stop)] if outage.stop < FORECAST_PERIODS else []
+        self._chain.command("outage", *self._naming(name), "--from", when(outage.start), *until)
+        self._set_outages(name, (*_outages(self._system)[name], outage))
+
+    def _new_outage(self, name: str) -> None:
+        start = self._chain.latest.offset + self._rng.randrange(PERIODS + 2 * self._system.timed)
+        stop = self._rng.choice([start + 1, start + 2, start + 4, FORECAST_PERIODS])
+        if all(outage.start != start for outage in _outages(self._system)[name]):
+            self._record(name, range(start, stop))
+
+    def _unit_outage(self) -> None:
+        self._new_outage(self._slow_unit())
+
+    def _tie_outage(self) -> None:
+        if ties := [name for name, tie in self._system.ties.items() if not tie.removed]:
+            self._new_outage(self._rng.choice(ties))
+
+    def _cancel_outage(self) -> None:
+        recorded = [(n, o) for n, outages in _outages(self._system).items() for o in outages]
+        if recorded:
+            name, outage = self._rng.choice(recorded)
+            begins = self._system.when(outage.start)
+            self._chain.command("outage", *self._naming(name), "--over", "--from", begins)
+            self._set_outages(name, tuple(o for o in _outages(self._system)[name] if o != outage))
+
+    def _naming(self, name: str) -> list[str]:
+        units = self._system.units
+        return [name, "--area", units[name].area] if name in units else [name]
+
+    def _set_outages(self, name: str, outages: tuple[range, ...]) -> None:
+        system = self._system
+        if name in system.units:
+            system = system.with_unit(name, replace(system.units[name], outages=outages))
+        else:
+            system = system.with_tie(name, replace(system.ties[name], outages=outages))
+        self._chain.system = system
+
+    # Changes of the files.
+
+    def _slow_unit(self) -> str:
+        return self._rng.choice([name for name, u in self._system.units.items() if u.minimum_mw])
+
+    def _derated(self, name: str) -> System:
+        unit = self._system.units[name]
+        return self._system.with_unit(name, replace(unit, maximum_mw=unit.minimum_mw + 20))
+
+    def _narrowed(self, name: str) -> System:
+        limit_mw = self._rng.choice([10, 40, 80])
+        return self._system.with_tie(name, self._system.ties[name].within(-limit_mw, limit_mw))
+
+    def _new_forecast(self, name: str, error_mw: float) -> System:
+        area = self._system.areas[name]
+        demand_mw = [round(mw + self._rng.uniform(-error_mw, error_mw), 2) for mw in area.demand_mw]
+        return self._system.with_area(name, replace(area, demand_mw=tuple(demand_mw)))
+
+    def _revise_forecast(self) -> None:
+        """A change of a tenth of a megawatt is what leaves the two ends of a tie apart."""
+        area = self._rng.choice(list(self._system.areas))
+        self._chain.load(self._new_forecast(area, self._rng.choice([0.1, 0.1, 40])))
+
+    def _revise_unit(self) -> None:
+        """A unit is lost or derated in its file, and the next such event repairs it."""
+        system, name = self._system, self._slow_unit()
+        for label, unit in system.units.items():
+            if unit.maximum_mw != (maximum_mw := self._original.units[label].maximum_mw):
+                self._chain.load(system.with_unit(label, replace(unit, maximum_mw=maximum_mw)))
+                return
+        lost = system.with_unit(name, replace(system.units[name], maximum_mw=0))
+        if self._chain.latest.offset:
+            self._chain.load(self._rng.choice([lost, self._derated(name)]))
+
+    def _correct_initial_state(self) -> None:
+        name = self._slow_unit()
+        unit = self._system.units[name]
+        initial = replace(unit.initial, periods=self._rng.randint(1, 9))
+        if not self._chain.latest.offset:
+            self._chain.load(self._system.with_unit(name, replace(unit, initial=initial)))
+            self._stranded = not self._chain.run(Request(self._chain.latest))
+            del self._chain.versions[:-1]
+
+    def _change_grid(self) -> None:
+        system, name = self._system, self._rng.choice(list(self._system.ties))
+        tie, original = system.ties[name], self._original.ties[name]
+        kind = self._rng.choice(["removed", "swapped", "limits"])
+        if tie.removed or kind == "removed":
+            self._chain.load(system.with_tie(name, replace(tie, removed=not tie.removed)))
+        elif kind == "swapped":
+            swapped = system.with_tie(name, replace(tie, swapped=not tie.swapped))
+            self._chain.try_to_load(swapped, excuse=name)
+        elif tie.highest_mw == original.highest_mw:
+            self._chain.load(self._narrowed(name))
+        else:
+            widened = tie.within(original.lowest_mw, original.highest_mw)
+            self._chain.load(system.with_tie(name, widened))
+
+    # Backups.
+
+    def _back_up_or_restore(self) -> None:
+        """A restore follows its backup after at least one run, and mostly after other events."""
+        if not self._backup:
+            party = self._rng.choice([COORDINATOR, self._rng.choice(list(self._system.areas))])
+            self._chain.back_up(_node(party))
+            self._backup = party, self._system, self._chain.latest.version
+            self._run()
+            if self._rng.random() < 0.5:
+                return
+        (party, then, version), self._backup = self._backup, None
+        self._chain.restore(_node(party))
+        self._chain.counts["restores"] += 1
+        self._record_outages_again(party, then)
+        if party != COORDINATOR and version < self._chain.latest.version:
+            self._recover(party)
+
+    def _record_outages_again(self, party: str, then: System) -> None:
+        system = self._system
+        for name, outages in _outages(system).items():
+            if party == (system.units[name].area if name in system.units else COORDINATOR):
+                self._set_outages(name, known := _outages(then)[name])
+                in_files = name in system.units or not system.ties[name].removed
+                for outage in outages:
+                    if in_files and all(outage.start != other.start for other in known):
+                        self._record(name, outage)
+
+    def _recover(self, area: str) -> None:
+        """The area has lost its plans. As docs/timetable.md has it, its operator states where the
+        units stand, and a dispatcher starts a horizon there."""
+        base, system = self._chain.latest, self._system
+        shift = self._rng.randint(1, PERIODS) if system.timed else 0
+        if shift:
+            start = base.offset + shift
+            last = base.periods[start - 1]
+            for name, unit in system.units.items():
+                if unit.area != area:
+                    continue
+                if name in last.running:  # A file cannot state the reserve that a unit held.
+                    last.running[name] = last.running[name][0], 0.0
+                initial = base.state_before(name, start)
+                system = system.with_unit(name, replace(unit, initial=initial))
+            self._chain.load(system)
+        self._stranded = not self._chain.run(Request(base, shift))
+        del self._chain.versions[:-1]
+
+
+def _node(party: str) -> str:
+    return "coordinator-0" if party == COORDINATOR else f"{party}-gateway-0"
+
+
+def _outages(system: System) -> dict[str, tuple[range, ...]]:
+    of_units = {name: unit.outages for name, unit in system.units.items()}
+    return of_units | {name: tie.outages for name, tie in system.ties.items()}

@@ -1,0 +1,118 @@
+"""What a run has to solve: its open periods, starting from the true past.
+
+The allowances for a past that today's files contradict are those of docs/formats.md, and the
+trips are those of docs/outages.md. Periods in this file count from the first open one.
+"""
+
+from dataclasses import dataclass, replace
+
+from tests.chains.history import SCHEDULE, History
+from tests.chains.system import PERIODS, System, Tie, Unit, UnitState
+
+# Plans are valid to 0.005 MW, and a step between two periods has that error at both its ends.
+TOLERANCE_MW = 0.01
+
+
+@dataclass(frozen=True)
+class OpenUnit:
+    unit: Unit
+    state: UnitState
+    out: frozenset[int]
+    obliged: frozenset[int]  # the periods in which a must-run unit has to run
+    trip: int | None  # the period in which it stops, whatever its limits say
+
+
+@dataclass(frozen=True)
+class OpenTie:
+    tie: Tie
+    start_mw: dict[str, float]  # for the schedule, and for each end
+    out: frozenset[int]
+    trip: int | None  # the period in which its ramp limit does not apply
+
+    def range_mw(self, period: int) -> tuple[float, float]:
+        return (0, 0) if period in self.out else (self.tie.lowest_mw, self.tie.highest_mw)
+
+
+@dataclass(frozen=True)
+class Problem:
+    system: System
+    periods: range  # counted from the start of the first horizon
+    units: dict[str, OpenUnit]
+    ties: dict[str, OpenTie]
+
+
+def problem_of(system: System, past: History, offset: int, first: int) -> Problem:
+    periods = range(offset + first, offset + PERIODS)
+    units = {
+        name: _open_unit(name, unit, past, periods)
+        for name, unit in system.units.items()
+        if not unit.removed
+    }
+    ties = {
+        name: _open_tie(name, tie, past, periods)
+        for name, tie in system.ties.items()
+        if not tie.removed
+    }
+    return Problem(system, periods, units, ties)
+
+
+def _out(outages: tuple[range, ...], periods: range) -> frozenset[int]:
+    return frozenset(t for t, p in enumerate(periods) if any(p in outage for outage in outages))
+
+
+def _open_unit(name: str, unit: Unit, past: History, periods: range) -> OpenUnit:
+    state, out = unit.initial, _out(unit.outages, periods)
+    if periods.start:
+        state = past.state_before(name, periods.start)
+        state = replace(state, mw=min(state.mw, unit.maximum_mw + unit.ramp_mw))
+        if unit.maximum_mw == 0:
+            out = frozenset(range(len(periods)))
+    trip = min(out) if out and state.on and not _can_be_off(unit, state, min(out)) else None
+    obliged: frozenset[int] = frozenset()
+    if unit.must_run and (out or periods.start):
+        obliged = _service(unit, state, out, len(periods))
+    elif unit.must_run:
+        obliged = frozenset(range(len(periods)))
+    return OpenUnit(unit, state, out, obliged, trip)
+
+
+def _can_be_off(unit: Unit, state: UnitState, period: int) -> bool:
+    last_mw = min(unit.switching_mw, unit.minimum_mw + unit.ramp_mw)
+    can_fall = state.mw - period * unit.ramp_mw <= last_mw + TOLERANCE_MW
+    return period > 0 and state.periods + period >= unit.up_periods and can_fall
+
+
+def _service(unit: Unit, state: UnitState, out: frozenset[int], periods: int) -> frozenset[int]:
+    """A must-run unit starts when it has rested, unless it could not stop for the next outage."""
+    on, rested, running = state.on, 0 if state.on else state.periods, set()
+    for t in range(periods):
+        has_time = out.isdisjoint(range(t, t + unit.up_periods))
+        on = t not in out and (on or (rested >= unit.down_periods and has_time))
+        rested = 0 if on else rested + 1
+        if on:
+            running.add(t)
+    return frozenset(running)
+
+
+def _open_tie(name: str, tie: Tie, past: History, periods: range) -> OpenTie:
+    out = _out(tie.outages, periods)
+    start_mw = {
+        party: past.periods[periods.start - 1].flow_mw(name, party)
+        if periods.start
+        else tie.initial_mw
+        for party in (SCHEDULE, *tie.ends)
+    }
+    if tie.ramp_mw is None:
+        return OpenTie(tie, start_mw, out, None)
+    start_mw = _clipped(start_mw, tie.lowest_mw - tie.ramp_mw, tie.highest_mw + tie.ramp_mw)
+    if not out:
+        return OpenTie(tie, start_mw, out, None)
+    reach_mw = (min(out) + 1) * tie.ramp_mw
+    if abs(start_mw[SCHEDULE]) > reach_mw + TOLERANCE_MW:
+        return OpenTie(tie, start_mw, out, min(out))
+    # An end that is a little beyond the schedule's flow comes down with it, and trips nothing.
+    return OpenTie(tie, _clipped(start_mw, -reach_mw, reach_mw), out, None)
+
+
+def _clipped(flows_mw: dict[str, float], lowest_mw: float, highest_mw: float) -> dict[str, float]:
+    return {party: min(max(mw, lowest_mw), highest_mw) for party, mw in flows_mw.items()}

@@ -1,0 +1,210 @@
+"""A small random power system, and the files that describe it.
+
+Periods are counted from the start of the first horizon. A flow is positive from a tie's first end
+to its second, whichever way round the files name them.
+"""
+
+from dataclasses import dataclass, replace
+from datetime import UTC, datetime, timedelta
+from random import Random
+from typing import Any
+
+PERIODS = 6
+FORECAST_PERIODS = 30 * PERIODS
+SHEDDING_PRICE, RESERVE_PRICE = 1000, 200
+# A start is hot for this many periods after the minimum down time is over.
+HOT_PERIODS = 2
+
+
+@dataclass(frozen=True)
+class UnitState:
+    on: bool
+    periods: int  # how long it has been on, or off
+    mw: float = 0.0
+    reserve_mw: float = 0.0
+
+
+@dataclass(frozen=True)
+class Unit:
+    area: str
+    minimum_mw: float
+    maximum_mw: float
+    ramp_mw: float
+    switching_mw: float  # the most just after a start, and just before a stop
+    up_periods: int
+    down_periods: int
+    must_run: bool
+    price: float
+    idle_cost: float
+    hot_cost: float
+    cold_cost: float
+    initial: UnitState
+    outages: tuple[range, ...] = ()
+    removed: bool = False
+
+    def entry(self) -> dict[str, Any]:
+        on, periods = self.initial.on, self.initial.periods
+        return {
+            "must_run": int(self.must_run),
+            "power_output_minimum": self.minimum_mw,
+            "power_output_maximum": self.maximum_mw,
+            "ramp_up_limit": self.ramp_mw,
+            "ramp_down_limit": self.ramp_mw,
+            "ramp_startup_limit": self.switching_mw,
+            "ramp_shutdown_limit": self.switching_mw,
+            "time_up_minimum": self.up_periods,
+            "time_down_minimum": self.down_periods,
+            "unit_on_t0": int(on),
+            "power_output_t0": self.initial.mw,
+            "time_up_t0": periods if on else 0,
+            "time_down_t0": 0 if on else periods,
+            "startup": [
+                {"lag": self.down_periods, "cost": self.hot_cost},
+                {"lag": self.down_periods + HOT_PERIODS, "cost": self.cold_cost},
+            ],
+            "piecewise_production": [
+                {"mw": mw, "cost": self.idle_cost + self.price * mw}
+                for mw in (self.minimum_mw, 2000)
+            ],
+        }
+
+
+@dataclass(frozen=True)
+class Tie:
+    ends: tuple[str, str]
+    lowest_mw: float
+    highest_mw: float
+    ramp_mw: float | None
+    initial_mw: float
+    swapped: bool = False
+    outages: tuple[range, ...] = ()
+    removed: bool = False
+
+    @property
+    def sign(self) -> int:
+        return -1 if self.swapped else 1
+
+    def within(self, lowest_mw: float, highest_mw: float) -> "Tie":
+        initial_mw = min(max(self.initial_mw, lowest_mw), highest_mw)
+        return replace(self, lowest_mw=lowest_mw, highest_mw=highest_mw, initial_mw=initial_mw)
+
+    def entry(self) -> dict[str, Any]:
+        source, sink = self.ends[:: self.sign]
+        limit_mw, reverse_limit_mw = (self.highest_mw, -self.lowest_mw)[:: self.sign]
+        return {
+            "from": source,
+            "to": sink,
+            "kind": "hvdc",
+            "limit_mw": limit_mw,
+            "reverse_limit_mw": reverse_limit_mw,
+            "flow_t0_mw": self.sign * self.initial_mw,
+        } | ({} if self.ramp_mw is None else {"ramp_mw": self.ramp_mw})
+
+
+@dataclass(frozen=True)
+class Area:
+    demand_mw: tuple[float, ...]
+    reserve_mw: float
+    prices_shortage: bool
+
+
+@dataclass(frozen=True)
+class System:
+    timed: bool
+    areas: dict[str, Area]
+    units: dict[str, Unit]
+    ties: dict[str, Tie]
+
+    def with_area(self, name: str, area: Area) -> "System":
+        return replace(self, areas=self.areas | {name: area})
+
+    def with_unit(self, name: str, unit: Unit) -> "System":
+        return replace(self, units=self.units | {name: unit})
+
+    def with_tie(self, name: str, tie: Tie) -> "System":
+        return replace(self, ties=self.ties | {name: tie})
+
+    def when(self, period: int) -> str:
+        """A period as the commands and the files name it."""
+        time = datetime(2090, 1, 1, tzinfo=UTC) + timedelta(hours=period)
+        return f"{time:%Y-%m-%dT%H:%M:%SZ}" if self.timed else str(period)
+
+    def files(self) -> dict[str, dict[str, Any]]:
+        start = {"start": self.when(0)} if self.timed else {}
+        ties = {name: tie.entry() for name, tie in self.ties.items() if not tie.removed}
+        grid = {"periods": PERIODS, "areas": list(self.areas), "ties": ties}
+        areas = {f"areas/{name}.json": self._area_file(name) | start for name in self.areas}
+        return {"grid.json": grid | start} | areas
+
+    def _area_file(self, name: str) -> dict[str, Any]:
+        area = self.areas[name]
+        prices = {"shedding_price": SHEDDING_PRICE, "reserve_shortfall_price": RESERVE_PRICE}
+        return {
+            "time_periods": len(area.demand_mw),
+            "demand": area.demand_mw,
+            "reserves": area.reserve_mw,
+            "thermal_generators": {
+                label: unit.entry()
+                for label, unit in self.units.items()
+                if unit.area == name and not unit.removed
+            },
+        } | (prices if area.prices_shortage else {})
+
+
+def random_system(rng: Random) -> System:
+    """Prices differ enough to push the ties against their ramps, and the demand swings enough to
+    make the slow units want to start and stop sooner than they may."""
+    names = ["north", "south", "west"][: rng.choice([2, 2, 3])]
+    timed, prices_shortage = rng.random() < 0.9, rng.random() < 0.7
+    areas, units = {}, {}
+    for name, level in zip(names, rng.sample([10, 25, 45], len(names)), strict=True):
+        demand_mw = _swinging_demand(rng, FORECAST_PERIODS if timed else PERIODS)
+        areas[name] = Area(demand_mw, rng.choice([0, 0, 30]), prices_shortage)
+        units[f"{name}-base"] = _slow_unit(rng, name, level, must_run=rng.random() < 0.25)
+        units[f"{name}-mid"] = _slow_unit(rng, name, level + 15, must_run=False)
+        units[f"{name}-peak"] = _flexible_unit(name, rng.choice([450, 700]), 2 * level + 40)
+    pairs = [("north", "south"), ("north", "south")][: rng.choice([1, 2])]
+    if "west" in names:
+        pairs = [("north", "south"), ("south", "west"), ("west", "north")][: rng.choice([2, 3])]
+    ties = {f"tie-{number}": _ramped_tie(rng, ends) for number, ends in enumerate(pairs)}
+    return System(timed, areas, units, ties)
+
+
+def _swinging_demand(rng: Random, periods: int) -> tuple[float, ...]:
+    demand_mw: list[float] = []
+    while len(demand_mw) < periods:
+        level_mw = rng.uniform(280, 680)
+        demand_mw += [round(level_mw + rng.uniform(-20, 20), 1) for _ in range(rng.randint(1, 4))]
+    return tuple(demand_mw[:periods])
+
+
+def _slow_unit(rng: Random, area: str, price: float, *, must_run: bool) -> Unit:
+    minimum_mw = rng.choice([40, 60, 90])
+    maximum_mw = minimum_mw + rng.choice([100, 150, 200])
+    on = must_run or rng.random() < 0.6
+    mw = minimum_mw + rng.choice([0, 30, 70]) if on else 0
+    hot_cost = rng.choice([0, 300, 1500])
+    return Unit(
+        area=area,
+        minimum_mw=minimum_mw,
+        maximum_mw=maximum_mw,
+        ramp_mw=rng.choice([30, 50, 80]),
+        switching_mw=minimum_mw + rng.choice([0, 20, 60]),
+        up_periods=rng.randint(2, 8),
+        down_periods=rng.randint(2, 8),
+        must_run=must_run,
+        price=price + rng.randint(0, 9),
+        idle_cost=rng.choice([0, 1000, 4000]),
+        hot_cost=hot_cost,
+        cold_cost=hot_cost + rng.choice([200, 2000]),
+        initial=UnitState(on, rng.randint(1, 9), mw),
+    )
+
+
+def _flexible_unit(area: str, mw: float, price: float) -> Unit:
+    return Unit(area, 0, mw, mw, mw, 1, 1, True, price, 0, 0, 0, UnitState(True, 9))
+
+
+def _ramped_tie(rng: Random, ends: tuple[str, str]) -> Tie:
+    lowest_mw, highest_mw = -rng.choice([100, 150, 250]), rng.choice([100, 150, 250])
+    return Tie(ends, lowest_mw, highest_mw, rng.choice([15, 25, 41.119]), rng.randint(-100, 100))
