@@ -31,7 +31,7 @@ func committed(t *testing.T, mw float64) storetest.Memory {
 
 func moveAll(t *testing.T, a publish.Archive, keep uint64) (err error) {
 	for moved := true; moved; {
-		moved, err = a.MoveOne(t.Context(), keep)
+		moved, err = a.MoveOne(t.Context(), keep, publish.Alone)
 	}
 	return err
 }
@@ -39,7 +39,7 @@ func moveAll(t *testing.T, a publish.Archive, keep uint64) (err error) {
 func TestArchivedVersionsAndTheirRunsStayReadable(t *testing.T) {
 	k := committed(t, 0)
 	a := publish.Archive{Store: k, Shelf: Folder(t.TempDir())}
-	if err := moveAll(t, a, 2); err != nil || len(k) != 2*3+3 {
+	if err := moveAll(t, a, 2); err != nil || len(k) != 2*3+4 {
 		t.Fatalf("the store still has %d keys: %v", len(k), err)
 	}
 	ledger := publish.Ledger{Store: a}
@@ -103,7 +103,7 @@ func TestAnArchivedFileIsNeverOverwritten(t *testing.T) {
 	if err := moveAll(t, publish.Archive{Store: committed(t, 0), Shelf: folder}, 1); err != nil {
 		t.Fatal(err)
 	}
-	original := map[string][]byte{}
+	original := map[string]publish.File{}
 	for _, key := range []string{"version/000000000003", "basis/000000000002"} {
 		original[key], _ = folder.Get(key)
 	}
@@ -118,7 +118,7 @@ func TestAnArchivedFileIsNeverOverwritten(t *testing.T) {
 		t.Errorf("version 2 should have left the store, and version 3 stayed: %v", err)
 	}
 	for key, want := range original {
-		if got, err := folder.Get(key); err != nil || !bytes.Equal(got, want) {
+		if got, err := folder.Get(key); err != nil || !bytes.Equal(got.Value, want.Value) || got.Serial != want.Serial {
 			t.Errorf("%s has become %q: %v", key, got, err)
 		}
 	}

@@ -4,20 +4,25 @@ package archive
 import (
 	"bytes"
 	"compress/gzip"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"tieline/internal/platform/durable"
+	"tieline/internal/protocol/publish"
 )
 
 // Folder has a file for each key, such as version/000000000007.gz. All of a group's replicas share
-// it. Gzip's checksum shows damage, and its header a file under the wrong name.
+// it. Gzip's checksum shows damage, and its header a file under the wrong name. The header's comment,
+// which earlier releases ignore, has the file's serial and owner.
 type Folder string
 
 func (f Folder) path(key string) string {
@@ -28,13 +33,31 @@ func (f Folder) path(key string) string {
 // readPatience leaves a replica time to say that it is unavailable, within the 4 s that a call has.
 const readPatience = 3 * time.Second
 
+// writable is W_OK of access(2).
+const writable = 2
+
 // reading bounds the threads that a folder which hangs can hold, since a read cannot be interrupted.
 var reading = make(chan struct{}, 64)
 
-// Get reads a value. The error is fs.ErrNotExist if there is no such file. It gives up on a folder
-// that hangs, as a network mount does when its server is gone.
-func (f Folder) Get(key string) ([]byte, error) {
-	var value []byte
+// Get reads a file. The error is fs.ErrNotExist if there is none.
+func (f Folder) Get(key string) (publish.File, error) {
+	return patiently(f.path(key), func() (publish.File, error) { return f.read(key) })
+}
+
+// check says why the folder itself cannot be written to.
+func (f Folder) check() error {
+	_, err := patiently(string(f), func() (struct{}, error) {
+		if err := syscall.Access(string(f)+"/.", writable); err != nil {
+			return struct{}{}, fmt.Errorf("%s: %w", f, err)
+		}
+		return struct{}{}, nil
+	})
+	return err
+}
+
+// patiently gives up on a folder that hangs, as a network mount does when its server is gone.
+func patiently[T any](path string, read func() (T, error)) (T, error) {
+	var value, none T
 	timeout, done := time.After(readPatience), make(chan error, 1)
 	for turn := reading; ; turn = nil {
 		select {
@@ -42,47 +65,50 @@ func (f Folder) Get(key string) ([]byte, error) {
 			go func() {
 				defer func() { <-reading }()
 				var err error
-				value, err = f.read(key)
+				value, err = read()
 				done <- err
 			}()
 		case err := <-done:
 			return value, err
 		case <-timeout:
-			return nil, fmt.Errorf("%s could not be read within %s", f.path(key), readPatience)
+			return none, fmt.Errorf("%s could not be read within %s", path, readPatience)
 		}
 	}
 }
 
-func (f Folder) read(key string) ([]byte, error) {
+func (f Folder) read(key string) (publish.File, error) {
 	file, err := os.Open(f.path(key))
 	if err != nil {
-		return nil, err
+		return publish.File{}, err
 	}
 	defer file.Close()
 	reader, err := gzip.NewReader(file)
-	var value []byte
+	var found publish.File
 	if err == nil {
-		value, err = io.ReadAll(reader)
+		found.Value, err = io.ReadAll(reader)
 	}
 	if err == nil && reader.Name != key {
 		err = fmt.Errorf("it holds %q", reader.Name)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%s is damaged: %w", file.Name(), err)
+	if err == nil && reader.Comment != "" {
+		_, err = fmt.Sscanf(reader.Comment, "%s %q", &found.Serial, &found.Owner)
 	}
-	return value, nil
+	if err != nil {
+		return publish.File{}, fmt.Errorf("%s is damaged: %w", file.Name(), err)
+	}
+	return found, nil
 }
 
 // Put returns once a value is on disk and has been read back. The folder itself must exist.
 // A file that is there already stays as it is, and the error is then fs.ErrExist.
-func (f Folder) Put(key string, value []byte) error {
+func (f Folder) Put(key, owner string, value []byte) error {
 	path := f.path(key)
 	if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
 	err := durable.Create(path, func(file *os.File) error {
 		writer := gzip.NewWriter(file)
-		writer.Name = key
+		writer.Name, writer.Comment = key, rand.Text()+" "+strconv.QuoteToASCII(owner)
 		_, err := writer.Write(value)
 		return errors.Join(err, writer.Close())
 	})
@@ -94,7 +120,7 @@ func (f Folder) Put(key string, value []byte) error {
 		return err
 	}
 	stored, err := f.Get(key)
-	if err == nil && !bytes.Equal(stored, value) {
+	if err == nil && !bytes.Equal(stored.Value, value) {
 		return fmt.Errorf("%s does not hold what was written", path)
 	}
 	return err

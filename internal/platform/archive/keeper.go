@@ -2,7 +2,11 @@ package archive
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
+	"net/url"
+	"sync"
 	"time"
 
 	"tieline/internal/host/store"
@@ -11,34 +15,132 @@ import (
 )
 
 const (
-	interval      = 5 * time.Second
-	afterAFailure = time.Minute
+	interval = 5 * time.Second
+	// reminderInterval is how often a lasting fault is logged.
+	reminderInterval = time.Minute
 	// pauseBetweenMoves keeps a long backlog from crowding out a run's writes.
 	pauseBetweenMoves = 50 * time.Millisecond
+	// longestMove is far more than a folder takes that does not hang.
+	longestMove = 30 * time.Second
+
+	readBackQuestion = "archived"
 )
 
 // Behind puts a node's archive, if it has one, behind a store.
 func Behind(s store.Store, node *config.Node) publish.Archive {
 	if node.Archive == nil {
-		return publish.Archive{Store: s}
+		return publish.Archive{Store: s, Area: node.Area}
 	}
-	return publish.Archive{Store: s, Shelf: Folder(node.Archive.Dir)}
+	return publish.Archive{Store: s, Shelf: Folder(node.Archive.Dir), Area: node.Area}
 }
 
-// Keep moves old versions from a store to the node's archive, until the context ends. It is no part
-// of a leader's machine, so a folder that hangs holds up no run.
-func Keep(ctx context.Context, s store.Store, node *config.Node, log *slog.Logger) {
-	for node.Archive != nil && ctx.Err() == nil {
-		wait := interval
-		if moved, err := Behind(s, node).MoveOne(ctx, node.Archive.Kept()); moved {
-			wait = pauseBetweenMoves
-		} else if err != nil && ctx.Err() == nil {
-			log.Error("cannot archive a version, which stays in the store", "dir", node.Archive.Dir, "error", err)
-			wait = afterAFailure
+// Group is a replica that can put questions to the others. See replica.Replica.
+type Group interface {
+	store.Store
+	Answer(question string, answer func(url.Values) error)
+	AskMajority(ctx context.Context, question string, details url.Values) error
+}
+
+// Keeper is one replica's part in archiving. It is no part of a leader's machine, so a folder that hangs
+// holds up no run.
+type Keeper struct {
+	group Group
+	node  *config.Node
+	log   *slog.Logger
+
+	mu               sync.Mutex
+	checking, moving fault
+}
+
+// fault is what is wrong, if anything, and when that was last logged.
+type fault struct {
+	cause  error
+	logged time.Time
+}
+
+// NewKeeper returns a keeper that reads files back for its leader from now on.
+func NewKeeper(group Group, node *config.Node, log *slog.Logger) *Keeper {
+	group.Answer(readBackQuestion, func(details url.Values) error {
+		fingerprint, err := Behind(group, node).Fingerprint(details["key"])
+		if err == nil && fingerprint != details.Get("fingerprint") {
+			return errors.New("its folder has other files under these names")
 		}
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
+		return err
+	})
+	return &Keeper{group: group, node: node, log: log}
+}
+
+// Trouble says why this replica cannot use its archive, or returns nil.
+func (k *Keeper) Trouble() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.checking.cause != nil {
+		return k.checking.cause
+	}
+	return k.moving.cause
+}
+
+// Watch looks at the archive from this replica, whether or not it leads, until the context ends.
+func (k *Keeper) Watch(ctx context.Context) {
+	for pause := time.Duration(0); sleep(ctx, pause); pause = interval {
+		var err error
+		if k.node.Archive != nil {
+			err = Folder(k.node.Archive.Dir).check()
 		}
+		if err == nil {
+			err = Behind(store.Reconciled(k.group), k.node).Check(ctx)
+		}
+		k.note(ctx, &k.checking, "cannot use the archive", err)
+	}
+}
+
+// Keep moves old versions from a leader's store to the archive, until the context ends.
+func (k *Keeper) Keep(ctx context.Context, term store.Store) {
+	const message = "cannot archive a version, which stays in the store"
+	if k.node.Archive == nil {
+		return
+	}
+	defer k.note(context.WithoutCancel(ctx), &k.moving, message, nil)
+	for pause := time.Duration(0); sleep(ctx, pause); {
+		hung := time.AfterFunc(longestMove, func() {
+			k.note(ctx, &k.moving, message, fmt.Errorf("%s has not answered for %s", k.node.Archive.Dir, longestMove))
+		})
+		moved, err := Behind(term, k.node).MoveOne(ctx, k.node.Archive.Kept(), k.readBack)
+		hung.Stop()
+		k.note(ctx, &k.moving, message, err)
+		if pause = interval; moved {
+			pause = pauseBetweenMoves
+		}
+	}
+}
+
+func (k *Keeper) readBack(ctx context.Context, keys []string, fingerprint string) error {
+	if err := k.group.AskMajority(ctx, readBackQuestion, url.Values{"key": keys, "fingerprint": {fingerprint}}); err != nil {
+		return fmt.Errorf("too few replicas can read %s back, so the folder may not be shared: %w", keys[0], err)
+	}
+	return nil
+}
+
+// note records the result of an attempt, unless the store failed, which says nothing of the archive.
+func (k *Keeper) note(ctx context.Context, f *fault, message string, err error) {
+	if ctx.Err() != nil || errors.Is(err, store.ErrUnavailable) || errors.Is(err, store.ErrDeposed) || errors.Is(err, store.ErrNotReconciled) {
+		return
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err != nil && (f.cause == nil || time.Since(f.logged) >= reminderInterval) {
+		k.log.Error(message, "error", err)
+		f.logged = time.Now()
+	}
+	f.cause = err
+}
+
+// sleep reports whether the context outlived the pause.
+func sleep(ctx context.Context, pause time.Duration) bool {
+	select {
+	case <-time.After(pause):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
 	}
 }

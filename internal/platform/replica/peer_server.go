@@ -53,6 +53,7 @@ func (r *Replica) servePeers() error {
 	mux.Handle("POST "+damagedPath, fallible(r.serveDamaged))
 	mux.Handle("POST "+rafthttp.RaftSnapshotPrefix, fallible(r.serveSnapshot))
 	mux.Handle("POST "+clockPath, fallible(r.serveClock))
+	mux.Handle("POST "+questionPath, fallible(r.serveQuestion))
 	mux.Handle("/", fallible(r.serveRaft))
 	r.peerServer = &http.Server{
 		Handler:           r.ofOurProtocol(mux),

@@ -33,6 +33,7 @@ type Replica struct {
 	peerServer *http.Server
 	settings   settings
 	candidacy  candidacy
+	answers    sync.Map // by question: see Answer
 
 	dir       *disk.Dir // set before held
 	inspected time.Time

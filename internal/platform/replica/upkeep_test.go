@@ -72,7 +72,7 @@ func TestArchivingIsAWayOutOfAFullStore(t *testing.T) {
 
 			shelved := publish.Archive{Store: g.members[0], Shelf: archive.Folder(t.TempDir())}
 			eventually(t, func() error {
-				_, moving := shelved.MoveOne(t.Context(), 2)
+				_, moving := shelved.MoveOne(t.Context(), 2, publish.Alone)
 				_, err := shelved.Write(t.Context(), run)
 				return errors.Join(moving, err)
 			})

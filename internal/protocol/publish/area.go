@@ -29,6 +29,8 @@ const (
 	leftPrefix = "left/"
 	// whatIfPrefix has the plans of evaluated what-ifs.
 	whatIfPrefix = "what-if/"
+	// planPrefix has the plan of each version.
+	planPrefix = "plan/"
 )
 
 func planKey(number uint64) string { return numbered("plan", number) }

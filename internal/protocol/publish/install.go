@@ -106,7 +106,9 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 		return err
 	}
 	if plan == nil && !version.Absent && !version.Void {
-		plan = a.archivedPlan(version)
+		if plan, err = a.archivedPlan(ctx, version); err != nil {
+			return err
+		}
 	}
 	change := store.Change{
 		If:     []store.Condition{store.CounterAt(installedKey, installed)},

@@ -18,17 +18,18 @@ import (
 // recoverArchived appends a version with its prices, its run and that run's key, as the archive has
 // them. It reports false if the archive does not have the version, or is not to be believed.
 func (l Ledger) recoverArchived(ctx context.Context, number uint64, areas Recollections) (bool, error) {
-	shelf, base := shelfOf(l.Store), Base{Version: &pb.Version{}, Basis: &records.Basis{}}
-	if readShelf(shelf, versionKey(number), base.Version) != nil || readShelf(shelf, basisKey(number), base.Basis) != nil {
-		return false, nil
+	read, err := shelfOf(ctx, l.Store)
+	base := Base{Version: &pb.Version{}, Basis: &records.Basis{}}
+	if err != nil || !read(versionKey(number), base.Version) || !read(basisKey(number), base.Basis) {
+		return false, err
 	}
 	known, err := l.lastKnown(ctx, number-1)
-	if err != nil || !sharesHistory(shelf, known.Version) || !areas.allow(base, known) {
+	if err != nil || !sharesHistory(read, known.Version) || !areas.allow(base, known) {
 		return false, err
 	}
 	change := appending(base)
 	var record records.Run
-	if readShelf(shelf, runPrefix+base.Version.Key.GetRun(), &record) == nil && record.Run.GetVersion() == number {
+	if read(runPrefix+base.Version.Key.GetRun(), &record) && record.Run.GetVersion() == number {
 		run := record.Run
 		change.Put = append(append(change.Put, store.Record(runPrefix+run.Id, &record)), slotOutcome(run)...)
 		if key := run.Request.GetKey(); key != "" {
@@ -47,9 +48,9 @@ func (l Ledger) isOpen(ctx context.Context, run string) (open bool) {
 }
 
 // sharesHistory reports whether a shelf has the same version as the ledger, and so is no other group's.
-func sharesHistory(shelf Shelf, version *pb.Version) bool {
+func sharesHistory(read shelfReader, version *pb.Version) bool {
 	var archived pb.Version
-	return version.Number == 0 || readShelf(shelf, versionKey(version.Number), &archived) == nil && proto.Equal(&archived, version)
+	return version.Number == 0 || read(versionKey(version.Number), &archived) && proto.Equal(&archived, version)
 }
 
 // allow reports whether no area's recollection rules out an archived version, which follows `known`.
@@ -61,14 +62,16 @@ func (t Recollections) allow(archived, known Base) bool {
 			return false
 		}
 	}
-	return true
+	// A version that none of the areas took part in is another system's.
+	return archived.Version.Void || slices.ContainsFunc(members, func(area string) bool { return t[area] != nil })
 }
 
 // archivedPlan returns an area's stored plan for a version if its archive has it, or else nil.
-func (a Area) archivedPlan(version *pb.Version) []byte {
+func (a Area) archivedPlan(ctx context.Context, version *pb.Version) ([]byte, error) {
 	var plan records.Prepared
-	if readShelf(shelfOf(a.Store), planKey(version.Number), &plan) != nil || !proto.Equal(plan.Holding.GetVersion().GetKey(), version.Key) {
-		return nil
+	read, err := shelfOf(ctx, a.Store)
+	if err != nil || !read(planKey(version.Number), &plan) || !proto.Equal(plan.Holding.GetVersion().GetKey(), version.Key) {
+		return nil, err
 	}
-	return store.Record("", &plan).Value
+	return store.Record("", &plan).Value, nil
 }

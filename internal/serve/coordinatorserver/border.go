@@ -31,6 +31,7 @@ type border struct {
 	node       *config.Node
 	replica    *replica.Replica
 	ledger     publish.Ledger
+	keeper     *archive.Keeper
 	method     coordinator.Method
 	limits     coordinator.Limits
 	log        *slog.Logger
@@ -84,7 +85,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	b.current, b.began = s, make(chan struct{})
 	b.mu.Unlock()
 
-	go archive.Keep(ctx, term, b.node, b.log)
+	go b.keeper.Keep(ctx, term)
 	go s.watch(b.replica.Watch(ctx, publish.OpenPrefix))
 	present := presence.Register{Host: s.loop, Store: term, Epoch: term.Epoch}
 	err = s.loop.Run(func() {

@@ -60,6 +60,7 @@ func (s *Service) Ready(ctx context.Context) error {
 // Gauges implements monitor.Subject.
 func (s *Service) Gauges(gauge monitor.Gauge) {
 	presence.Gauges(s.replica, gauge)
+	gauge("archive_failing", "Whether the replica cannot use its archive.", monitor.Flag(s.border.keeper.Trouble() != nil))
 	leads := false
 	s.border.ifLeading(func(current *session) {
 		leads = true

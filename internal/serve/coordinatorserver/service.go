@@ -98,7 +98,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 		publishingLane: newSubmissionLane(), whatIfLane: newSubmissionLane(),
 		border: &border{
 			node: node, replica: r, ledger: ledger, method: method, limits: limits, log: log,
-			peers: rpc.CoordinatorClients(node),
+			peers: rpc.CoordinatorClients(node), keeper: archive.NewKeeper(r, node, log),
 			began: make(chan struct{}),
 		},
 	}
@@ -106,7 +106,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 	s.room = &controlroom.Service{Ledger: ledger, Frontend: s.frontend}
 	s.room.Group = controlroom.NewGroup(controlroom.Replica{
 		Node: node, Store: ledger.Store, Ready: r.Ready, Clock: s.clock, Attendance: s.border.attendance,
-		StoreHealth: func() *pb.StoreHealth { return presence.StoreHealth(r) },
+		StoreHealth: func() *pb.StoreHealth { return presence.StoreHealth(r, s.border.keeper) },
 	})
 	return s
 }
@@ -132,6 +132,7 @@ func (s *Service) Handler() http.Handler {
 // Run leads whenever this replica is elected, until the context ends or its leader is stuck.
 func (s *Service) Run(ctx context.Context) error {
 	go s.clock.Run(ctx)
+	go s.border.keeper.Watch(ctx)
 	return s.replica.Lead(ctx, s.border.lead)
 }
 
@@ -255,6 +256,6 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 		Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, AttendingAreas: names,
 		Links: presence.Links(s.replica), FilesUnconfirmed: unconfirmed, Expiries: presence.Expiries(s.node.Credentials),
 		Mismatches: s.border.gatewayMismatches(),
-		Store:      presence.StoreHealth(s.replica),
+		Store:      presence.StoreHealth(s.replica, s.border.keeper),
 	}, err
 }

@@ -52,12 +52,18 @@ type group[Client any] struct {
 
 func startCluster(t testing.TB, method coordinator.Method, replicas int, grid *pb.Grid) *cluster {
 	c := serveCluster(t, method, replicas, grid.Areas, func(replicatest.Member) {})
+	c.load(grid)
+	return c
+}
+
+// load gives every group its files.
+func (c *cluster) load(grid *pb.Grid) {
+	t := c.TB
 	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.LoadGrid, &pb.LoadGridRequest{Grid: grid}))(t)
 	for _, gateway := range c.gateways {
 		must(call(t.Context(), gateway, api.GatewayServiceClient.LoadArea, &pb.LoadAreaRequest{Json: []byte(`{"base":1}`)}))(t)
 		must(call(t.Context(), gateway, api.GatewayServiceClient.AcceptTies, &pb.AcceptTiesRequest{Grids: map[string]*pb.Grid{"": grid}}))(t)
 	}
-	return c
 }
 
 // serveCluster loads nothing. It calls `prepare` for each replica before that starts.

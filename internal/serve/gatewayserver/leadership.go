@@ -35,6 +35,7 @@ type leadership struct {
 	node        *config.Node
 	coordinator *coordinatorGroup
 	workerLinks *probe.Links[struct{}]
+	keeper      *archive.Keeper
 	log         *slog.Logger
 	mismatches  rpc.Mismatches
 	current     atomic.Pointer[session]
@@ -60,7 +61,7 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	}
 	ls.current.Store(&session{loop, leader, uplink, term.Epoch})
 	defer ls.current.Store(nil)
-	go archive.Keep(ctx, term, ls.node, ls.log)
+	go ls.keeper.Keep(ctx, term)
 	wait := uplink.attend(ctx, func(instruction *pb.Instruction) { loop.Do(func() { leader.Receive(instruction) }) })
 	present := presence.Register{Host: loop, Store: term, Epoch: term.Epoch}
 	err = loop.Run(func() {

@@ -77,7 +77,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 	s := &Service{
 		node: node, replica: r,
 		area:       publish.Area{Store: archive.Behind(store.Reconciled(r), node), Inquire: coordinator.inquire},
-		leadership: &leadership{node: node, coordinator: coordinator, workerLinks: workerLinks, log: log},
+		leadership: &leadership{node: node, coordinator: coordinator, workerLinks: workerLinks, keeper: archive.NewKeeper(r, node, log), log: log},
 	}
 	s.room = s.newRoom(log)
 	r.LocateBy(func(own *placement.Position) {
@@ -103,6 +103,7 @@ func (s *Service) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	probing.Go(func() { s.leadership.coordinator.probe(ctx, s.replica) })
+	go s.leadership.keeper.Watch(ctx)
 	return s.replica.Lead(ctx, s.leadership.lead)
 }
 
@@ -157,6 +158,6 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 		Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, Workers: names,
 		Links: presence.Links(s.replica), FilesUnconfirmed: unconfirmed, Expiries: presence.Expiries(s.node.Credentials),
 		Mismatches: s.leadership.mismatchTexts(),
-		Store:      presence.StoreHealth(s.replica),
+		Store:      presence.StoreHealth(s.replica, s.leadership.keeper),
 	}, err
 }

@@ -1,12 +1,15 @@
 package presence
 
 import (
+	"strings"
+
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/platform/archive"
 	"tieline/internal/platform/replica"
 )
 
-// StoreHealth describes how full a replica's store is, and any damage that it knows of.
-func StoreHealth(r *replica.Replica) *pb.StoreHealth {
+// StoreHealth describes how full a replica's store is, and any fault that it knows of there or in its archive.
+func StoreHealth(r *replica.Replica, keeper *archive.Keeper) *pb.StoreHealth {
 	usage := r.Usage()
 	health := &pb.StoreHealth{
 		UsedBytes: uint64(usage.UsedBytes), QuotaBytes: uint64(usage.QuotaBytes), Filling: usage.Filling(), Full: usage.Full(),
@@ -16,6 +19,9 @@ func StoreHealth(r *replica.Replica) *pb.StoreHealth {
 	}
 	if damage := r.Damage(); damage != nil {
 		health.Damage = damage.Error()
+	}
+	if trouble := keeper.Trouble(); trouble != nil {
+		health.ArchiveTrouble = strings.ToValidUTF8(trouble.Error(), "?")
 	}
 	return health
 }

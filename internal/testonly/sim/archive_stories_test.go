@@ -24,7 +24,7 @@ func archivedSinceBackup(s *story, lost ...*group) (restore func()) {
 	s.wantLatest(40, s.groups()...)
 	for _, g := range lost {
 		for moved := true; moved; {
-			s.do(func() { moved, _ = s.anyReplica(g).(publish.Archive).MoveOne(ctx, 1) })
+			s.do(func() { moved, _ = s.anyReplica(g).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
 		}
 	}
 	return func() {

@@ -33,21 +33,21 @@ var everyPeriod = &pb.Timetable{
 }
 
 // shelf is an archive, which outlives its group.
-type shelf map[string][]byte
+type shelf map[string]publish.File
 
-func (s shelf) Put(key string, value []byte) error {
+func (s shelf) Put(key, owner string, value []byte) error {
 	if _, found := s[key]; found {
 		return fs.ErrExist
 	}
-	s[key] = value
+	s[key] = publish.File{Value: value, Owner: owner}
 	return nil
 }
 
-func (s shelf) Get(key string) ([]byte, error) {
-	if value, found := s[key]; found {
-		return value, nil
+func (s shelf) Get(key string) (publish.File, error) {
+	if file, found := s[key]; found {
+		return file, nil
 	}
-	return nil, fs.ErrNotExist
+	return publish.File{}, fs.ErrNotExist
 }
 
 // archived puts the group's shelf behind its store, if it has one.
@@ -55,7 +55,7 @@ func (g *group) archived(s store.Store) store.Store {
 	if g.shelf == nil {
 		return s
 	}
-	return publish.Archive{Store: s, Shelf: g.shelf}
+	return publish.Archive{Store: s, Shelf: g.shelf, Area: g.area}
 }
 
 // setTimetable calls any replica until one has answered.
@@ -174,7 +174,7 @@ func simulateDays(seed uint64, twist func(*schedule), trace func(string, ...any)
 		s.weather.solverErrors = 0
 		for _, g := range s.groups() {
 			s.sometime(storm, func() {
-				_, _ = publish.Archive{Store: replica{s.world, g, g.life, nil}, Shelf: g.shelf}.MoveOne(ctx, 1)
+				_, _ = publish.Archive{Store: replica{s.world, g, g.life, nil}, Shelf: g.shelf, Area: g.area}.MoveOne(ctx, 1, publish.Alone)
 			})
 		}
 		s.runFor(storm)

@@ -85,6 +85,7 @@ class Health:
         """Warns of a group's missing replicas and of its stores. The fullest store counts."""
         group = area or "the coordinator"
         self.warnings += [*stores.restarts(group, members, ready), *stores.damage(ready)]
+        self.warnings += stores.archives(ready)
         fullest = max(ready.values(), key=lambda s: (s.full, s.filling), default=StoreHealth())
         if fullest.full:
             self.obstacles.append(stores.full(group, fullest))

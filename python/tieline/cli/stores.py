@@ -32,6 +32,15 @@ def damage(stores: Mapping[str, StoreHealth]) -> Iterator[str]:
             )
 
 
+def archives(stores: Mapping[str, StoreHealth]) -> Iterator[str]:
+    for name, store in stores.items():
+        if store.archive_trouble:
+            yield (
+                f"{name} cannot use its archive: {store.archive_trouble}. Runs go on, and no "
+                "version leaves the store unless a majority of the group can read it there"
+            )
+
+
 def restarts(group: str, members: Collection[str], ready: Collection[str]) -> Iterator[str]:
     """Warns if the group has lost replicas, and has just its majority left."""
     missing = sorted(set(members) - set(ready))

@@ -1535,6 +1535,7 @@ class StoreHealth(_message.Message):
     FILLING_FIELD_NUMBER: _builtins.int
     FULL_FIELD_NUMBER: _builtins.int
     DAMAGE_FIELD_NUMBER: _builtins.int
+    ARCHIVE_TROUBLE_FIELD_NUMBER: _builtins.int
     used_bytes: _builtins.int
     quota_bytes: _builtins.int
     days_left: _builtins.float
@@ -1545,6 +1546,8 @@ class StoreHealth(_message.Message):
     """It has reached its quota, and no run can start."""
     damage: _builtins.str
     """Damage that the replica has found in its files, and has not been able to repair yet."""
+    archive_trouble: _builtins.str
+    """Why the replica cannot use its archive. Old versions then stay in the store."""
     def __init__(
         self,
         *,
@@ -1554,10 +1557,11 @@ class StoreHealth(_message.Message):
         filling: _builtins.bool = ...,
         full: _builtins.bool = ...,
         damage: _builtins.str = ...,
+        archive_trouble: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_days_left", b"_days_left", "days_left", b"days_left"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_days_left", b"_days_left", "damage", b"damage", "days_left", b"days_left", "filling", b"filling", "full", b"full", "quota_bytes", b"quota_bytes", "used_bytes", b"used_bytes"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_days_left", b"_days_left", "archive_trouble", b"archive_trouble", "damage", b"damage", "days_left", b"days_left", "filling", b"filling", "full", b"full", "quota_bytes", b"quota_bytes", "used_bytes", b"used_bytes"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__days_left: _TypeAlias = _typing.Literal["days_left"]  # noqa: Y015
     _WhichOneofArgType__days_left: _TypeAlias = _typing.Literal["_days_left", b"_days_left"]  # noqa: Y015

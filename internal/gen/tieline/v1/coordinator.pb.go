@@ -3002,9 +3002,11 @@ type StoreHealth struct {
 	// It has reached its quota, and no run can start.
 	Full bool `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"`
 	// Damage that the replica has found in its files, and has not been able to repair yet.
-	Damage        string `protobuf:"bytes,6,opt,name=damage,proto3" json:"damage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Damage string `protobuf:"bytes,6,opt,name=damage,proto3" json:"damage,omitempty"`
+	// Why the replica cannot use its archive. Old versions then stay in the store.
+	ArchiveTrouble string `protobuf:"bytes,20,opt,name=archive_trouble,json=archiveTrouble,proto3" json:"archive_trouble,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreHealth) Reset() {
@@ -3075,6 +3077,13 @@ func (x *StoreHealth) GetFull() bool {
 func (x *StoreHealth) GetDamage() string {
 	if x != nil {
 		return x.Damage
+	}
+	return ""
+}
+
+func (x *StoreHealth) GetArchiveTrouble() string {
+	if x != nil {
+		return x.ArchiveTrouble
 	}
 	return ""
 }
@@ -3547,7 +3556,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\bR\x03cut\x12\"\n" +
-	"\rround_trip_ms\x18\x03 \x01(\x01R\vroundTripMs\"\xc3\x01\n" +
+	"\rround_trip_ms\x18\x03 \x01(\x01R\vroundTripMs\"\xec\x01\n" +
 	"\vStoreHealth\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x04R\tusedBytes\x12\x1f\n" +
@@ -3556,7 +3565,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\tdays_left\x18\x03 \x01(\x01H\x00R\bdaysLeft\x88\x01\x01\x12\x18\n" +
 	"\afilling\x18\x04 \x01(\bR\afilling\x12\x12\n" +
 	"\x04full\x18\x05 \x01(\bR\x04full\x12\x16\n" +
-	"\x06damage\x18\x06 \x01(\tR\x06damageB\f\n" +
+	"\x06damage\x18\x06 \x01(\tR\x06damage\x12'\n" +
+	"\x0farchive_trouble\x18\x14 \x01(\tR\x0earchiveTroubleB\f\n" +
 	"\n" +
 	"_days_left2\xd5\n" +
 	"\n" +

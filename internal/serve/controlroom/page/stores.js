@@ -19,8 +19,10 @@ export function storeWarnings() {
   const own = ownStores().find(({ store }) => store.filling && !store.full);
   const areas = (known().areas ?? []).filter((area) => area.storeFilling && !area.storeFull);
   const damaged = ownStores().filter(({ store }) => store.damage);
+  const unarchived = ownStores().filter(({ store }) => store.archiveTrouble);
   return [
     ...damaged.map(({ name }) => `The disk of ${name} is damaged`),
+    ...unarchived.map(({ name }) => `The archive cannot be used by ${name}`),
     ...(own ? [filling(own.store)] : []),
     ...areas.map(({ name }) => `The store of ${name} is filling`),
   ];

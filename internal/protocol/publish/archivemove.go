@@ -1,0 +1,167 @@
+package publish
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+)
+
+// ReadBack returns nil once a majority of a group's replicas, the caller included, have each read the
+// files with these keys from their own shelves, and have found this Fingerprint.
+type ReadBack func(ctx context.Context, keys []string, fingerprint string) error
+
+// Alone is the ReadBack of a group of one.
+func Alone(context.Context, []string, string) error { return nil }
+
+// Fingerprint reads some files. Two shelves that were each given the same values have different
+// fingerprints, so leaders that take turns cannot make their own disks pass for a shared one.
+func (a Archive) Fingerprint(keys []string) (string, error) {
+	if a.Shelf == nil {
+		return "", errNoShelf
+	}
+	sum := sha256.New()
+	for _, key := range keys {
+		if !archivable(key) {
+			return "", fmt.Errorf("%.100q is never archived", key)
+		}
+		file, err := a.Shelf.Get(key)
+		if err != nil {
+			return "", err
+		}
+		fmt.Fprintf(sum, "%q %q %q %x\n", key, file.Owner, file.Serial, sha256.Sum256(file.Value))
+	}
+	return fmt.Sprintf("%x", sum.Sum(nil)), nil
+}
+
+// MoveOne puts the oldest version on the shelf, unless it is among the last `keep`, and deletes it from
+// the store once it has been read back. It reports whether there was one to move. Any replica may call it.
+func (a Archive) MoveOne(ctx context.Context, keep uint64, readBack ReadBack) (bool, error) {
+	var gone extent
+	var latest uint64
+	var restored bool // Until it has been reconciled, the store may be another group's.
+	err := store.Read(ctx, a.Store, append(gone.queries(),
+		store.Count(latestKey, &latest), store.Count(installedKey, &latest), store.Has(store.RestoredKey, &restored))...)
+	if err != nil || restored || gone.versions+keep >= latest {
+		return false, err
+	}
+	number := gone.versions + 1
+	version, entries, err := a.entriesOf(ctx, number)
+	if err != nil || len(entries) == 0 { // Another replica has just moved it.
+		return err == nil, err
+	}
+	owner, err := a.shelve(ctx, version, entries, gone)
+	if err != nil {
+		return false, err
+	}
+	change := store.Change{
+		If:  []store.Condition{store.CounterAt(archivedKey, gone.versions)},
+		Put: []store.Entry{store.Counter(archivedKey, number)},
+	}
+	var keys []string
+	for _, entry := range entries {
+		keys, change.Delete = append(keys, entry.Key), append(change.Delete, store.Key(entry.Key))
+	}
+	fingerprint, err := a.Fingerprint(keys)
+	if err == nil {
+		err = readBack(ctx, keys, fingerprint)
+	}
+	if err != nil {
+		return false, err
+	}
+	// The shelf may have the run even if a restore has taken it from the store.
+	if run := runPrefix + version.Key.GetRun(); run > max(string(gone.run), runPrefix) {
+		change.Put = append(change.Put, store.Entry{Key: archivedRunKey, Value: []byte(run)})
+	}
+	if owner != "" && gone.owner == nil {
+		change.Put = append(change.Put, store.Entry{Key: ownerKey, Value: []byte(owner)})
+	}
+	_, err = a.Store.Write(ctx, change)
+	return err == nil, err
+}
+
+// entriesOf reads a version, and then what goes with it: a basis and a run, or in an area a plan.
+func (a Archive) entriesOf(ctx context.Context, number uint64) (version *pb.Version, entries []store.Entry, err error) {
+	if err := store.Read(ctx, a.Store, store.One(versionKey(number), &version)); err != nil || version == nil {
+		return nil, nil, err
+	}
+	found, err := a.Store.Read(ctx, []store.Span{
+		store.Key(versionKey(number)), store.Key(basisKey(number)), store.Key(planKey(number)), store.Key(runPrefix + version.Key.GetRun()),
+	})
+	if err != nil || len(found[0]) == 0 {
+		return nil, nil, err
+	}
+	return version, slices.Concat(found...), nil
+}
+
+// shelve puts a version's entries on the shelf, and returns the identity that they bear. It writes nothing
+// to a shelf on which it finds another group's files.
+func (a Archive) shelve(ctx context.Context, version *pb.Version, entries []store.Entry, gone extent) (owner string, err error) {
+	var previous File
+	if gone.versions > 0 {
+		if err := a.checkNewest(ctx, gone); err != nil {
+			return "", err
+		}
+		if previous, err = a.get(versionKey(gone.versions), gone); err != nil {
+			return "", err
+		}
+	}
+	original, err := a.existing(version, gone)
+	if err != nil {
+		return "", err
+	}
+	if owner = cmp.Or(string(gone.owner), original.Owner, previous.Owner); owner == "" && original.Value == nil && version.Key != nil {
+		owner = a.identity(version.Key.Run)
+	}
+	// What the shelf has beside the same version is the original, whereas the store may have what a restore
+	// rebuilt, without prices. A plan is never rebuilt.
+	stands := func(entry store.Entry) error {
+		file, err := a.get(entry.Key, gone)
+		rebuilt := original.Value != nil && !strings.HasPrefix(entry.Key, planPrefix)
+		if err == nil && !rebuilt && !bytes.Equal(file.Value, entry.Value) {
+			return fmt.Errorf("it already has another %s", entry.Key)
+		}
+		return err
+	}
+	for _, entry := range entries {
+		if err := stands(entry); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
+		}
+	}
+	for _, entry := range entries {
+		if err = a.Shelf.Put(entry.Key, owner, entry.Value); errors.Is(err, fs.ErrExist) {
+			err = stands(entry)
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	return owner, nil
+}
+
+// existing returns the file that the shelf already has for a version, if any, or says why that is not it.
+func (a Archive) existing(version *pb.Version, gone extent) (File, error) {
+	file, err := a.get(versionKey(version.Number), gone)
+	if errors.Is(err, fs.ErrNotExist) {
+		return File{}, nil
+	}
+	var other pb.Version
+	if err == nil {
+		err = proto.Unmarshal(file.Value, &other)
+	}
+	// A void version gives way to the original, on a shelf that has the group's earlier ones.
+	if err == nil && !proto.Equal(&other, version) && !(version.Void && gone.versions > 0) {
+		err = fmt.Errorf("it already has another version %d", version.Number)
+	}
+	return file, err
+}

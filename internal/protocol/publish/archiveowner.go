@@ -1,0 +1,153 @@
+package publish
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+)
+
+// Each archived file bears its group's identity, and the store learns that when the first such version
+// leaves it. A store that does not know it yet, as after an upgrade or from an old backup, and a file
+// that bears none, are matched by their history instead.
+
+// mostMissing is how many versions a shelf may lack before the search for its history is given up.
+const mostMissing = 8
+
+var errForeign = errors.New("it belongs to another group")
+
+func (a Archive) party() string {
+	if a.Area == "" {
+		return "the coordinator"
+	}
+	return "area " + a.Area
+}
+
+// identity names the group by a run, whose id is random, and which no restore changes.
+func (a Archive) identity(run string) string { return a.party() + ", since run " + run }
+
+func (e *extent) owns(file File) bool { return file.Owner != "" && file.Owner == string(e.owner) }
+
+// get reads a file, unless that shows itself to be another group's.
+func (a Archive) get(key string, gone extent) (File, error) {
+	if a.Shelf == nil {
+		return File{}, errNoShelf
+	}
+	file, err := a.Shelf.Get(key)
+	if err != nil {
+		return File{}, err
+	}
+	if file.Owner == "" {
+		if area := areaOfPlan(key, file.Value); area != "" && area != a.Area {
+			return File{}, fmt.Errorf("%w: %s is a plan of area %s", errForeign, key, area)
+		}
+	} else if !gone.owns(file) && (gone.owner != nil || !strings.HasPrefix(file.Owner, a.identity(""))) {
+		return File{}, fmt.Errorf("%w: %s was written by %s", errForeign, key, file.Owner)
+	}
+	return file, nil
+}
+
+// areaOfPlan returns the area that a stored plan names, or "" for any other record.
+func areaOfPlan(key string, value []byte) string {
+	var record records.Prepared
+	if !strings.HasPrefix(key, planPrefix) || proto.Unmarshal(value, &record) != nil {
+		return ""
+	}
+	var plan struct{ Area string }
+	if document, err := gzip.NewReader(bytes.NewReader(record.PlanGzip)); err == nil {
+		_ = json.NewDecoder(document).Decode(&plan)
+	}
+	return plan.Area
+}
+
+// checkHistory returns nil if the shelf is the one to which the group's versions went. It looks for the
+// group's identity, or else for the newest run that has left the store.
+func (a Archive) checkHistory(ctx context.Context, gone extent) error {
+	missing := 0
+	for number := gone.versions; number > 0 && missing < mostMissing && len(gone.run) > 0; number-- {
+		var version pb.Version
+		switch file, err := a.get(versionKey(number), gone); {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case errors.Is(err, errForeign):
+			return err
+		case errors.Is(err, fs.ErrNotExist):
+			missing++
+		case err != nil, gone.owns(file): // One damaged file must not make all the others unreadable.
+			return nil
+		case proto.Unmarshal(file.Value, &version) == nil && runPrefix+version.Key.GetRun() == string(gone.run):
+			return a.checkParty(number, gone)
+		}
+	}
+	if len(gone.run) == 0 {
+		return nil
+	}
+	return fmt.Errorf("it lacks this group's %s, so it is not mounted, is not shared or belongs to another group", gone.run)
+}
+
+// checkParty tells the groups of one system apart, whose versions have the same runs.
+func (a Archive) checkParty(number uint64, gone extent) error {
+	_, plan := a.get(planKey(number), gone)
+	_, basis := a.Shelf.Get(basisKey(number))
+	switch {
+	case errors.Is(plan, errForeign):
+		return plan
+	case a.Area != "" && basis == nil:
+		return fmt.Errorf("%w: it has the coordinator's files", errForeign)
+	case a.Area == "" && plan == nil:
+		return fmt.Errorf("%w: it has an area's files", errForeign)
+	}
+	return nil
+}
+
+// Check says why the shelf, as this replica sees it, cannot be the group's.
+func (a Archive) Check(ctx context.Context) error {
+	var gone extent
+	var next *pb.Version
+	err := store.Read(ctx, a.Store, append(gone.queries(), store.One(versionKey(1), &next))...)
+	switch {
+	case err != nil:
+		return err
+	case gone.versions > 0:
+		return a.checkNewest(ctx, gone)
+	case a.Shelf == nil || next == nil:
+		return nil
+	}
+	_, err = a.existing(next, gone)
+	return err
+}
+
+// checkNewest catches a shelf that is not mounted, not shared between the replicas, or another group's.
+func (a Archive) checkNewest(ctx context.Context, gone extent) error {
+	if _, err := a.get(versionKey(gone.versions), gone); err != nil {
+		return err
+	}
+	return a.checkHistory(ctx, gone)
+}
+
+// shelfReader reads a record from a shelf, whatever the store says that it has archived, and reports
+// whether it could.
+type shelfReader func(key string, into proto.Message) bool
+
+// shelfOf returns a reader of the shelf behind a store, which finds nothing if there is none.
+func shelfOf(ctx context.Context, s store.Store) (read shelfReader, err error) {
+	var gone extent
+	a, _ := s.(Archive)
+	if a.Shelf != nil {
+		err = store.Read(ctx, a.Store, gone.queries()...)
+	}
+	return func(key string, into proto.Message) bool {
+		file, err := a.get(key, gone)
+		return err == nil && proto.Unmarshal(file.Value, into) == nil
+	}, err
+}
