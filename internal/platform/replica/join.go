@@ -50,6 +50,9 @@ func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*et
 		}
 	}
 	r.inspectAgain()
+	if err := checkParty(r.node, r.storedIdentity()); err != nil {
+		return nil, r.wait(fmt.Errorf("this replica's disk cannot be used: %w", err))
+	}
 	own := *r.held.Load()
 	evidence.Self, evidence.Stop = r.reportHeld(own), r.dir.RecordedStop()
 	survey, failedCalls := r.survey(ctx, *evidence)
@@ -108,6 +111,9 @@ func (r *Replica) inspectDisk() error {
 	} else if err != nil {
 		return errors.Join(err, dir.Close())
 	}
+	if err := r.noteIdentity(image); err != nil {
+		return errors.Join(err, dir.Close())
+	}
 	r.dir, r.inspected = dir, time.Now()
 	r.held.Store(&image)
 	return nil
@@ -161,6 +167,7 @@ func (r *Replica) installAndStart(image disk.Image) (*etcd, error) {
 	// From here etcd may change the disk at any time, so the held image would be a false report. The replica
 	// gives no reports until etcd is running.
 	r.held.Store(nil)
+	r.identity.Store(nil)
 	e, err := r.startEtcd(database.Size())
 	if err != nil {
 		r.fail(err)

@@ -8,6 +8,7 @@ import (
 
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
+	"tieline/internal/platform/replica/disk"
 )
 
 const claimKey = "replica/claim"
@@ -135,12 +136,12 @@ func (r *Replica) serveTerm(ctx context.Context, e *etcd, lead func(context.Cont
 }
 
 func (r *Replica) claim(ctx context.Context) (Claim, error) {
-	previous, err := r.LatestClaim(ctx)
+	previous, found, err := r.readWithClaim(ctx, []store.Span{store.Key(disk.IdentityKey)})
 	if err != nil {
 		return Claim{}, err
 	}
 	claim := Claim{Epoch: previous.Epoch + 1, Leader: r.node.Name}
-	_, err = r.write(ctx, previous.stands(), store.Change{Put: []store.Entry{claim.entry()}})
+	_, err = r.write(ctx, previous.stands(), store.Change{Put: append(r.naming(found[0]), claim.entry())})
 	return claim, err
 }
 

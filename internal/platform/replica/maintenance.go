@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tieline/internal/platform/config"
@@ -29,6 +31,13 @@ func Backup(ctx context.Context, node *config.Node, w io.Writer) (rejoin.Report,
 	group := newPeers(node)
 	var source rejoin.Report
 	survey, failedCalls := group.survey(ctx, reportPath, group.all(), rejoin.Survey.HasLeader)
+	strangers, err := rejoin.Strangers(slices.Collect(maps.Values(survey)), len(node.Group()))
+	if err != nil {
+		return source, err
+	}
+	for _, name := range strangers {
+		delete(survey, name)
+	}
 	for _, report := range survey {
 		if source.State != rejoin.Leading && (report.State == rejoin.Leading || report.Last.Compare(source.Last) > 0) {
 			source = report
@@ -56,7 +65,8 @@ func Restore(node *config.Node, backup io.Reader) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Restore(backup, time.Now()), dir.Close())
+	ours := func(identity []byte) error { return checkParty(node, identity) }
+	return errors.Join(dir.Restore(backup, time.Now(), ours), dir.Close())
 }
 
 // Override tells the waiting members of the node's group to go on without the

@@ -156,7 +156,7 @@ func (r *Replica) reportHeld(held disk.Image) rejoin.Report {
 
 func (r *Replica) report(state rejoin.State, log disk.Log) rejoin.Report {
 	return rejoin.Report{
-		Member: r.node.Name, Life: r.life, State: state,
+		Member: r.node.Name, Life: r.life, State: state, Identity: r.reportedIdentity(log),
 		Generation: log.Generation, Term: log.Term, Last: log.Last(),
 	}
 }

@@ -44,6 +44,7 @@ type Replica struct {
 	etcd         atomic.Pointer[etcd]
 	override     atomic.Bool
 	witness      witness
+	identity     atomic.Pointer[[]byte] // see storedIdentity
 	usage        atomic.Pointer[store.Usage]
 	damage       atomic.Pointer[error]
 	adoptedTrust atomic.Int64 // the revision of the stored trust file that a read last took up

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -30,14 +31,18 @@ func (d *Dir) Found() error {
 }
 
 // Restore starts a new generation from a backup. Its first entry puts
-// store.RestoredKey, so no read can see the old state without that mark.
-func (d *Dir) Restore(backup io.Reader, now time.Time) error {
+// store.RestoredKey, so no read can see the old state without that mark. `accept` judges its identity.
+func (d *Dir) Restore(backup io.Reader, now time.Time, accept func(identity []byte) error) error {
 	if err := d.checkEmpty(); err != nil {
 		return err
 	}
 	image, err := d.Receive(backup)
 	if err != nil {
 		return fmt.Errorf("the backup cannot be read: %w", err)
+	}
+	identity, err := image.StoredIdentity()
+	if err = cmp.Or(err, accept(identity)); err != nil {
+		return errors.Join(err, d.finishInstall())
 	}
 	mark, err := proto.Marshal(&etcdserverpb.InternalRaftRequest{
 		Header: &etcdserverpb.RequestHeader{},

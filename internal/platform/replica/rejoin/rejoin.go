@@ -46,6 +46,8 @@ type Report struct {
 	Member string
 	Life   string // differs at each start of the member
 	State  State
+	// Identity is that of the group to which its disk belongs: see Unnamed.
+	Identity string `json:",omitempty"`
 	// Generation is the term in which the group was founded or last restored.
 	// Terms leap at a restore, so a later generation has the later log.
 	Generation uint64
@@ -99,6 +101,10 @@ func Decide(e Evidence) (Plan, error) {
 		}
 	}
 
+	if err := blankStrangers(heard, len(e.Others)+1); err != nil {
+		return Plan{}, err
+	}
+
 	// A write that a majority accepted without this member comes after all that
 	// it acknowledged, and outdates every candidate that it may have voted for.
 	if i := slices.IndexFunc(heard, func(r Report) bool { return r.State == Leading }); i >= 0 {
@@ -147,9 +153,7 @@ func checkSurvivors(best Report, heard []Report, silent, minority int) error {
 		}
 		lost = append(lost, report.Member)
 	}
-	// Until its first election a generation has acknowledged nothing.
-	newborn := best.Last.Term == best.Generation
-	if len(lost)+silent > minority && !newborn {
+	if len(lost)+silent > minority && !best.newborn() {
 		return fmt.Errorf("with the disk of %s lost, too few remain to hold every write: restore a backup",
 			strings.Join(lost, " and "))
 	}

@@ -25,6 +25,12 @@ func TestDecide(t *testing.T) {
 		restored = &rejoin.Report{State: rejoin.Waiting, Generation: 900, Term: 900, Last: rejoin.Position{Term: 900, Index: 5}}
 		resumed  = &rejoin.Report{State: rejoin.Waiting, Generation: 900, Term: 901, Last: rejoin.Position{Term: 901, Index: 6}}
 	)
+	of := func(identity string, report *rejoin.Report) *rejoin.Report {
+		named := *report
+		named.Identity = identity
+		return &named
+	}
+	ours, theirs, unnamed := of("ours", old), of("theirs", current), of(rejoin.Unnamed, current)
 	type group = []*rejoin.Report
 	for _, c := range []struct {
 		name     string
@@ -53,6 +59,16 @@ func TestDecide(t *testing.T) {
 		{"restored beside a working group", group{restored, follower, leader}, false, "log of c, term 3"},
 		{"a disk from before the restore", group{current, resumed, resumed}, false, "log of b, term 901"},
 		{"two disks from before the restore", group{current, current, resumed}, false, "disk of a and b lost"},
+		{"another group's longer log", group{ours, ours, theirs}, false, "log of a, term 2"},
+		{"its own disk is another group's", group{theirs, ours, ours}, false, "belongs to another group"},
+		{"another group than the leader's", group{theirs, nil, of("ours", leader)}, false, "belongs to another group"},
+		{"two groups and a blank", group{blank, ours, theirs}, false, "b and c belong to different groups"},
+		{"another group's, of an earlier release", group{ours, ours, unnamed}, false, "log of a, term 2"},
+		{"another group's beside an earlier release's", group{of(rejoin.Unnamed, old), of(rejoin.Unnamed, old), theirs}, false, "log of a, term 2"},
+		{"down during the upgrade", group{of(rejoin.Unnamed, founded), ours, ours}, false, "log of b, term 2"},
+		{"not yet upgraded", group{ours, ours, current}, false, "log of c, term 3"},
+		{"another group's backup", group{ours, ours, of("theirs", restored)}, false, "log of a, term 2"},
+		{"an earlier release's backup", group{ours, ours, of(rejoin.Unnamed, restored)}, false, "log of c, term 900"},
 	} {
 		evidence := rejoin.Evidence{Latest: rejoin.Survey{}, Override: c.override}
 		for i, report := range c.members {

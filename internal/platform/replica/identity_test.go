@@ -1,0 +1,49 @@
+package replica_test
+
+import (
+	"bytes"
+	"os"
+	"strings"
+	"testing"
+
+	"tieline/internal/platform/replica"
+	"tieline/internal/platform/replica/replicatest"
+)
+
+func TestAnotherGroupsDiskChangesNothing(t *testing.T) {
+	g := startGroup(t, 3)
+	g.put("version", "ours")
+	g.expect("version", "ours", g.members...)
+	g.stop(g.members...)
+
+	trial := &group{t: t}
+	trial.adopt(replicatest.Coordinator(t, g.authorities, 3))
+	for range 3 { // Its log ends in a later term.
+		trial.start(trial.members...)
+		trial.put("version", "theirs")
+		trial.expect("version", "theirs", trial.members...)
+		trial.stop(trial.members...)
+	}
+	stranger := g.members[2]
+	wipe(t, stranger.DataDir)
+	must(t, os.CopyFS(stranger.DataDir, os.DirFS(trial.members[2].DataDir)))
+
+	g.start(g.members...)
+	g.expect("version", "ours", g.members[:2]...)
+	g.awaitWaiting(stranger, "belongs to another group")
+	g.stop(stranger)
+	wipe(t, stranger.DataDir)
+	g.start(stranger)
+	g.expect("version", "ours", stranger)
+}
+
+func TestAnotherPartysBackupIsRefused(t *testing.T) {
+	g := startGroup(t, 1)
+	g.put("version", "1")
+	gateway := replicatest.Gateway(t, g.authorities, 1, "north", []replicatest.Member{g.members[0].Member})[0]
+	wipe(t, gateway.DataDir)
+	err := replica.Restore(gateway.Node, bytes.NewReader(g.backup()))
+	if left, _ := os.ReadDir(gateway.DataDir); err == nil || !strings.Contains(err.Error(), "another group") || len(left) > 0 {
+		t.Errorf("the restore left %v: %v", left, err)
+	}
+}
