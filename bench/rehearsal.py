@@ -25,6 +25,7 @@ from tieline.api.trace_round import Round
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.engines.solver_choice import BIDS_ONLY, load_solver
 from tieline.area.tasks.responder import Responder
+from tieline.reference.audit import starting_flows
 from tieline.study import Result, Study
 from tieline.v1.border_pb2 import Task
 from tieline.v1.coordinator_pb2 import Progress
@@ -217,9 +218,12 @@ def _encode(data: bytes) -> str:
 
 def _inputs(study: Study, area: str, setting: Setting) -> bytes:
     base = setting.base.result if setting.base else None
+    brief = study.brief(area, setting.from_period)
+    if base:
+        brief.starting_flows.extend(starting_flows(study, area, setting.from_period, base))
     return GetInputsResponse(
         area=area,
-        brief=study.brief(area, setting.from_period),
+        brief=brief,
         area_json=study.area_json[area],
         patch_json=study.patch_json[area],
         base_plan_json=base.plan_json[area] if base else b"",

@@ -1,6 +1,7 @@
 package method
 
 import (
+	"math"
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -22,19 +23,26 @@ type agreement struct {
 }
 
 // consider reads an agreement off the confirmed answers in a market, and makes it the run's best unless
-// it has a better one. It takes the mean of each tie's two ends: both keep the tie's limits and ramps, so
+// it has a better one. It takes the mean of each tie's two ends: both keep the tie's limits, so
 // their mean does. It reports false if that schedule is not yet known to be deliverable, and may then have
 // opened a round.
 func (r *Run) consider(b *branch, m *market) bool {
 	found := &agreement{GapBound: m.gap(), MismatchMW: m.mismatchMW(), Held: holding(b)}
-	found.Score = m.refinedGap() + r.Settings.Improve.MismatchPrices*m.TypicalPrice*m.totalMismatchMW()
+	mismatchCost := r.Settings.Improve.MismatchPrices * m.TypicalPrice * m.totalMismatchMW()
+	found.Score = m.refinedGap() + mismatchCost
 	found.FlowsMW = m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] * a.share(i) })
+	if b.Stage.name() != keepStage && !m.keepRamps(found.FlowsMW) {
+		return false
+	}
 	for _, a := range m.Areas {
 		found.States = append(found.States, a.confirmedState())
 	}
 	if holding(b) {
 		// The base's flows yield only for a saving that is worth it, whatever the rounding of the residuals.
 		found.Score = min(found.GapBound/roundingFactor, found.GapBound-r.worthwhileSaving()/2)
+		if b.Stage.name() != keepStage { // New plans that miss them must not beat ones that agree.
+			found.Score += mismatchCost
+		}
 		baseMW := r.Base.FlowsMW[:len(r.Coupling.RealTies())]
 		// They stay if no plan is further from them than it may be from the mean.
 		driftMW := baseMW.Map(func(k, t int) float64 { return found.FlowsMW[k][t] - baseMW[k][t] }).Largest()
@@ -61,6 +69,26 @@ func (r *Run) consider(b *branch, m *market) bool {
 	}
 	if r.Best == nil || found.Score < r.Best.Score {
 		r.Best = found
+	}
+	return true
+}
+
+// keepRamps replaces a mean of two ends that breaks a ramp by their target, and reports whether they are near
+// enough to that. An end may keep only the ramp from its own past, which may differ from the published one.
+func (m *market) keepRamps(meansMW table.Table) bool {
+	for k, tie := range m.coupling.RealTies() {
+		if tie.StartsWithinRamp(meansMW[k]) {
+			continue
+		}
+		for _, side := range tie.Sides {
+			a := m.Areas[side.Area]
+			for t, mw := range m.FlowsMW[k] {
+				if math.Abs(a.Ends[side.End].Sign*a.Latest.ExportsMW[side.End][t]-mw) > toleratedMW {
+					return false
+				}
+			}
+		}
+		meansMW[k] = m.FlowsMW[k]
 	}
 	return true
 }

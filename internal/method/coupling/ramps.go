@@ -7,12 +7,19 @@ import (
 	"tieline/internal/method/table"
 )
 
-// dropUnreachableRamps makes sure that the tie has some allowed flows. A tie that trips goes to zero
-// at once, whatever its ramp. If the ramp is instead a mistake in the files, the areas say so.
+// RoundingMW is how far a valid plan may pass a limit or a ramp.
+const RoundingMW = 0.005
+
+// dropUnreachableRamps makes sure that the tie has some allowed flows, and all that its ends allow. A tie that
+// trips goes to zero at once, whatever its ramp. If only rounding has stranded it, its ends spread that over the
+// steps before. If the ramp is instead a mistake in the files, the areas say so.
 func (tie Tie) dropUnreachableRamps() {
-	low, high := tie.InitialMW, tie.InitialMW
+	low, high, eased := tie.InitialMW, tie.InitialMW, 0
 	for t, ramp := range tie.RampMW {
 		if low, high = max(low-ramp, tie.LowMW[t]), min(high+ramp, tie.HighMW[t]); low > high {
+			for ; eased < t && low-high > 1e-9; eased++ {
+				tie.RampMW[eased] += RoundingMW
+			}
 			tie.RampMW[t], low, high = math.Inf(1), tie.LowMW[t], tie.HighMW[t]
 		}
 	}
@@ -29,6 +36,11 @@ func (tie Tie) breaksRamps(flowsMW []float64) bool {
 		beforeMW = mw
 	}
 	return false
+}
+
+// StartsWithinRamp reports whether the first of some flows is within a ramp of the flow before, but for rounding.
+func (tie Tie) StartsWithinRamp(flowsMW []float64) bool {
+	return math.Abs(flowsMW[0]-tie.InitialMW) <= tie.RampMW[0]+RoundingMW
 }
 
 // negligibleMW is more than the rounding of flows leaves, even beside a limit of a billion MW.

@@ -71,6 +71,9 @@ func malformed(brief *pb.Brief) string {
 			return fmt.Sprintf("tie %.200q does not have a range of flows, in finite numbers, for each period", tie.Name)
 		}
 	}
+	if slices.ContainsFunc(brief.StartingFlows, func(flow *pb.Flow) bool { return len(flow.Mw) != 1 || !(math.Abs(flow.Mw[0]) <= largestMW) }) {
+		return "a tie's starting flow is not one finite number"
+	}
 	return ""
 }
 

@@ -33,7 +33,7 @@ func (d Frontend) backTo(ctx context.Context, request *pb.SubmitRunRequest, late
 	if number > latest.Version.Number {
 		return publish.Base{}, machine.InputErrorf("back_to_version: must be at most %d, the latest, not %d", latest.Version.Number, number)
 	}
-	base, err := d.Ledger.Base(ctx, number)
+	base, err := d.Ledger.Continuable(ctx, number)
 	switch joined := without(latest.Areas(), base.Areas()); {
 	case err != nil:
 		return base, err

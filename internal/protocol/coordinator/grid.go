@@ -119,16 +119,16 @@ func shapeOf(grid *pb.Grid) *pb.Grid {
 	return &pb.Grid{Periods: grid.Periods, PeriodMinutes: grid.PeriodMinutes, Areas: slices.Sorted(slices.Values(grid.Areas))}
 }
 
-// gridAfter returns the grid for a run that keeps a version's periods before `from`, with its outages
-// applied. A tie that carried power then, and that has since been removed, stays with no capacity: its
-// past is kept.
+// gridAfter returns the grid for a run that keeps a version's periods before `from`, with its starting
+// flows and its outages applied. A tie that carried power then, and that has since been removed, stays
+// with no capacity: its past is kept.
 func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
 	grid = areasAfter(grid, from, base)
 	horizon := publish.HorizonOf(grid, grid.Start)
 	if err := checkHorizon(horizon, from, base); err != nil {
 		return grid, err
 	}
-	if grid = withOutages(grid, from, base); from == 0 {
+	if grid = withOutages(withStartingFlows(grid, base), from, base); from == 0 {
 		return grid, nil
 	}
 	grid, flows := proto.CloneOf(grid), base.FlowsIn(horizon)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -87,14 +86,11 @@ func (l *Leader) inherited(r *run) []byte {
 	return method.Roll(past.Basis.GetWarmStart(), shift)
 }
 
-// withCarriedFlows has the ties' ramps start where the areas will start them. Otherwise the method would seek
-// other flows than the areas can have, and prove its bound against those.
-func withCarriedFlows(grid *pb.Grid, carried []*pb.Flow) *pb.Grid {
+// withStartingFlows has the ties' ramps start from the flows that were committed before a horizon, if any were.
+func withStartingFlows(grid *pb.Grid, base publish.Base) *pb.Grid {
 	grid = proto.CloneOf(grid)
-	for _, tie := range grid.Ties {
-		if i := slices.IndexFunc(carried, func(flow *pb.Flow) bool { return flow.Tie == tie.Name }); i >= 0 {
-			tie.FlowT0Mw = proto.Float64(carried[i].Mw[0])
-		}
+	for k, flow := range base.StartingFlows(grid.Ties, publish.HorizonOf(grid, grid.Start), 0) {
+		grid.Ties[k].FlowT0Mw = proto.Float64(flow.Mw[0])
 	}
 	return grid
 }

@@ -201,7 +201,7 @@ func readSnapshot(ctx context.Context, ledger publish.Ledger, latest publish.Bas
 		return s, err
 	}
 	if s.latest = latest; latest.Version == nil || latest.Version.Number != s.agenda.LatestVersion {
-		if s.latest, err = ledger.Base(ctx, s.agenda.LatestVersion); err != nil {
+		if s.latest, err = ledger.Continuable(ctx, s.agenda.LatestVersion); err != nil {
 			return s, err
 		}
 	}

@@ -54,9 +54,10 @@ func (l *Leader) orderTasks(r *run) {
 
 func (l *Leader) order(r *run, area string, want *pb.Order) {
 	want.DeadlineUnixMs = r.rankedDeadline().UnixMilli()
+	ties := publish.TiesOf(area, r.grid)
 	want.Brief = &pb.Brief{
 		Run: r.Id, Scenario: r.Request.Scenario, WhatIf: r.Request.WhatIf, BaseVersion: r.base, BackToVersion: r.Request.BackToVersion,
-		Periods: r.grid.Periods, FromPeriod: r.Request.FromPeriod, Ties: publish.TiesOf(area, r.grid),
+		Periods: r.grid.Periods, FromPeriod: r.Request.FromPeriod, Ties: ties, StartingFlows: publish.FlowsOn(ties, r.startingFlows),
 		StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(), Held: r.held,
 	}
 	r.orders[area] = append(r.orders[area], l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Order{Order: want}}))

@@ -17,6 +17,7 @@ import (
 	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
+	"tieline/internal/method/coupling"
 	"tieline/internal/protocol/publish"
 )
 
@@ -139,14 +140,13 @@ func withOutages(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
 				out[period] = true
 			}
 		}
-		low, high := flowBefore(tie, h, from, base)
 		for period := range out {
 			if out[period] {
 				tie.LimitMw[period], tie.ReverseLimitMw[period] = 0, 0
 			}
 		}
 		if len(tie.RampMw) > 0 && slices.Contains(out, true) {
-			liftRamps(tie, out, from, low, high)
+			liftRamps(tie, out, from, flowBefore(tie, h, from, base))
 		}
 	}
 	grid.Outages = nil // The limits now say it all, and every version keeps its grid.
@@ -170,45 +170,33 @@ func periodsOf(o *pb.TieOutage, h publish.Horizon) (first, end int) {
 	return max(first, 0), min(end, h.Periods)
 }
 
-// flowBefore bounds the flow from which the areas ramp a tie into a run's first open period. Their own
-// figures may differ a little from the version's. If nothing binds them, the bounds cross.
-func flowBefore(tie *pb.Tie, h publish.Horizon, from int, base publish.Base) (lowMW, highMW float64) {
-	shift, leadsIn := base.Shift(h)
-	past := publish.FlowsOn([]*pb.Tie{tie}, base.Version.Flows)
-	switch continues := leadsIn && len(past) > 0; {
-	case continues && shift+from > 0:
-		mw := past[0].Mw[shift+from-1]
-		return mw - publish.ToleranceMW, mw + publish.ToleranceMW
-	case from > 0: // A new tie.
-		return 0, 0
-	case continues && h.Timed():
-		// The areas may have carried it from an earlier horizon. The version's period 0 is within a ramp of it.
-		reach := publish.ToleranceMW + slices.Max(append([]float64{0}, tie.RampMw...))
-		return past[0].Mw[0] - reach, past[0].Mw[0] + reach
-	case tie.FlowT0Mw != nil:
-		return *tie.FlowT0Mw, *tie.FlowT0Mw
+// flowBefore returns the flow from which a tie ramps into a run's first open period, or nil if nothing binds it.
+func flowBefore(tie *pb.Tie, h publish.Horizon, from int, base publish.Base) *float64 {
+	if flows := base.StartingFlows([]*pb.Tie{tie}, h, from); len(flows) > 0 {
+		return &flows[0].Mw[0]
 	}
-	return math.Inf(1), math.Inf(-1)
+	return tie.FlowT0Mw
 }
 
 // liftRamps lets a tie trip. It ramps down for an outage in good order if it can, and otherwise its ramp
 // is lifted in the outage's first period. So is the ramp on its return, if its limits then force a flow.
 //
-// The loop follows the flows that the tie can reach, down and up, wherever it starts between lowMW and
-// highMW.
-func liftRamps(tie *pb.Tie, out []bool, from int, lowMW, highMW float64) {
-	anyJumpMW := max(slices.Max(tie.LimitMw), 0) + max(slices.Max(tie.ReverseLimitMw), 0)
-	if lowMW <= highMW {
-		anyJumpMW += max(highMW, -lowMW)
+// The loop follows the flows that the tie can reach, down and up. Each step may be longer by the rounding that a
+// valid plan may have, so a descent that is exactly on time never becomes a trip. The ends allow for the same.
+func liftRamps(tie *pb.Tie, out []bool, from int, beforeMW *float64) {
+	largestMW := max(slices.Max(tie.LimitMw), slices.Max(tie.ReverseLimitMw))
+	downToMW, upToMW, furthestMW := math.Inf(-1), math.Inf(1), largestMW
+	if beforeMW != nil {
+		downToMW, upToMW, furthestMW = *beforeMW, *beforeMW, max(largestMW, math.Abs(*beforeMW))
 	}
-	downToMW, upToMW := highMW, lowMW
 	for period := from; period < len(out); period++ {
-		least, most, ramp := -tie.ReverseLimitMw[period], tie.LimitMw[period], tie.RampMw[period]
+		least, most, ramp := -tie.ReverseLimitMw[period], tie.LimitMw[period], tie.RampMw[period]+coupling.RoundingMW
 		stranded := downToMW-ramp > most || upToMW+ramp < least
 		if stranded && (out[period] || period > 0 && out[period-1]) {
-			ramp = math.Ceil(min(anyJumpMW, largestNumber))
+			ramp = math.Ceil(min(furthestMW+publish.ToleranceMW+largestMW, largestNumber))
 			tie.RampMw[period] = ramp
 		}
-		downToMW, upToMW = max(downToMW-ramp, least), min(upToMW+ramp, most)
+		// A tie whose limits have been narrowed beyond its reach jumps to the nearer one.
+		downToMW, upToMW = min(max(downToMW-ramp, least), most), max(min(upToMW+ramp, most), least)
 	}
 }

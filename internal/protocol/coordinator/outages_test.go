@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/publish"
 )
@@ -34,10 +35,23 @@ func marks(tie *pb.Tie) (marks string) {
 	return marks
 }
 
+func versionCarrying(mw float64) publish.Base {
+	return publish.Base{
+		Version: &pb.Version{Key: &pb.PlanKey{StartUnixMs: midnight.UnixMilli()}, Flows: []*pb.Flow{{Mw: slices.Repeat([]float64{mw}, 6)}}},
+		Basis:   &records.Basis{Grid: rampedGrid(hour(0))},
+	}
+}
+
+func TestADescentThatIsExactlyOnTimeIsNoTrip(t *testing.T) {
+	for mw, want := range map[float64]string{300: "---xxx", -300.004: "---xxx", 300.1: "---Xxx"} {
+		if got := marks(withOutages(rampedGrid(hour(0), &pb.TieOutage{From: hour(3)}), 1, versionCarrying(mw)).Ties[0]); got != want {
+			t.Errorf("from %v MW: got %s, want %s", mw, got, want)
+		}
+	}
+}
+
 func TestATieRampsDownForAnOutageIfItCanAndOtherwiseTrips(t *testing.T) {
-	carrying := publish.Base{Version: &pb.Version{
-		Key: &pb.PlanKey{StartUnixMs: midnight.UnixMilli()}, Flows: []*pb.Flow{{Mw: slices.Repeat([]float64{-250}, 6)}},
-	}}
+	carrying := versionCarrying(-250)
 	forced := rampedGrid(hour(0), &pb.TieOutage{From: hour(1), Until: hour(3)})
 	forced.Ties[0].ReverseLimitMw[3] = -200
 	for name, test := range map[string]struct {

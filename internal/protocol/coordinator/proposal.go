@@ -20,7 +20,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		r.enter(preparing)
 		key := &pb.PlanKey{
 			Run: r.Id, Epoch: l.Epoch, Digest: publish.Digest(agreement.Flows), BaseVersion: l.latest.Version.Number,
-			StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(),
+			StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(), BackToVersion: r.Request.BackToVersion,
 		}
 		r.proposal = &records.Proposal{
 			Key: key, Flows: agreement.Flows, Progress: proto.CloneOf(r.progress),
@@ -28,7 +28,8 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 				Scenario: r.Request.Scenario, Grid: r.grid, WarmStart: method.Backfill(agreement.WarmStart, l.inherited(r)),
 				Prices:        borderPrices(r.grid, agreement.Prices, l.pastOf(r).PricesIn(r.horizon())),
 				PhysicalFlows: physicalFlows(r.grid, agreement.PhysicalFlows, l.pastOf(r).PhysicalFlowsIn(r.horizon())),
-				CarriedFlows:  l.pastOf(r).CarriedInto(r.horizon()),
+				Carried:       l.pastOf(r).CarriedInto(r.horizon()),
+				CarriedFlows:  l.pastOf(r).StartingFlows(r.grid.Ties, r.horizon(), 0),
 			},
 		}
 		stateGap(r.proposal, agreement)
@@ -125,7 +126,11 @@ func (l *Leader) conclude(r *run, outcome *records.Run) {
 	grid := r.grid
 	if p := r.proposal; outcome.Run.Version != 0 && p != nil && proto.Equal(p.Key, outcome.Key) {
 		grid, l.lastCommitted = p.Basis.Grid, outcome.Run
-		l.learn(publish.Base{Version: &pb.Version{Number: outcome.Run.Version, Key: p.Key, Flows: p.Flows}, Basis: p.Basis})
+		if p.Basis.Carried == nil { // An earlier build stored the proposal, so the ledger has to complete it.
+			l.Refresh()
+		} else {
+			l.learn(publish.Base{Version: &pb.Version{Number: outcome.Run.Version, Key: p.Key, Flows: p.Flows}, Basis: p.Basis})
+		}
 	}
 	for _, area := range grid.GetAreas() { // A queued run has none.
 		news := publish.News(outcome, publish.TiesOf(area, grid))

@@ -37,6 +37,8 @@ type run struct {
 
 	// submittedGrid is the scenario's grid, and grid the one being negotiated: see gridAfter.
 	submittedGrid, grid *pb.Grid
+	// startingFlows are those of the base version, which a what-if keeps when another is committed.
+	startingFlows []*pb.Flow
 	// backTo is zero unless the run goes back to an earlier version: see pastOf.
 	backTo publish.Base
 	overtaking
@@ -155,6 +157,7 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 	}
 	r.negotiation, r.base, r.earlier = negotiation, checkpoint.BaseVersion, checkpoint.Earlier
 	r.held = checkpoint.Held
+	r.startingFlows = l.pastOf(r).StartingFlows(r.grid.Ties, r.horizon(), int(r.Request.FromPeriod))
 	return true
 }
 
@@ -180,9 +183,9 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 		r.holding = holding{}
 	}
 	r.grid, r.base, r.unsaved = grid, l.latest.Version.Number, true
+	r.startingFlows = past.StartingFlows(grid.Ties, r.horizon(), from)
 	clear(r.orders)
 	flows := past.FlowsIn(r.horizon())
-	grid = withCarriedFlows(grid, past.CarriedInto(r.horizon()))
 	r.negotiation = l.Method.New(method.Problem{
 		Grid: r.withHeldFlows(grid, flows), Held: r.held, FromPeriod: from, Base: flows, WarmStart: warmStart, Settings: l.settingsFor(r),
 	})

@@ -76,22 +76,6 @@ func (b Base) Shift(h Horizon) (shift int, leadsIn bool) {
 // FlowsIn returns the version's flows from the start of a horizon, for as far as they reach.
 func (b Base) FlowsIn(h Horizon) []*pb.Flow { return b.rolled(b.Version.Flows, h) }
 
-// CarriedInto returns the flows in the one period before a horizon, if the areas carry them over from an earlier
-// horizon. They then take the place of the grid's flow_t0_mw.
-func (b Base) CarriedInto(h Horizon) (flows []*pb.Flow) {
-	shift, leadsIn := b.Shift(h)
-	if !leadsIn {
-		return nil
-	}
-	if shift == 0 {
-		return b.Basis.GetCarriedFlows()
-	}
-	for _, flow := range b.Version.GetFlows() {
-		flows = append(flows, &pb.Flow{Tie: flow.Tie, Mw: flow.Mw[shift-1 : shift]})
-	}
-	return flows
-}
-
 // PhysicalFlowsIn is FlowsIn for the version's physical flows.
 func (b Base) PhysicalFlowsIn(h Horizon) []*pb.Flow { return b.rolled(b.Basis.GetPhysicalFlows(), h) }
 

@@ -15,6 +15,7 @@ from tieline.common.arrays import Floats
 from tieline.reference.physics import Loaded, check_physics
 from tieline.study import InputError, Result, Study
 from tieline.study.times import unix_ms
+from tieline.v1.border_pb2 import Flow
 
 AGREEMENT_MW = 0.5  # between any two parties' figures for a tie
 
@@ -57,7 +58,8 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
         findings.violations.append(Violation(rule, area, None, f"its plan is {rule}"))
     for area in (area for area in study.areas if area in result.plan_json):
         before = _base_plan(base, area, periods, from_period) if base else None
-        inputs = AreaInputs.from_study(study, area, from_period, before)
+        starting = starting_flows(study, area, from_period, base) if base else []
+        inputs = AreaInputs.from_study(study, area, from_period, before, starting)
         try:
             plan = Plan.from_json(area, periods, result.plan_json[area])
         except InputError as error:
@@ -85,6 +87,27 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
     )
     figures = mismatch_mw, phantom_mwh, shed_mwh, reserve_short_mwh, error_mw
     return Audit(tuple(findings.violations), costs, *figures)
+
+
+def starting_flows(study: Study, area: str, from_period: int, base: Result) -> list[Flow]:
+    """What the coordinator would tell an area of the flows before a run's first open period."""
+    if (study.grid.start is None) != (base.start is None):
+        return []
+    shift, periods = _shift(study, base), study.grid.periods
+    if shift >= 0 and 0 < shift + from_period <= periods:
+        flows_mw = {name: mw[shift + from_period - 1] for name, mw in base.flows_mw.items()}
+    elif shift == 0 and (plan := _base_plan(base, area, periods, 0)) and plan.initial:
+        if not plan.initial.carried:
+            return []
+        flows_mw = plan.initial.flows  # A schedule does not say what came before it.
+    else:
+        return []
+    return [Flow(tie=tie.name, mw=[flows_mw.get(tie.name, 0)]) for tie in study.grid.ties_of(area)]
+
+
+def _shift(study: Study, base: Result) -> int:
+    later_ms = unix_ms(study.grid.start) - unix_ms(base.start)
+    return later_ms and later_ms // study.grid.period_ms
 
 
 def _loaded(inputs: AreaInputs, plan: Plan) -> Loaded:
@@ -135,8 +158,7 @@ def _check_schedule(
 
 def _rolled_flows(study: Study, base: Result) -> dict[str, Floats]:
     """The base's flows from the start of the study's horizon, and none where they end."""
-    later_ms = unix_ms(study.grid.start) - unix_ms(base.start)
-    shift = later_ms and later_ms // study.grid.period_ms
+    shift = _shift(study, base)
     flows = {name: np.array(mw[shift:], dtype=float) for name, mw in base.flows_mw.items()}
     return {name: np.pad(mw, (0, study.grid.periods - len(mw))) for name, mw in flows.items()}
 

@@ -20,6 +20,7 @@ from tieline.study.errors import FieldError
 from tieline.study.times import read_time
 
 LARGEST_NUMBER = 1e15  # solvers refuse coefficients beyond this
+LARGEST_COUNT = 2**31 - 1
 MOST_PERIODS = 100_000  # so that a typing error cannot exhaust memory
 LONGEST_NAME_BYTES = 200  # leaves room for a suffix within the usual 255
 
@@ -89,6 +90,13 @@ def _series(value: Any, info: ValidationInfo) -> Floats:
     return np.array(value, dtype=float)
 
 
+def _finite_series(value: Any, info: ValidationInfo) -> Floats:
+    if isinstance(value, list) and {*map(type, value)} == {float} and np.isfinite(value).all():
+        _series([0.0] * len(value), info)  # for its length
+        return np.array(value)
+    return _series(value, info)
+
+
 def _not_negative(series: Floats) -> Floats:
     forbid(series < 0, "is negative")
     return series
@@ -117,10 +125,11 @@ Moment = Annotated[int | datetime, PlainValidator(_moment)]
 Number = Annotated[float, Field(ge=-LARGEST_NUMBER, le=LARGEST_NUMBER)]
 Amount = Annotated[float, Field(ge=0, le=LARGEST_NUMBER)]
 Positive = Annotated[Number, Field(gt=0)]
-Count = Annotated[int, Field(ge=0, lt=2**31), BeforeValidator(_whole)]
+Count = Annotated[int, Field(ge=0, le=LARGEST_COUNT), BeforeValidator(_whole)]
 Flag = Annotated[bool, PlainValidator(_flag)]
 FileName = Annotated[str, AfterValidator(check_file_name)]
 Name = Annotated[str, Field(min_length=1)]
 # One number, or one a period, in the file; always one a period once read.
 Series = Annotated[Floats, PlainValidator(_series)]
 AmountSeries = Annotated[Series, AfterValidator(_not_negative)]
+FiniteSeries = Annotated[Floats, PlainValidator(_finite_series)]  # of any size

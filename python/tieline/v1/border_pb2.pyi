@@ -186,6 +186,7 @@ class Brief(_message.Message):
     PERIOD_MS_FIELD_NUMBER: _builtins.int
     BACK_TO_VERSION_FIELD_NUMBER: _builtins.int
     HELD_FIELD_NUMBER: _builtins.int
+    STARTING_FLOWS_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     scenario: _builtins.str
     """The scenario's name, or empty. Each area applies its own private patch, if it has one."""
@@ -207,6 +208,12 @@ class Brief(_message.Message):
     def held(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The areas that keep their plans of that version, sorted. Their ties keep their flows."""
 
+    @_builtins.property
+    def starting_flows(self) -> _containers.RepeatedCompositeFieldContainer[Global___Flow]:
+        """For each tie, one number: its published flow in the period before `from_period`, where its ramp starts.
+        There are none if no version covered that period, or if the coordinator is of protocol 3.
+        """
+
     def __init__(
         self,
         *,
@@ -221,10 +228,11 @@ class Brief(_message.Message):
         period_ms: _builtins.int = ...,
         back_to_version: _builtins.int = ...,
         held: _abc.Iterable[_builtins.str] | None = ...,
+        starting_flows: _abc.Iterable[Global___Flow] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["back_to_version", b"back_to_version", "base_version", b"base_version", "from_period", b"from_period", "held", b"held", "period_ms", b"period_ms", "periods", b"periods", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "ties", b"ties", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["back_to_version", b"back_to_version", "base_version", b"base_version", "from_period", b"from_period", "held", b"held", "period_ms", b"period_ms", "periods", b"periods", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "starting_flows", b"starting_flows", "ties", b"ties", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1014,6 +1022,7 @@ class PlanKey(_message.Message):
     START_UNIX_MS_FIELD_NUMBER: _builtins.int
     PERIOD_MS_FIELD_NUMBER: _builtins.int
     HELD_FIELD_NUMBER: _builtins.int
+    BACK_TO_VERSION_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     epoch: _builtins.int
     digest: _builtins.int
@@ -1023,6 +1032,7 @@ class PlanKey(_message.Message):
     start_unix_ms: _builtins.int
     """The horizon that the flows are for, as in the Brief."""
     period_ms: _builtins.int
+    back_to_version: _builtins.int
     @_builtins.property
     def held(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """As in the Brief."""
@@ -1037,10 +1047,11 @@ class PlanKey(_message.Message):
         start_unix_ms: _builtins.int = ...,
         period_ms: _builtins.int = ...,
         held: _abc.Iterable[_builtins.str] | None = ...,
+        back_to_version: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_version", b"base_version", "digest", b"digest", "epoch", b"epoch", "held", b"held", "period_ms", b"period_ms", "run", b"run", "start_unix_ms", b"start_unix_ms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["back_to_version", b"back_to_version", "base_version", b"base_version", "digest", b"digest", "epoch", b"epoch", "held", b"held", "period_ms", b"period_ms", "run", b"run", "start_unix_ms", b"start_unix_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

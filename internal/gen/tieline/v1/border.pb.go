@@ -582,7 +582,10 @@ type Brief struct {
 	// Unless 0, the run takes its past from this earlier version instead of `base_version`.
 	BackToVersion uint64 `protobuf:"varint,15,opt,name=back_to_version,json=backToVersion,proto3" json:"back_to_version,omitempty"`
 	// The areas that keep their plans of that version, sorted. Their ties keep their flows.
-	Held          []string `protobuf:"bytes,20,rep,name=held,proto3" json:"held,omitempty"`
+	Held []string `protobuf:"bytes,20,rep,name=held,proto3" json:"held,omitempty"`
+	// For each tie, one number: its published flow in the period before `from_period`, where its ramp starts.
+	// There are none if no version covered that period, or if the coordinator is of protocol 3.
+	StartingFlows []*Flow `protobuf:"bytes,21,rep,name=starting_flows,json=startingFlows,proto3" json:"starting_flows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,6 +693,13 @@ func (x *Brief) GetBackToVersion() uint64 {
 func (x *Brief) GetHeld() []string {
 	if x != nil {
 		return x.Held
+	}
+	return nil
+}
+
+func (x *Brief) GetStartingFlows() []*Flow {
+	if x != nil {
+		return x.StartingFlows
 	}
 	return nil
 }
@@ -2151,6 +2161,7 @@ type PlanKey struct {
 	PeriodMs    int64 `protobuf:"varint,6,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
 	// As in the Brief.
 	Held          []string `protobuf:"bytes,20,rep,name=held,proto3" json:"held,omitempty"`
+	BackToVersion uint64   `protobuf:"varint,21,opt,name=back_to_version,json=backToVersion,proto3" json:"back_to_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2232,6 +2243,13 @@ func (x *PlanKey) GetHeld() []string {
 		return x.Held
 	}
 	return nil
+}
+
+func (x *PlanKey) GetBackToVersion() uint64 {
+	if x != nil {
+		return x.BackToVersion
+	}
+	return 0
 }
 
 // Instruction is a message from the coordinator's leader.
@@ -3649,7 +3667,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"_reactance\"(\n" +
 	"\x04Flow\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x0e\n" +
-	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\xce\x02\n" +
+	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\x87\x03\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -3662,7 +3680,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\rstart_unix_ms\x18\b \x01(\x03R\vstartUnixMs\x12\x1b\n" +
 	"\tperiod_ms\x18\t \x01(\x03R\bperiodMs\x12&\n" +
 	"\x0fback_to_version\x18\x0f \x01(\x04R\rbackToVersion\x12\x12\n" +
-	"\x04held\x18\x14 \x03(\tR\x04held\"\xfa\x05\n" +
+	"\x04held\x18\x14 \x03(\tR\x04held\x127\n" +
+	"\x0estarting_flows\x18\x15 \x03(\v2\x10.tieline.v1.FlowR\rstartingFlows\"\xfa\x05\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
@@ -3791,7 +3810,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x11STATUS_INFEASIBLE\x10\x06\x12\x15\n" +
 	"\x11STATUS_PLANS_ONLY\x10\aB\x12\n" +
 	"\x10_residual_changeJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
-	"\"\xc1\x01\n" +
+	"\"\xe9\x01\n" +
 	"\aPlanKey\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -3799,7 +3818,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x12\"\n" +
 	"\rstart_unix_ms\x18\x05 \x01(\x03R\vstartUnixMs\x12\x1b\n" +
 	"\tperiod_ms\x18\x06 \x01(\x03R\bperiodMs\x12\x12\n" +
-	"\x04held\x18\x14 \x03(\tR\x04held\"\x85\x02\n" +
+	"\x04held\x18\x14 \x03(\tR\x04held\x12&\n" +
+	"\x0fback_to_version\x18\x15 \x01(\x04R\rbackToVersion\"\x85\x02\n" +
 	"\vInstruction\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +
@@ -3992,67 +4012,68 @@ var file_tieline_v1_border_proto_goTypes = []any{
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
 	6,  // 1: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
-	11, // 2: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
-	12, // 3: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
-	13, // 4: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
-	14, // 5: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
-	15, // 6: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	18, // 7: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	19, // 8: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	20, // 9: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	21, // 10: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	22, // 11: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
-	23, // 12: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	24, // 13: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	16, // 14: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	10, // 15: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	10, // 16: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	2,  // 17: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	17, // 18: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	10, // 19: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	10, // 20: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	10, // 21: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	3,  // 22: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	28, // 23: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	29, // 24: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	38, // 25: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	40, // 26: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	43, // 27: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	8,  // 28: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	9,  // 29: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	31, // 30: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	30, // 31: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	26, // 32: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	7,  // 33: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	34, // 34: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	25, // 35: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 36: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	41, // 37: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	33, // 38: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	4,  // 39: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	5,  // 40: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	39, // 41: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	44, // 42: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	26, // 43: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	7,  // 44: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	42, // 45: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	42, // 46: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	39, // 47: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	6,  // 48: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	26, // 49: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	32, // 50: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	32, // 51: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	35, // 52: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	37, // 53: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	27, // 54: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	27, // 55: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	36, // 56: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	38, // 57: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	54, // [54:58] is the sub-list for method output_type
-	50, // [50:54] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	7,  // 2: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
+	11, // 3: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	12, // 4: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	13, // 5: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	14, // 6: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	15, // 7: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	18, // 8: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	19, // 9: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	20, // 10: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	21, // 11: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	22, // 12: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
+	23, // 13: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	24, // 14: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	16, // 15: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	10, // 16: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	10, // 17: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	2,  // 18: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	17, // 19: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	10, // 20: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	10, // 21: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	10, // 22: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	3,  // 23: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	28, // 24: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	29, // 25: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	38, // 26: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	40, // 27: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	43, // 28: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	8,  // 29: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	9,  // 30: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	31, // 31: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	30, // 32: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	26, // 33: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	7,  // 34: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	34, // 35: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	25, // 36: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 37: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	41, // 38: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	33, // 39: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	4,  // 40: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	5,  // 41: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	39, // 42: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	44, // 43: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	26, // 44: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	7,  // 45: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	42, // 46: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	42, // 47: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	39, // 48: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	6,  // 49: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	26, // 50: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	32, // 51: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	32, // 52: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	35, // 53: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	37, // 54: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	27, // 55: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	27, // 56: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	36, // 57: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	38, // 58: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	55, // [55:59] is the sub-list for method output_type
+	51, // [51:55] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }

@@ -6,7 +6,7 @@ An intraday run keeps the past even where today's data contradict it:
   lack is left out of the problem, and is off from `from_period` on.
 - A unit whose maximum has become 0 trips: it is off at once, whatever its minimum time and ramps.
 - A unit whose range has moved further than it can ramp jumps to the nearer end of that range.
-  So does a tie, if today's limits exclude even its last past flow.
+  So does a tie, if today's limits exclude even its last past flow. See ramp_start.py.
 
 A run from period 0 has no such allowances if its files state their own initial conditions.
 
@@ -23,7 +23,6 @@ from tieline.area.model.overhead import overhead
 from tieline.area.model.plan import RESERVE_SHORT, SHED, UnitPlan
 from tieline.common.arrays import Floats
 from tieline.solvers.problem import (
-    NOISE_MW,
     AreaProblem,
     InfeasibleAreaError,
     Line,
@@ -116,20 +115,11 @@ def tie_end(inputs: AreaInputs, tie: border_pb2.Tie, bus: int = 0) -> TieEnd:
     exporting = tie.from_area == inputs.name
     forward, reverse = np.array(tie.limit_mw), np.array(tie.reverse_limit_mw)
     low, high = (-reverse, forward) if exporting else (-forward, reverse)
-    ramp = np.array(tie.ramp_mw) if tie.ramp_mw else None
-
-    flow = tie.flow_t0_mw if tie.HasField("flow_t0_mw") else None
-    if start > 0:
-        flows = inputs.past.flows_mw.get(tie.name)
-        flow = 0.0 if flows is None else float(flows[start - 1])
+    flow, ramp = inputs.flow_before_mw(tie), None
+    if ramps := inputs.ramp_starts.get(tie.name):
+        published = ramps.published_mw, ramps.ramp_mw
+        flow, ramp = ramps.from_both() if inputs.keeps_own_ramps else published
     initial = flow if flow is None or exporting else -flow
-    if start > 0 and initial is not None and ramp is not None:
-        reachable = min(max(initial, low[start] - ramp[start]), high[start] + ramp[start])
-        excluded = not low[start - 1] - NOISE_MW <= initial <= high[start - 1] + NOISE_MW
-        if excluded or abs(reachable - initial) <= NOISE_MW:
-            initial = float(reachable)
-
-    ramp = None if ramp is None else ramp[start:]
     end = TieEnd(tie.name, bus, low[start:], high[start:], ramp, initial, tie.reactance)
     _check_ramps(end, start)
     return end

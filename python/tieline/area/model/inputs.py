@@ -1,5 +1,6 @@
 """All that an area knows about one run."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from typing import Self
@@ -9,7 +10,8 @@ import numpy as np
 from tieline.area.model.mesh import Mesh
 from tieline.area.model.overhead import overhead
 from tieline.area.model.plan import Initial, Plan
-from tieline.area.model.rolling import carry_ties, carry_units, roll, stated_initial
+from tieline.area.model.ramp_start import RampStart, ramp_start
+from tieline.area.model.rolling import carry_ties, carry_units, initial_of, roll
 from tieline.common.solver_interface import Engine
 from tieline.external.program import ExternalProgram
 from tieline.study import AreaFile, InputError, OwnFile, Study, parse_area
@@ -31,8 +33,9 @@ class AreaInputs:
     content: AreaFile | OwnFile  # of the area's file, with the scenario's patch applied
     brief: border_pb2.Brief
     base: Plan | None = None  # the plan of the version that the run starts from
-    initial: Initial | None = None  # for a run with times; `content` and `brief` agree with it
+    initial: Initial | None = None  # the true record, in a run with times
     program: ExternalProgram | None = None  # the area's engine, if its operator has named one
+    keeps_own_ramps: bool = True  # see `as_published`
 
     def __post_init__(self) -> None:
         if self.brief.from_period > 0 and self.base is None:
@@ -50,12 +53,10 @@ class AreaInputs:
             file = place(name, file, brief, rolled=carried)
         if not brief.start_unix_ms:
             return cls(name, file, brief, base)
-        if initial and (carried or brief.from_period > 0):
-            brief = carry_ties(brief, initial)
-            file = carry_units(file, initial) if isinstance(file, AreaFile) else file
-        stated = stated_initial(file, brief, carried=carried)
-        history = {"series": initial.series if initial else {}}
-        return cls(name, file, brief, base, stated.model_copy(update=history))
+        record = initial_of(file, brief, initial)
+        if initial and (carried or brief.from_period > 0) and isinstance(file, AreaFile):
+            file = carry_units(file, initial)
+        return cls(name, file, carry_ties(brief, record), base, record)
 
     @classmethod
     @overhead
@@ -69,17 +70,24 @@ class AreaInputs:
             held = inputs.base_plan_json
             base = _read_base_plan(name, brief.periods, held) if held else None
         except InputError:
-            if brief.from_period > 0:
+            if brief.from_period > 0 or brief.start_unix_ms:
                 raise
-            base = None  # a plan for another horizon must not stop a run that keeps none of it
+            base = None  # Without times, a run from period 0 takes nothing from the past.
         program = ExternalProgram.from_solver(only_solver or "")
         return replace(cls.over_horizon(name, file, brief, base), program=program)
 
     @classmethod
     def from_study(
-        cls, study: Study, name: str, from_period: int = 0, base: Plan | None = None
+        cls,
+        study: Study,
+        name: str,
+        from_period: int = 0,
+        base: Plan | None = None,
+        starting_flows: Iterable[border_pb2.Flow] = (),
     ) -> Self:
-        inputs = cls.over_horizon(name, study.areas[name], study.brief(name, from_period), base)
+        brief = study.brief(name, from_period)
+        brief.starting_flows.extend(starting_flows)
+        inputs = cls.over_horizon(name, study.areas[name], brief, base)
         return replace(inputs, program=study.programs.get(name))
 
     @property
@@ -126,6 +134,33 @@ class AreaInputs:
     def follows_on(self) -> bool:
         """Whether the run begins where an earlier plan left off, and not where its file says."""
         return self.brief.from_period > 0 or (self.initial is not None and self.initial.carried)
+
+    def flow_before_mw(self, tie: border_pb2.Tie) -> float | None:
+        """The area's own flow on a tie in the period before the first open one, if it is known."""
+        if (start := self.brief.from_period) == 0:
+            return tie.flow_t0_mw if tie.HasField("flow_t0_mw") else None
+        flows_mw = self.past.flows_mw.get(tie.name)
+        return 0.0 if flows_mw is None else float(flows_mw[start - 1])
+
+    @cached_property
+    def ramp_starts(self) -> dict[str, RampStart]:
+        """For each tie that has a ramp. Unless the brief says otherwise, the area's own flows are
+        taken to be the published ones."""
+        published_mw = {flow.tie: flow.mw[0] for flow in self.brief.starting_flows}
+        starts = {}
+        for tie in (tie for tie in self.brief.ties if tie.ramp_mw):
+            own_mw = self.flow_before_mw(tie)
+            committed_mw = published_mw.get(tie.name, own_mw if self.follows_on else None)
+            starts[tie.name] = ramp_start(tie, self.brief.from_period, own_mw, committed_mw)
+        return starts
+
+    def as_published(self) -> Self | None:
+        """The same, but with ramps from the published flows alone, or None if that is no different.
+
+        Bounds and proofs are made on these, since they are claims about the published schedule.
+        """
+        differs = any(start.differs for start in self.ramp_starts.values())
+        return replace(self, keeps_own_ramps=False) if differs else None
 
     @property
     def past(self) -> Plan:

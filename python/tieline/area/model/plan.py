@@ -12,7 +12,7 @@ from pydantic_core import to_json
 from tieline.area.model.overhead import overhead
 from tieline.common.arrays import Bools, Floats
 from tieline.study.documents import Source, parse
-from tieline.study.fields import Count, Model, Number, Series, Time, forbid
+from tieline.study.fields import Count, FiniteSeries, Model, Number, Series, Time, forbid
 from tieline.study.times import time_text
 
 # A plan's series of demand that is not served, and of reserve that is not held.
@@ -48,7 +48,7 @@ class Initial(Model):
     flows: dict[str, Number]
     thermal: dict[str, UnitState]
     # From an area's own solver: up to a horizon's length of each series, oldest first.
-    series: dict[str, list[Number]] = Field(default_factory=dict)
+    series: dict[str, list[float]] = Field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -138,6 +138,7 @@ class _Dispatch(Model):
     renewable: dict[str, Series] = Field(default_factory=dict)
     shed_mw: Series | None = None
     reserve_short_mw: Series | None = None
-    series: dict[str, Series] = Field(default_factory=dict)
+    # Earlier builds published larger numbers than a plan may have now.
+    series: dict[str, FiniteSeries] = Field(default_factory=dict)
     start: Time | None = None
     initial: Initial | None = None

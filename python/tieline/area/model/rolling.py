@@ -2,6 +2,7 @@
 
 A plan with a `start` records how everything stood before its period 0. When the horizon rolls, that
 and the periods that drop out give the new initial conditions, which take the place of the files'.
+The record is of what was committed. Whatever today's data call for is allowed on a working copy.
 """
 
 from copy import deepcopy
@@ -12,9 +13,11 @@ from typing import TypeVar
 import numpy as np
 
 from tieline.area.model.plan import Initial, Plan, UnitPlan, UnitState
+from tieline.area.model.ramp_start import TOLERATED_MW
 from tieline.common.arrays import Bools, Floats
 from tieline.study import AreaFile, OwnFile
 from tieline.study.area_file import ThermalGenerator
+from tieline.study.fields import LARGEST_COUNT
 from tieline.study.times import start_of
 from tieline.v1 import border_pb2
 
@@ -36,10 +39,11 @@ def roll(base: Plan, brief: border_pb2.Brief) -> Plan | None:
         return np.concatenate([row[shift:], np.zeros_like(row[:shift])])
 
     before = base.initial.thermal
+    units = dict.fromkeys(before, UnitPlan.off(brief.periods)) | dict(base.thermal)
     initial = Initial(
         carried=True,
         flows={name: float(mw[shift - 1]) for name, mw in base.flows_mw.items()},
-        thermal={n: _state_after(before.get(n), unit, shift) for n, unit in base.thermal.items()},
+        thermal={n: _state_after(before.get(n), unit, shift) for n, unit in units.items()},
         series={
             name: [*base.initial.series.get(name, ()), *row[:shift].tolist()][-brief.periods :]
             for name, row in base.series.items()
@@ -67,13 +71,18 @@ def _state_after(before: UnitState | None, unit: UnitPlan, periods: int) -> Unit
     if (changes := np.flatnonzero(unit.on[:periods] != on)).size:
         held = last - int(changes[-1])
     else:
-        held = periods + (before.periods if before and before.on == on else 0)
+        held = min(periods + (before.periods if before and before.on == on else 0), LARGEST_COUNT)
     mw, reserve_mw = float(unit.output_mw[last]), float(unit.reserve_mw[last])
     return UnitState(on=on, periods=held, mw=mw, reserve_mw=reserve_mw)
 
 
-def stated_initial(file: AreaFile | OwnFile, brief: border_pb2.Brief, *, carried: bool) -> Initial:
-    """The initial conditions that a file and a brief state."""
+def initial_of(file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Initial | None) -> Initial:
+    """The record of how the area stands before the run's period 0.
+
+    The files count for what the base version's record lacks. They overrule it only while it is no
+    more than what earlier files stated, and the run keeps none of the periods that followed.
+    """
+    base = base or Initial(carried=False, flows={}, thermal={})
     generators = file.thermal_generators if isinstance(file, AreaFile) else {}
     units = {
         name: UnitState(
@@ -85,7 +94,24 @@ def stated_initial(file: AreaFile | OwnFile, brief: border_pb2.Brief, *, carried
         for name, unit in generators.items()
     }
     flows = {tie.name: tie.flow_t0_mw for tie in brief.ties if tie.HasField("flow_t0_mw")}
-    return Initial(carried=carried, flows=flows, thermal=units)
+    if base.carried or brief.from_period > 0:
+        units, flows = units | base.thermal, flows | base.flows
+    else:  # A unit that this version lacks is off in it, and a roll must not take it for a new one.
+        units = base.thermal | units
+    if brief.from_period == 0:
+        for flow in brief.starting_flows:
+            flows[flow.tie] = _own_mw(base.flows.get(flow.tie), flow.mw[0])
+    return base.model_copy(update={"thermal": units, "flows": flows})
+
+
+def _own_mw(recorded_mw: float | None, published_mw: float) -> float:
+    """The area's own figure for a published flow. Its sign changes if the tie's ends were swapped.
+
+    There is none if the plan was lost in a restore, or if an earlier build recorded another flow.
+    """
+    figures = () if recorded_mw is None else (recorded_mw, 0 - recorded_mw)
+    near = (mw for mw in figures if abs(mw - published_mw) <= TOLERATED_MW + 1e-9)
+    return next(near, published_mw)
 
 
 def carry_units(file: AreaFile, initial: Initial) -> AreaFile:
@@ -114,11 +140,9 @@ def _carried(unit: ThermalGenerator, state: UnitState) -> ThermalGenerator:
 
 
 def carry_ties(brief: border_pb2.Brief, initial: Initial) -> border_pb2.Brief:
-    """Return the brief with these initial flows. A tie that has tripped moves as far as it must."""
+    """Return the brief with these initial flows."""
     brief = deepcopy(brief)
     for tie in brief.ties:
-        mw = initial.flows.get(tie.name)
-        if mw is not None and tie.ramp_mw:
-            reach = tie.ramp_mw[0]
-            tie.flow_t0_mw = min(max(mw, -tie.reverse_limit_mw[0] - reach), tie.limit_mw[0] + reach)
+        if tie.name in initial.flows:
+            tie.flow_t0_mw = initial.flows[tie.name]
     return brief

@@ -10,7 +10,7 @@ from tieline.area.engines.engine import NOISE_MW, Engine, Optimum
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
-from tieline.area.tasks.standing import standing_plan
+from tieline.area.tasks.standing import standing_json, standing_plan
 from tieline.area.tasks.state import NO_PLAN, State
 from tieline.area.tasks.transit import with_transit
 from tieline.area.validator import validate
@@ -23,8 +23,16 @@ from tieline.v1.worker_pb2 import FinishJobRequest, Job
 class Tasks:
     """Answers the tasks of one run."""
 
-    def __init__(self, inputs: AreaInputs, engine: Engine, base_plan_json: bytes) -> None:
+    def __init__(
+        self,
+        inputs: AreaInputs,
+        engine: Engine,
+        base_plan_json: bytes,
+        prover: Engine | None = None,
+    ) -> None:
+        """The prover is an engine for `inputs.as_published()`, if there are such inputs."""
         self._inputs, self._engine, self._base_plan_json = inputs, engine, base_plan_json
+        self._prover = prover or engine
         self._terms = engine.terms
 
     def do(self, job: Job) -> FinishJobRequest:
@@ -66,12 +74,20 @@ class Tasks:
         later compared with the higher one that integrality may give."""
         multipliers = self._terms.table(task.bound.multipliers)
         bounds = self._engine.bounds(multipliers, self._terms.shortfall_price(task))
-        state = replace(state, bound=bounds.integral, bound_multipliers=multipliers)
+        state = self._with_bound(task, multipliers, state, bounds.integral)
         return solved(state, Answer(residual=round_up(state.value() - bounds.relaxed)))
+
+    def _with_bound(
+        self, task: Task, multipliers: Floats, state: State, found: float | None = None
+    ) -> State:
+        """Prove the bound for the gap, unless the engine has `found` one that will do."""
+        if found is None or self._prover is not self._engine:
+            found = self._prover.bounds(multipliers, self._terms.shortfall_price(task)).integral
+        return replace(state, bound=found, bound_multipliers=multipliers)
 
     def _certify(self, task: Task, state: State) -> FinishJobRequest:
         direction = self._terms.table(task.certify.direction)
-        least = self._engine.least_exports(direction, self._terms.shortfall_price(task))
+        least = self._prover.least_exports(direction, self._terms.shortfall_price(task))
         targets_mw = self._terms.table(task.certify.targets_mw)
         return solved(state, Answer(excess_mw=least - float(np.vdot(direction, targets_mw))))
 
@@ -111,6 +127,8 @@ class Tasks:
         multipliers, bound = self._engine.tangent() or (relaxed.multipliers, -np.inf)
         if task.plan.same_bound:
             multipliers, bound = state.bound_multipliers, state.bound
+        elif bound > -np.inf:
+            bound = self._with_bound(task, multipliers, state, bound).bound
         search_s = task.search_seconds or np.inf
         # The area gets no other turn to polish, so it takes one now.
         fixings, optimum = self._engine.fix(
@@ -166,7 +184,7 @@ class Tasks:
         standing = standing_plan(self._inputs, self._terms.table(task.keep.targets_mw))
         if relaxed and standing and self._is_outdated(task, state, *standing):
             standing = None
-        reply = kept(standing, self._base_plan_json, task.keep, state)
+        reply = kept(self._inputs, standing, self._base_plan_json, task.keep, state)
         if relaxed:
             reply.answer.relaxed_exports_mw[:] = _flat(relaxed.exports_mw)
             reply.answer.multipliers[:] = _flat(relaxed.multipliers)
@@ -192,9 +210,7 @@ class Tasks:
     def _from_base(self, task: Task, bound_multipliers: Sequence[float], state: State) -> State:
         """Take up the base version's unit commitment, and prove a bound unless there is one."""
         if state.bound == -np.inf:
-            multipliers = self._terms.table(bound_multipliers)
-            bounds = self._engine.bounds(multipliers, self._terms.shortfall_price(task))
-            state = replace(state, bound=bounds.integral, bound_multipliers=multipliers)
+            state = self._with_bound(task, self._terms.table(bound_multipliers), state)
         on = self._engine.base_commitment()
         return state if on is None else replace(state, on=on)
 
@@ -211,7 +227,11 @@ def _confirmed(state: State, answer: Answer, plan: Plan, *, remember: bool) -> F
 
 
 def kept(
-    standing: tuple[float, Floats] | None, base_plan_json: bytes, task: KeepTask, state: State
+    inputs: AreaInputs,
+    standing: tuple[float, Floats] | None,
+    base_plan_json: bytes,
+    task: KeepTask,
+    state: State,
 ) -> FinishJobRequest:
     """Answer with the base version's plan if it stands, and with that plan's residual."""
     reply = solved(state, Answer(exports_mw=task.targets_mw, multipliers=task.multipliers))
@@ -221,7 +241,7 @@ def kept(
         reply.answer.residual = round_up(
             replace(state, cost=cost, exports_mw=exports_mw).residual()
         )
-        reply.plan_json = base_plan_json
+        reply.plan_json = standing_json(inputs, base_plan_json)
     else:
         reply.answer.status = Answer.STATUS_NOT_CONFIRMED
     return reply

@@ -33,10 +33,17 @@ class PlansOnlyTasks:
     """Answers the tasks of one run. Those that need a relaxation are declined."""
 
     def __init__(
-        self, inputs: AreaInputs, planner: Planner, base_plan_json: bytes, settings: SearchSettings
+        self,
+        inputs: AreaInputs,
+        planner: Planner,
+        base_plan_json: bytes,
+        settings: SearchSettings,
+        prover: Planner | None = None,
     ) -> None:
+        """The prover is a planner for `inputs.as_published()`, if there are such inputs."""
         self._inputs, self._planner, self._base_plan_json = inputs, planner, base_plan_json
         self._reader, self._settings = planner.terms, settings
+        self._prover = prover or planner
 
     def do(self, job: Job) -> FinishJobRequest:
         answer = {
@@ -73,7 +80,7 @@ class PlansOnlyTasks:
     def _planned(self, task: Task, terms: Terms, state: PlanState) -> FinishJobRequest:
         ties = [without_ramps(tie) if task.plan.exploring else tie for tie in self._planner.ties]
         bidding = Bidding(ties, terms, task.typical_price, self._settings)
-        found = self._call(task, bidding.bids, state)
+        found = _call(self._planner, task, bidding.bids, state)
         prices = bidding.prices(found, has_network=self._planner.has_network)
         answer = Answer(exports_mw=found.exports_mw.flat, multipliers=(-prices).flat)
         verdict = validate(self._inputs, found.plan)
@@ -113,7 +120,8 @@ class PlansOnlyTasks:
         if self._inputs.own:
             least = float((direction[..., None] * self._limits_mw()).min(axis=-1).sum())
         else:
-            relaxed = BuiltinEngine(self._inputs, "default", self._settings)
+            inputs = self._inputs.as_published() or self._inputs
+            relaxed = BuiltinEngine(inputs, "default", self._settings)
             least = relaxed.least_exports(direction, relaxed.terms.shortfall_price(task))
         excess_mw = least - float(np.vdot(direction, self._reader.table(task.certify.targets_mw)))
         return solved(state, Answer(excess_mw=excess_mw, no_solver_call=True))
@@ -122,7 +130,7 @@ class PlansOnlyTasks:
         if state.bound == -np.inf:
             return self._declined(state)
         standing = standing_plan(self._inputs, self._reader.table(task.keep.targets_mw))
-        reply = kept(standing, self._base_plan_json, task.keep, state)
+        reply = kept(self._inputs, standing, self._base_plan_json, task.keep, state)
         reply.answer.no_solver_call = True
         return reply
 
@@ -130,17 +138,19 @@ class PlansOnlyTasks:
         """A proven lower bound on cost + multipliers * exports, if the engine gives one."""
         limits_mw = self._limits_mw()
         base_mw = state.exports_mw.clip(limits_mw[..., 0], limits_mw[..., 1])
-        bound = self._call(task, Bids(limits_mw, -multipliers[..., None], base_mw), state).bound
+        bids = Bids(limits_mw, -multipliers[..., None], base_mw)
+        bound = _call(self._prover, task, bids, state).bound
         return None if bound is None else bound + float(np.vdot(multipliers, base_mw))
 
     def _limits_mw(self) -> Floats:
         """[tie, period, (least, most)]"""
-        return np.moveaxis(limits_mw(self._planner.ties, self._reader.shape[1]), 0, -1)
+        return np.moveaxis(limits_mw(self._prover.ties, self._reader.shape[1]), 0, -1)
 
-    def _call(self, task: Task, bids: Bids, state: PlanState) -> WholePlan:
-        try:
-            return self._planner.plan(bids, task.search_seconds or np.inf)
-        except NoSolutionError:  # Every bid spans all the flows that its tie allows.
-            if state.cost < np.inf:  # A heuristic may give up, but there is a plan.
-                raise EngineError("the engine finds no plan, though it has found one") from None
-            raise InfeasibleAreaError("its engine finds no plan at any flows") from None
+
+def _call(planner: Planner, task: Task, bids: Bids, state: PlanState) -> WholePlan:
+    try:
+        return planner.plan(bids, task.search_seconds or np.inf)
+    except NoSolutionError:  # Every bid spans all the flows that its tie allows.
+        if state.cost < np.inf:  # A heuristic may give up, but there is a plan.
+            raise EngineError("the engine finds no plan, though it has found one") from None
+        raise InfeasibleAreaError("its engine finds no plan at any flows") from None

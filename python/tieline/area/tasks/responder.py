@@ -7,8 +7,10 @@ from typing import Self
 
 from tieline.area.engines.builtin_engine import BuiltinEngine
 from tieline.area.engines.builtin_planner import BranchingPlanner, DivingPlanner
+from tieline.area.engines.engine import Engine
 from tieline.area.engines.own.engine import OwnEngine
 from tieline.area.engines.own.planner import planner_for
+from tieline.area.engines.planner import Planner
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
 from tieline.area.engines.solver_choice import BIDS_ONLY, BIDS_ONLY_MILP
 from tieline.area.model.inputs import AreaInputs
@@ -48,7 +50,9 @@ class Responder:
             return None
         twin = copy(self)
         twin._builtin = self._builtin.twin()
-        twin._tasks = Tasks(self._inputs, twin._builtin, self._message.base_plan_json)
+        twin._tasks = Tasks(
+            self._inputs, twin._builtin, self._message.base_plan_json, self._prover()
+        )
         return twin
 
     def answer(self, job: Job) -> FinishJobRequest:
@@ -96,15 +100,27 @@ class Responder:
     @cached_property
     def _tasks(self) -> Tasks | PlansOnlyTasks:
         inputs, base_plan_json = self._inputs, self._message.base_plan_json
+        if planner := self._planner(inputs):
+            published = inputs.as_published()
+            prover = self._planner(published) if published else None
+            return PlansOnlyTasks(inputs, planner, base_plan_json, self._settings, prover)
+        if inputs.own:
+            return Tasks(inputs, OwnEngine(inputs), base_plan_json, self._prover())
+        self._builtin = BuiltinEngine(inputs, self._solver_name, self._settings)
+        return Tasks(inputs, self._builtin, base_plan_json, self._prover())
+
+    def _planner(self, inputs: AreaInputs) -> Planner | None:
         planner = planner_for(inputs)
         if not planner and not inputs.own and self._solver_name in _BUILT_IN_PLANNERS:
-            planner = _BUILT_IN_PLANNERS[self._solver_name](inputs, self._settings)
-        if planner:
-            return PlansOnlyTasks(inputs, planner, base_plan_json, self._settings)
+            return _BUILT_IN_PLANNERS[self._solver_name](inputs, self._settings)
+        return planner
+
+    def _prover(self) -> Engine | None:
+        if (inputs := self._inputs.as_published()) is None:
+            return None
         if inputs.own:
-            return Tasks(inputs, OwnEngine(inputs), base_plan_json)
-        self._builtin = BuiltinEngine(inputs, self._solver_name, self._settings)
-        return Tasks(inputs, self._builtin, base_plan_json)
+            return OwnEngine(inputs)
+        return BuiltinEngine(inputs, self._solver_name, self._settings)
 
 
 def _failure(status: Answer.Status.ValueType, text: str) -> FinishJobRequest:

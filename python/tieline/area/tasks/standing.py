@@ -1,13 +1,14 @@
 """Whether the base version's plan still holds on today's data."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.ramp_start import TOLERATED_MW
 from tieline.area.validator import validate
 from tieline.area.validator.physical import market_flows_mw
 from tieline.common.arrays import Floats
-
-TOLERATED_MW = 0.25  # between an area's plan and the flows that are published with it
 
 
 def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats] | None:
@@ -28,3 +29,11 @@ def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats
     if (np.abs(exports_mw - targets_mw[: len(exports_mw)]) > TOLERATED_MW).any():
         return None
     return verdict.cost, np.vstack([exports_mw, market_flows_mw(inputs, inputs.base)])
+
+
+def standing_json(inputs: AreaInputs, base_plan_json: bytes) -> bytes:
+    """The base plan as this run publishes it: with the `initial` against which it was checked."""
+    base = inputs.base
+    if base is None or base.initial == inputs.initial:
+        return base_plan_json
+    return replace(base, initial=inputs.initial).to_json()

@@ -8,7 +8,7 @@ import numpy as np
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator.findings import Findings
-from tieline.area.validator.system import check_flow
+from tieline.area.validator.system import check_flows
 from tieline.common.solver_interface import Dispatch
 from tieline.common.time_limit import interrupted_if_hung
 from tieline.external.engine import NoProgramError
@@ -17,10 +17,10 @@ from tieline.external.engine import NoProgramError
 def check_own(findings: Findings, inputs: AreaInputs, plan: Plan) -> float | None:
     """Return the plan's cost, unless it is not a plan for this file at all."""
     solver, start = inputs.own_solver(), inputs.brief.from_period
+    check_flows(findings, inputs, plan)
     exports_mw = {}
     for tie in inputs.brief.ties:
         flow_mw = plan.flows_mw[tie.name]
-        check_flow(findings, tie, flow_mw)
         exports_mw[tie.name] = flow_mw[start:] * (1 if tie.from_area == inputs.name else -1)
     dispatch = Dispatch(exports_mw, {name: row[start:] for name, row in plan.series.items()})
     try:

@@ -8,6 +8,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator.findings import Findings
 from tieline.common.arrays import Bools, Floats
+from tieline.study.fields import LARGEST_NUMBER
 
 Rows = tuple[Floats | Bools, ...]
 
@@ -23,6 +24,10 @@ def check_shape(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
     for item in sorted(rows.keys() - current - earlier.keys()):
         findings.add("unknown", item, "does not belong to the area")
     if _are_series([row for series in rows.values() for row in series], periods):
+        # The other numbers are bounded by the files' limits.
+        for name, row in plan.series.items():
+            reason = f"must be no larger than {LARGEST_NUMBER:g}"
+            findings.forbid("format", [f"series/{name}"], np.abs(row) > LARGEST_NUMBER, reason)
         return
     for item, series in rows.items():
         if not _are_series(series, periods):

@@ -17,8 +17,7 @@ def check_system(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
         under = farm.power_output_minimum.clip(min=0) - mw
         findings.limit("renewable", item, under, "runs under its minimum")
         findings.limit("renewable", item, mw - farm.power_output_maximum, "exceeds its forecast")
-    for tie in inputs.brief.ties:
-        check_flow(findings, tie, plan.flows_mw[tie.name])
+    check_flows(findings, inputs, plan)
     _check_shortage(findings, plan, SHED, file.demand, file.shedding_price)
     _check_shortage(findings, plan, RESERVE_SHORT, file.reserves, file.reserve_shortfall_price)
 
@@ -43,8 +42,19 @@ def _check_shortage(
         findings.limit("shortage", [name], mw - needed_mw.clip(min=0), "exceeds all that is needed")
 
 
-def check_flow(findings: Findings, tie: border_pb2.Tie, flow_mw: Floats) -> None:
-    """Check one party's figures for a tie against the tie's limits and ramp."""
+def check_flows(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
+    for tie in inputs.brief.ties:
+        start = inputs.ramp_starts.get(tie.name)
+        check_flow(findings, tie, plan.flows_mw[tie.name], start.allowance_mw if start else 0)
+
+
+def check_flow(
+    findings: Findings, tie: border_pb2.Tie, flow_mw: Floats, allowance_mw: float = 0
+) -> None:
+    """Check one party's figures for a tie against the tie's limits and ramp.
+
+    The step into the first open period may be longer by the allowance.
+    """
     item, start = [f"flows/{tie.name}"], findings.from_period
     lowest, highest = -np.array(tie.reverse_limit_mw), np.array(tie.limit_mw)
     beyond = np.maximum(flow_mw - highest, lowest - flow_mw)
@@ -53,6 +63,7 @@ def check_flow(findings: Findings, tie: border_pb2.Tie, flow_mw: Floats) -> None
         return
     initial = tie.flow_t0_mw if tie.HasField("flow_t0_mw") else flow_mw[0]
     change, ramp = np.abs(np.diff(flow_mw, prepend=initial)), np.array(tie.ramp_mw)
+    ramp[start] += allowance_mw
     if start > 0 and beyond[start - 1] > TOLERANCE_MW:
         # Today's limits exclude the past: the tie has tripped, and moves as far as it must.
         last = flow_mw[start - 1]

@@ -123,7 +123,8 @@ def _check_commitment(
     findings.forbid("min_down", items, resting & on, "starts too soon after stopping")  # (5), (14)
     findings.forbid("outage", items, fleet.out & on, "runs during its outage")
 
-    excused = resting & (earlier_began < start) & follows_on  # the past left it no choice
+    # The past left it no choice. An earlier build may have recorded a rest as 0 periods old.
+    excused = resting & (earlier_began < start + ~was_on[:, [start]]) & follows_on
     for row in np.flatnonzero(fleet.out.any(axis=1)):
         # The first period in which its rest from before the run lets it start, or None if it runs.
         ready = None

@@ -240,8 +240,10 @@ type Basis struct {
 	// The scenario that the version was made under, or empty.
 	Scenario      string     `protobuf:"bytes,10,opt,name=scenario,proto3" json:"scenario,omitempty"`
 	PhysicalFlows []*v1.Flow `protobuf:"bytes,40,rep,name=physical_flows,json=physicalFlows,proto3" json:"physical_flows,omitempty"`
-	// Once the horizon has rolled: each tie's flow in the one period before it.
-	CarriedFlows  []*v1.Flow `protobuf:"bytes,41,rep,name=carried_flows,json=carriedFlows,proto3" json:"carried_flows,omitempty"`
+	// The flows of `carried` on the version's own ties, as protocol 3 reads and writes them.
+	CarriedFlows []*v1.Flow `protobuf:"bytes,41,rep,name=carried_flows,json=carriedFlows,proto3" json:"carried_flows,omitempty"`
+	// Unset if an earlier build made the version, or a restore rebuilt it.
+	Carried       *Carried `protobuf:"bytes,42,opt,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +320,68 @@ func (x *Basis) GetCarriedFlows() []*v1.Flow {
 	return nil
 }
 
+func (x *Basis) GetCarried() *Carried {
+	if x != nil {
+		return x.Carried
+	}
+	return nil
+}
+
+// Carried is what had been committed for the one period before a version's horizon.
+type Carried struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if no version covered that period. The grid's flow_t0_mw then applies.
+	Rolled bool `protobuf:"varint,1,opt,name=rolled,proto3" json:"rolled,omitempty"`
+	// Any other tie carried nothing.
+	Ties          []*Carried_Tie `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Carried) Reset() {
+	*x = Carried{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Carried) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Carried) ProtoMessage() {}
+
+func (x *Carried) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Carried.ProtoReflect.Descriptor instead.
+func (*Carried) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Carried) GetRolled() bool {
+	if x != nil {
+		return x.Rolled
+	}
+	return false
+}
+
+func (x *Carried) GetTies() []*Carried_Tie {
+	if x != nil {
+		return x.Ties
+	}
+	return nil
+}
+
 // Proposal is an agreement that the areas are asked to prepare. It is stored once all have.
 type Proposal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -335,7 +399,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +411,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +424,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Proposal) GetKey() *v1.PlanKey {
@@ -429,7 +493,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +505,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +518,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Checkpoint) GetBaseVersion() uint64 {
@@ -502,7 +566,7 @@ type TracePage struct {
 
 func (x *TracePage) Reset() {
 	*x = TracePage{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +578,7 @@ func (x *TracePage) String() string {
 func (*TracePage) ProtoMessage() {}
 
 func (x *TracePage) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +591,7 @@ func (x *TracePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TracePage.ProtoReflect.Descriptor instead.
 func (*TracePage) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TracePage) GetSamples() []*v1.Progress_Sample {
@@ -553,7 +617,7 @@ type Login struct {
 
 func (x *Login) Reset() {
 	*x = Login{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +629,7 @@ func (x *Login) String() string {
 func (*Login) ProtoMessage() {}
 
 func (x *Login) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +642,7 @@ func (x *Login) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Login.ProtoReflect.Descriptor instead.
 func (*Login) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Login) GetCertificatesDer() [][]byte {
@@ -624,7 +688,7 @@ type Inputs struct {
 
 func (x *Inputs) Reset() {
 	*x = Inputs{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +700,7 @@ func (x *Inputs) String() string {
 func (*Inputs) ProtoMessage() {}
 
 func (x *Inputs) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +713,7 @@ func (x *Inputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inputs.ProtoReflect.Descriptor instead.
 func (*Inputs) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Inputs) GetAreaGzip() []byte {
@@ -690,7 +754,7 @@ type WhatIfStarts struct {
 
 func (x *WhatIfStarts) Reset() {
 	*x = WhatIfStarts{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +766,7 @@ func (x *WhatIfStarts) String() string {
 func (*WhatIfStarts) ProtoMessage() {}
 
 func (x *WhatIfStarts) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +779,7 @@ func (x *WhatIfStarts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhatIfStarts.ProtoReflect.Descriptor instead.
 func (*WhatIfStarts) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WhatIfStarts) GetUnixMs() []int64 {
@@ -742,7 +806,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +818,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +831,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Result) GetJob() string {
@@ -830,7 +894,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +906,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +919,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Prepared) GetHolding() *v1.Holding {
@@ -870,6 +934,75 @@ func (x *Prepared) GetPlanGzip() []byte {
 		return x.PlanGzip
 	}
 	return nil
+}
+
+// Tie is a flow, which is positive from `from_area` to `to_area`.
+type Carried_Tie struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	FromArea      string                 `protobuf:"bytes,2,opt,name=from_area,json=fromArea,proto3" json:"from_area,omitempty"`
+	ToArea        string                 `protobuf:"bytes,3,opt,name=to_area,json=toArea,proto3" json:"to_area,omitempty"`
+	Mw            float64                `protobuf:"fixed64,4,opt,name=mw,proto3" json:"mw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Carried_Tie) Reset() {
+	*x = Carried_Tie{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Carried_Tie) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Carried_Tie) ProtoMessage() {}
+
+func (x *Carried_Tie) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Carried_Tie.ProtoReflect.Descriptor instead.
+func (*Carried_Tie) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *Carried_Tie) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Carried_Tie) GetFromArea() string {
+	if x != nil {
+		return x.FromArea
+	}
+	return ""
+}
+
+func (x *Carried_Tie) GetToArea() string {
+	if x != nil {
+		return x.ToArea
+	}
+	return ""
+}
+
+func (x *Carried_Tie) GetMw() float64 {
+	if x != nil {
+		return x.Mw
+	}
+	return 0
 }
 
 var File_tieline_records_v1_records_proto protoreflect.FileDescriptor
@@ -887,7 +1020,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
-	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\x83\x02\n" +
+	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\xba\x02\n" +
 	"\x05Basis\x12$\n" +
 	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12\x1d\n" +
 	"\n" +
@@ -896,7 +1029,16 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\bscenario\x18\n" +
 	" \x01(\tR\bscenario\x127\n" +
 	"\x0ephysical_flows\x18( \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\x125\n" +
-	"\rcarried_flows\x18) \x03(\v2\x10.tieline.v1.FlowR\fcarriedFlows\"\x96\x02\n" +
+	"\rcarried_flows\x18) \x03(\v2\x10.tieline.v1.FlowR\fcarriedFlows\x125\n" +
+	"\acarried\x18* \x01(\v2\x1b.tieline.records.v1.CarriedR\acarried\"\xb7\x01\n" +
+	"\aCarried\x12\x16\n" +
+	"\x06rolled\x18\x01 \x01(\bR\x06rolled\x123\n" +
+	"\x04ties\x18\x02 \x03(\v2\x1f.tieline.records.v1.Carried.TieR\x04ties\x1a_\n" +
+	"\x03Tie\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tfrom_area\x18\x02 \x01(\tR\bfromArea\x12\x17\n" +
+	"\ato_area\x18\x03 \x01(\tR\x06toArea\x12\x0e\n" +
+	"\x02mw\x18\x04 \x01(\x01R\x02mw\"\x96\x02\n" +
 	"\bProposal\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x1b\n" +
@@ -957,58 +1099,62 @@ func file_tieline_records_v1_records_proto_rawDescGZIP() []byte {
 	return file_tieline_records_v1_records_proto_rawDescData
 }
 
-var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*Counter)(nil),               // 0: tieline.records.v1.Counter
 	(*Presence)(nil),              // 1: tieline.records.v1.Presence
 	(*Run)(nil),                   // 2: tieline.records.v1.Run
 	(*Timetable)(nil),             // 3: tieline.records.v1.Timetable
 	(*Basis)(nil),                 // 4: tieline.records.v1.Basis
-	(*Proposal)(nil),              // 5: tieline.records.v1.Proposal
-	(*Checkpoint)(nil),            // 6: tieline.records.v1.Checkpoint
-	(*TracePage)(nil),             // 7: tieline.records.v1.TracePage
-	(*Login)(nil),                 // 8: tieline.records.v1.Login
-	(*Inputs)(nil),                // 9: tieline.records.v1.Inputs
-	(*WhatIfStarts)(nil),          // 10: tieline.records.v1.WhatIfStarts
-	(*Result)(nil),                // 11: tieline.records.v1.Result
-	(*Prepared)(nil),              // 12: tieline.records.v1.Prepared
-	(*v1.Run)(nil),                // 13: tieline.v1.Run
-	(*v1.PlanKey)(nil),            // 14: tieline.v1.PlanKey
-	(*v1.Timetable)(nil),          // 15: tieline.v1.Timetable
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*v1.Grid)(nil),               // 17: tieline.v1.Grid
-	(*v1.Price)(nil),              // 18: tieline.v1.Price
-	(*v1.Flow)(nil),               // 19: tieline.v1.Flow
-	(*v1.Progress)(nil),           // 20: tieline.v1.Progress
-	(*v1.Progress_Sample)(nil),    // 21: tieline.v1.Progress.Sample
-	(*v1.Brief)(nil),              // 22: tieline.v1.Brief
-	(*v1.Answer)(nil),             // 23: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 24: tieline.v1.Holding
+	(*Carried)(nil),               // 5: tieline.records.v1.Carried
+	(*Proposal)(nil),              // 6: tieline.records.v1.Proposal
+	(*Checkpoint)(nil),            // 7: tieline.records.v1.Checkpoint
+	(*TracePage)(nil),             // 8: tieline.records.v1.TracePage
+	(*Login)(nil),                 // 9: tieline.records.v1.Login
+	(*Inputs)(nil),                // 10: tieline.records.v1.Inputs
+	(*WhatIfStarts)(nil),          // 11: tieline.records.v1.WhatIfStarts
+	(*Result)(nil),                // 12: tieline.records.v1.Result
+	(*Prepared)(nil),              // 13: tieline.records.v1.Prepared
+	(*Carried_Tie)(nil),           // 14: tieline.records.v1.Carried.Tie
+	(*v1.Run)(nil),                // 15: tieline.v1.Run
+	(*v1.PlanKey)(nil),            // 16: tieline.v1.PlanKey
+	(*v1.Timetable)(nil),          // 17: tieline.v1.Timetable
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*v1.Grid)(nil),               // 19: tieline.v1.Grid
+	(*v1.Price)(nil),              // 20: tieline.v1.Price
+	(*v1.Flow)(nil),               // 21: tieline.v1.Flow
+	(*v1.Progress)(nil),           // 22: tieline.v1.Progress
+	(*v1.Progress_Sample)(nil),    // 23: tieline.v1.Progress.Sample
+	(*v1.Brief)(nil),              // 24: tieline.v1.Brief
+	(*v1.Answer)(nil),             // 25: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 26: tieline.v1.Holding
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
-	13, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
-	14, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	15, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
-	16, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
-	17, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	18, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	19, // 6: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
-	19, // 7: tieline.records.v1.Basis.carried_flows:type_name -> tieline.v1.Flow
-	14, // 8: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	19, // 9: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
-	4,  // 10: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	20, // 11: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	20, // 12: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	21, // 13: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	16, // 14: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	22, // 15: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	23, // 16: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	24, // 17: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
+	16, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
+	17, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	18, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	19, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	20, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	21, // 6: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
+	21, // 7: tieline.records.v1.Basis.carried_flows:type_name -> tieline.v1.Flow
+	5,  // 8: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
+	14, // 9: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
+	16, // 10: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	21, // 11: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	4,  // 12: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
+	22, // 13: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	22, // 14: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	23, // 15: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	18, // 16: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	24, // 17: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	25, // 18: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	26, // 19: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
@@ -1022,7 +1168,7 @@ func file_tieline_records_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_records_v1_records_proto_rawDesc), len(file_tieline_records_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,136 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+)
+
+// A tie's ramp starts from the flow that was last committed for the period before. That is worked out here
+// alone, from committed versions, and goes to the method and to both ends. See journal/bug-w1-carried-state.md.
+
+// StartingFlows returns each tie's committed flow in the period before a run's first open one, as a series of
+// one number. It returns none if the run continues no version, and so starts from the grid's flow_t0_mw.
+func (b Base) StartingFlows(ties []*pb.Tie, h Horizon, from int) (flows []*pb.Flow) {
+	shift, leadsIn := b.Shift(h)
+	before := b.before(shift + from)
+	if !leadsIn || !before.GetRolled() {
+		return nil
+	}
+	for _, tie := range ties {
+		flows = append(flows, &pb.Flow{Tie: tie.Name, Mw: []float64{flowOn(tie, before.Ties)}})
+	}
+	return flows
+}
+
+// CarriedInto returns the record of the period before a horizon, for a version that continues this one.
+// It lists the ties of that time, whichever ties the new version has.
+func (b Base) CarriedInto(h Horizon) *records.Carried {
+	if shift, leadsIn := b.Shift(h); leadsIn && b.before(shift) != nil {
+		return b.before(shift)
+	}
+	return &records.Carried{}
+}
+
+// before describes the period before one of the version's.
+func (b Base) before(period int) *records.Carried {
+	if period <= 0 {
+		return b.Basis.GetCarried()
+	}
+	carried := &records.Carried{Rolled: true}
+	for _, tie := range b.Basis.GetGrid().GetTies() {
+		if flows := FlowsOn([]*pb.Tie{tie}, b.Version.GetFlows()); len(flows) > 0 && period <= len(flows[0].Mw) {
+			carried.Ties = append(carried.Ties, carrying(tie, flows[0].Mw[period-1]))
+		}
+	}
+	return carried
+}
+
+func carrying(tie *pb.Tie, mw float64) *records.Carried_Tie {
+	return &records.Carried_Tie{Name: tie.Name, FromArea: tie.FromArea, ToArea: tie.ToArea, Mw: mw}
+}
+
+// flowOn signs a flow as the tie is signed today. A tie that did not then join these two areas carried nothing.
+func flowOn(tie *pb.Tie, carried []*records.Carried_Tie) float64 {
+	for _, was := range carried {
+		switch {
+		case was.Name != tie.Name:
+		case was.FromArea == tie.FromArea && was.ToArea == tie.ToArea:
+			return was.Mw
+		case was.FromArea == tie.ToArea && was.ToArea == tie.FromArea:
+			return 0 - was.Mw
+		}
+	}
+	return 0
+}
+
+// Continuable reads a version for a run to continue. If an earlier build made it, or a restore rebuilt it, it
+// has no record of the period before its horizon. That is then found in the versions that it continued.
+func (l Ledger) Continuable(ctx context.Context, number uint64) (Base, error) {
+	base, err := l.Base(ctx, number)
+	if err != nil || base.Basis.GetCarried() != nil || StartOf(base.Version.Key) == nil {
+		return base, err
+	}
+	carried, err := l.findCarried(ctx, base)
+	if err != nil && len(base.Basis.GetCarriedFlows()) > 0 && l.isArchiving(ctx) {
+		carried, err = carriedByProtocol3(base.Basis), nil // No run should wait for the archive.
+	}
+	if err != nil {
+		return base, fmt.Errorf("the flows before the horizon of version %d: %w", number, err)
+	}
+	base.Basis = proto.CloneOf(base.Basis)
+	base.Basis.Carried = carried
+	return base, nil
+}
+
+func (l Ledger) findCarried(ctx context.Context, base Base) (*records.Carried, error) {
+	h := HorizonOf(base.Basis.GetGrid(), StartOf(base.Version.Key))
+	for {
+		earlier, err := l.continuedBy(ctx, base.Version)
+		// Only a run that went back can begin before its base. If its record is lost too, it is taken to have gone
+		// back to the last version from which it could have.
+		for err == nil && earlier.Version.Key.GetStartUnixMs() > h.StartUnixMS() {
+			earlier, err = l.lastKnown(ctx, earlier.Version.Number-1)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if shift, leadsIn := earlier.Shift(h); shift != 0 || !leadsIn || earlier.Basis.GetCarried() != nil {
+			return earlier.CarriedInto(h), nil
+		}
+		base = earlier
+	}
+}
+
+// continuedBy reads the version from which another took its past.
+func (l Ledger) continuedBy(ctx context.Context, version *pb.Version) (Base, error) {
+	var record *records.Run // The keys of earlier builds do not say whether a run went back.
+	if err := store.Read(ctx, l.Store, store.One(runPrefix+version.Key.GetRun(), &record)); err != nil {
+		return Base{}, err
+	}
+	number := cmp.Or(version.Key.GetBackToVersion(), record.GetRun().GetRequest().GetBackToVersion(), version.Key.GetBaseVersion())
+	return l.lastKnown(ctx, min(number, version.Number-1)) // An area may have made the key up, in a recollection.
+}
+
+func (l Ledger) isArchiving(ctx context.Context) bool {
+	var archived uint64
+	return store.Read(ctx, l.Store, store.Count(archivedKey, &archived)) == nil && archived > 0
+}
+
+// carriedByProtocol3 reads the record that protocol 3 kept, which lacks the ties' ends.
+func carriedByProtocol3(basis *records.Basis) *records.Carried {
+	carried, ties := &records.Carried{Rolled: true}, basis.GetGrid().GetTies()
+	for _, flow := range basis.CarriedFlows {
+		if k := slices.IndexFunc(ties, func(tie *pb.Tie) bool { return tie.Name == flow.Tie }); k >= 0 {
+			carried.Ties = append(carried.Ties, carrying(ties[k], flow.Mw[0]))
+		}
+	}
+	return carried
+}

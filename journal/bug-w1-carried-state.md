@@ -1,0 +1,40 @@
+# W1: The state at the start of a run had several sources
+
+**State:** fixed.
+
+**How it showed.** In fourteen ways, none of which needed a fault. After a roll, a version under a scenario, an outage, a hold,
+a restore or an upgrade, the next run could break a ramp or a minimum time, claim a false gap bound, give a false proof, or price
+until its deadline.
+
+**Cause.** The coordinator and the two ends of a tie each worked out the starting state for themselves. The areas also stored it
+after bending it to that run's data, so a scenario rewrote the past.
+
+**The fix** is one rule: what was committed is recorded as it was, and allowances are made on a working copy.
+
+| Who | What it does | Where |
+|---|---|---|
+| The coordinator | Records with each version the flows before its horizon, with the ties' ends, even for ties that the version lacks. For a version without that record it looks in the versions before. It gives the starting flows to the method, to the rule for trips, and in the brief to both ends. | `publish/carried.go` |
+| An area | Keeps `initial` unbent, with the units that the version lacks. It uses its own figure for a flow if that is within 0.25 MW of the published one, and otherwise the published one. | `area/model/rolling.py` |
+| Both ends | Decide from the published flow whether a tie has tripped, so they decide alike. A flow that only rounding has stranded spreads that over its steps, by at most 0.005 MW each. | `area/model/ramp_start.py` |
+
+If an end's own flow differs from the published one, it plans within the ramp from both. The stopping test uses that same set, so
+it can pass. The bound for the gap, and any proof that no agreement exists, come from a second model that ramps from the
+published flow alone. They are therefore true for the published past, and for any narrower one. New plans that miss the base
+version's flows no longer beat plans that agree exactly.
+
+We considered having the coordinator add an allowance to the bound. It cannot: the worth of a ramp that binds inside one area is
+not in any multiplier that crosses the border.
+
+**Tests.** `tests/cluster/test_starting_state.py`, `tests/area/model/test_starting_state.py`,
+`tests/negotiation/test_mismatched_past.py`, `TestTheStartingFlowIsFoundInTheVersionsBefore`, and the random chains of `tests/chains`.
+
+**Cost.**
+
+- `Brief.starting_flows` and `PlanKey.back_to_version` cross the border. Both say only what the area has been told before. `Basis.carried` is stored. The plan's format is unchanged.
+- An area whose past differs from the schedule by more than 0.001 MW builds a second model, and proves each bound twice.
+- After an upgrade or a restore, the leader reads back through the versions of the present horizon, until a new one is committed.
+  If some are archived, the archive is out of reach, and protocol 3 recorded no flows, runs wait for the archive.
+- The rule holds fully once the coordinator and all workers are upgraded. A unit's state that an earlier build has already bent stays
+  so until the next roll, since only that build's plan has it. A tie's is corrected.
+- An end whose own flow is up to 0.25 MW beyond a descent that is exactly tight takes a first step that is longer by as much.
+  No plan could keep both its ramp and the limit.

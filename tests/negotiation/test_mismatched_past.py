@@ -1,0 +1,61 @@
+"""Runs that need a tie's whole ramp, after a version in which its ends differed a little."""
+
+import json
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+from tieline.area.engines.solver_choice import BIDS_ONLY_MILP
+from tieline.reference.audit import audit
+from tieline.study import load_study
+from tieline.study.documents import write_json
+
+from bench.rehearsal import Setting, rehearse
+from tests.catalogue.handmade import unit_document
+
+# Each has the least cost of its open periods, in which the flow goes from 100 MW by 50 MW a period.
+SCENARIOS = {
+    "short": ({"demand": [100, 100, 250, 300], "shedding_price": 1000}, 261_500),
+    "spare": ({"demand": [100, 100, 0, 0]}, 46_000),
+}
+
+
+@pytest.mark.parametrize("bids_only", [(), ("a",)])
+@pytest.mark.parametrize("ends_mw", [(99.9, 100), (99.9, 100.1), (100.2, 100.2)])
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_each_party_keeps_the_ramp_from_its_own_past_and_the_bound_is_true(
+    tmp_path: Path,
+    negotiator: Path,
+    scenario: str,
+    ends_mw: tuple[float, float],
+    bids_only: tuple[str, ...],
+) -> None:
+    patch, least_cost = SCENARIOS[scenario]
+    tie = {"from": "a", "to": "b", "limit_mw": 500, "ramp_mw": 50}
+    write_json(tmp_path / "grid.json", {"periods": 4, "areas": ["a", "b"], "ties": {"link": tie}})
+    for name, demand_mw, most_mw, cost in ("a", 100, 200, 10), ("b", 600, 1000, 50):
+        units = {"g": unit_document(0, most_mw, cost, must_run=1)}
+        file = {"time_periods": 4, "demand": demand_mw, "reserves": 0, "thermal_generators": units}
+        write_json(tmp_path / f"areas/{name}.json", file)
+    write_json(tmp_path / "scenarios/later/areas/a.json", patch)
+    base = rehearse(load_study(tmp_path), Setting(negotiator, improve_for_s=0))
+    assert base.result
+    plans = {}
+    for name, mw in zip("ab", ends_mw, strict=True):
+        plan = json.loads(base.result.plan_json[name])
+        plan["flows"]["link"][1] = mw
+        plans[name] = json.dumps(plan).encode()
+    base = replace(base, result=replace(base.result, plan_json=plans))
+
+    study = load_study(tmp_path, "later")
+    setting = Setting(negotiator, base=base, from_period=2, improve_for_s=0, processor_limit_s=20)
+    run = rehearse(study, replace(setting, bids_only=bids_only, engine=BIDS_ONLY_MILP))
+    assert run.result, run.reason
+    assert run.rounds < 200
+    checked = audit(study, run.result, 2, base.result)
+    assert checked.violations == ()
+    for name, mw in zip("ab", ends_mw, strict=True):
+        assert abs(json.loads(run.result.plan_json[name])["flows"]["link"][2] - mw) <= 50.005
+    assert run.gap_bound is not None
+    assert checked.cost is not None
+    assert checked.cost <= least_cost + run.gap_bound + 1
