@@ -100,12 +100,14 @@ class Case:
     size: str
     seed: int
     kind: Kind
+    share_offers: bool = False
 
     @property
     def settings(self) -> Settings:
         settings = replace(
             SIZES[self.size],
             seed=self.seed,
+            share_offers=self.share_offers,
             day=self.kind.day or MIXED_DAYS[self.seed % len(MIXED_DAYS)],
             updates=self.kind.updates,
             fleet=FLEETS[self.seed % len(FLEETS)],
@@ -177,7 +179,8 @@ def _largest_traders(study: Study, count: int) -> tuple[str, ...]:
 def study_key(folder: Path) -> str:
     """Names a study by its contents, so that no figure outlives a change of the generator."""
     files = folder / "grid.json", *sorted(folder.glob("areas/*"))
-    return _digest(b"".join(map(Path.read_bytes, files)))
+    # The consent to offers changes the search, and not what there is to be found.
+    return _digest(b"".join(map(Path.read_bytes, files)).replace(b', "share_offers": true', b""))
 
 
 @cache
@@ -198,6 +201,7 @@ def add_case_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--count", type=int, default=4, help="studies of each kind")
     parser.add_argument("--skip", type=int, default=0, help="leave out this many first seeds")
     parser.add_argument("--updates", type=int, help="the length of the chain of the kind `updates`")
+    parser.add_argument("--share-offers", action="store_true", help="the areas consent to offers")
     parser.add_argument("--jobs", type=int, default=4, help="cores to use, and studies at once")
 
 
@@ -211,7 +215,7 @@ def chosen_cases(arguments: argparse.Namespace) -> list[Case]:
     first = FIRST_SEEDS[arguments.seeds] + arguments.skip
     kinds = KINDS | ({"updates": Kind(updates=arguments.updates)} if arguments.updates else {})
     return [
-        Case(name, arguments.size, seed, kinds[name])
+        Case(name, arguments.size, seed, kinds[name], arguments.share_offers)
         for seed in range(first, first + arguments.count)
         for name in arguments.kinds or kinds
     ]

@@ -16,8 +16,9 @@ from tests.adapter.example import EXAMPLE, example_study
     ("changes", "message"),
     [
         ({"solver": "nowhere:Solver"}, "solver: 'nowhere:Solver' cannot be loaded"),
-        ({"solver": "os:abort"}, "solver: 'os:abort' is not a subclass"),
-        ({"solver": "tieline.adapter:Solver"}, "solver: .* lacks __init__, cost, solve"),
+        ({"solver": "os:abort"}, "solver: 'os:abort' cannot be loaded"),
+        ({"solver": "valley:Highs"}, "solver: 'valley:Highs' is not a subclass"),
+        ({"solver": "valley:Solver"}, "solver: .* lacks __init__, cost, solve"),
         ({"lake_mwh": None}, "lake_mwh: is missing"),
         ({"demand_mw": [1] * 9}, "a series must have 8 periods for this run, not 9"),
         ({"gas": {"per_mwh": 0}}, "solver: .* typical_price"),

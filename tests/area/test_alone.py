@@ -11,6 +11,8 @@ from tests.adapter.example import EXAMPLE, example_study
 from tests.area.handmade import RUNNING, inputs, plan
 from tests.cluster.rig import write_json
 
+pytestmark = pytest.mark.usefixtures("named_engines")
+
 
 def test_the_range_holds_the_optimum_of_a_study_whose_ties_are_closed(tmp_path: Path) -> None:
     settings = Settings(2, (5, 8), periods=6, seed=3, networks=Networks.ALL, money_scale=0.01)

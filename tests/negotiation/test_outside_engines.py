@@ -11,6 +11,8 @@ from bench.rehearsal import Setting, rehearse
 from tests.adapter.example import faults
 from tests.adapter.outsiders.study import PROGRAM, write_study
 
+pytestmark = pytest.mark.usefixtures("named_engines")
+
 
 def test_three_poor_engines_conform_and_agree(negotiator: Path, tmp_path: Path) -> None:
     bound = write_study(tmp_path, ["program", "class", "file"], 1, units=5, periods=4, tries=30)

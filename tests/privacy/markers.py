@@ -56,6 +56,8 @@ def write_study(folder: Path) -> Path:
         "areas/middle.json": _area(50, coal=unit_document(0, 200, 25)),
         "areas/south.json": _area(80, gas=unit_document(0, 200, 40)),
     }
+    for area in ("north", "middle"):  # The south does not consent.
+        files[f"areas/{area}.json"]["share_offers"] = True
     loop = {"upper-tie": {"reactance": 0.1}, LOOP_TIE: ties["upper-tie"] | {"reactance": 0.3}}
     consent, placed = {"share_market_flows": True}, {"tie_bus": {LOOP_TIE: f"{NAME}-plant"}}
     for scenario in (LOOP, LOOP_WITHOUT_CONSENT):

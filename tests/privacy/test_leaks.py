@@ -172,6 +172,12 @@ def test_an_area_is_sent_terms_for_its_own_ties_only(recording: Recording) -> No
             assert {len(values) for values in tables} <= {size}
 
 
+def test_only_the_areas_that_consent_make_offers(recording: Recording) -> None:
+    answers = [(area, m.answer) for area, m in recording.messages() if isinstance(m, Report)]
+    offering = {area for area, a in answers if a.offered_mw or a.HasField("residual_change")}
+    assert offering == {"north", "middle"}
+
+
 def test_the_bids_that_an_area_is_sent_are_one_curve(recording: Recording) -> None:
     orders = [m.order for _, m in recording.messages() if isinstance(m, Instruction)]
     turns = [order for order in orders if order.task.offer.HasField("bids")]

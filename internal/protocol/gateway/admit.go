@@ -16,16 +16,16 @@ func (l *Leader) admit(r *run, b *branch) {
 		l.stopSolving(other)
 	}
 	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
-		consents, err := sharesMarketFlows(ctx, l.Area.Store, brief)
+		given, err := readConsent(ctx, l.Area.Store, brief)
 		if err != nil {
 			return nil, err
 		}
-		entry, objection, err := acceptance.Admit(ctx, l.Area, brief, consents, now)
+		entry, objection, err := acceptance.Admit(ctx, l.Area, brief, given.marketFlows, now)
 		return func() {
 			repeated := entry.Declined == r.answered.GetDeclined()
 			r.answered = entry
 			if objection == nil {
-				r.admitted = brief
+				r.admitted, r.consent = brief, given
 				return
 			}
 			if !repeated {

@@ -38,6 +38,8 @@ type run struct {
 	// are given. answered is the run's entry in the list of answered runs, as it was last stored.
 	admitted *pb.Brief
 	answered *pb.AnsweredRun
+	// consent is that of the admitted brief's files.
+	consent consent
 	// results has the stored results, least recently used first.
 	results []*records.Result
 
@@ -170,7 +172,7 @@ func (l *Leader) solve(r *run, b *branch) {
 		if b.solving.GetEpoch() == instruction.Epoch {
 			l.stopSolving(b)
 		}
-		l.respond(b, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: result.Answer}})
+		l.respond(b, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: r.consent.allowed(result.Answer)}})
 		return
 	}
 	from := order.GetTask().FromState

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from tieline.api.schedule_data import ScheduleData
+from tieline.common.named_code import import_without_settings
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
@@ -16,6 +17,7 @@ class Schedule(ScheduleData):
 
     def plot(self) -> Figure:
         """Each area's net export, and the border prices."""
+        import_without_settings("matplotlib", "matplotlibrc")
         from tieline.api.plot import plot_schedule
 
         return plot_schedule(self)

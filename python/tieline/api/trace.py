@@ -6,6 +6,7 @@ from dataclasses import astuple, dataclass, fields
 from typing import TYPE_CHECKING, Self
 
 from tieline.api.trace_round import Round
+from tieline.common.named_code import import_without_settings
 from tieline.v1.coordinator_pb2 import GetTraceResponse
 
 if TYPE_CHECKING:
@@ -35,6 +36,7 @@ class Trace:
         return DataFrame(map(astuple, self.rounds), columns=[field.name for field in fields(Round)])
 
     def plot(self, *, against_time: bool = False) -> Figure:
+        import_without_settings("matplotlib", "matplotlibrc")
         from tieline.api.trace_plot import plot_rounds
 
         return plot_rounds(self.rounds, self.run, against_time=against_time)

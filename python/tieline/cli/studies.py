@@ -69,6 +69,14 @@ def generate(
         int, Option(help="Add a chain of this many small forecast updates, as scenarios.")
     ] = 0,
     reactances: Reactances = False,
+    share_offers: Annotated[
+        bool,
+        Option(
+            "--share-offers",
+            help="Have every area's file consent to sending its supply curve. Small areas then "
+            "find cheaper schedules.",
+        ),
+    ] = False,
     as_json: options.Json = False,
 ) -> None:
     """Write a synthetic study. It has a feasible schedule unless you give --day shortage."""
@@ -88,6 +96,7 @@ def generate(
         day=generator.Day(day),
         updates=updates,
         reactances=reactances,
+        share_offers=share_offers,
     )
     study = generator.generate(out, settings)
     ties, scenarios = len(study.grid["ties"]), list(study.scenarios)

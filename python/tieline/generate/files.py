@@ -176,6 +176,8 @@ def _area_document(draft: Draft, name: str) -> Document:
     }
     if draft.settings.reactances:
         document["share_market_flows"] = True
+    if draft.settings.share_offers:
+        document["share_offers"] = True
     return document
 
 

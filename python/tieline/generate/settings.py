@@ -64,6 +64,7 @@ class Settings:
     day: Day = Day.ORDINARY
     updates: int = 0  # the length of a chain of small forecast updates, written as scenarios
     reactances: bool = False  # whether the AC ties obey Kirchhoff's laws
+    share_offers: bool = False  # whether the areas consent to sending their supply curves
 
     def __post_init__(self) -> None:
         fewest, most = self.generators

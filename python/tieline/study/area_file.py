@@ -118,6 +118,7 @@ class AreaFile(Model):
     renewable_generators: dict[Name, RenewableGenerator] = Field(default_factory=dict)
     network: Network | None = None
     share_market_flows: bool = False  # its consent to ties that have a reactance
+    share_offers: bool = False  # its consent to sending its supply curve
     # For each MW and period. Without its price, neither kind of shortage is allowed.
     shedding_price: Amount | None = None
     reserve_shortfall_price: Amount | None = None

@@ -10,6 +10,7 @@ from typing import Any
 from pydantic import ValidationError
 
 from tieline.common.arrays import Floats
+from tieline.common.named_code import allow_solver, is_named
 from tieline.common.solver_interface import Area, Engine
 from tieline.external.engine import ProgramEngine
 from tieline.external.program import SOLVER, ExternalProgram
@@ -46,6 +47,7 @@ class OwnFile:
         elif self.solver not in (configured, *SHIPPED):
             reason = f"is {self.solver!r}, but the worker's node.json names {configured!r}"
             raise FieldError(reason, "solver")
+        allow_solver(configured)
 
     def check(self, brief: border_pb2.Brief) -> Engine:
         """Have the solver read the file, as for a run that begins where the file does."""
@@ -119,6 +121,13 @@ class Start(Model):
 
 def find_solver(name: str) -> type[Engine]:
     """Import a solver's class. Nothing else that a file may name is ever called."""
+    if name not in {*SHIPPED, *SHIPPED.values()} and not is_named(name):
+        raise FieldError(
+            f"{name!r} cannot be loaded: it is not the MODULE:CLASS of a module in a folder on "
+            "PYTHONPATH, and a file alone never makes Tieline run code. If you trust the module, "
+            "put its folder on PYTHONPATH",
+            "solver",
+        )
     try:
         found = resolve_name(SHIPPED.get(name, name))
     except (ImportError, AttributeError, ValueError) as error:

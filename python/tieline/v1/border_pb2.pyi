@@ -6,7 +6,7 @@ Everything that crosses an area's border, in either direction.
 Only numbers, identifiers and enumerations appear here. There is no free text and there are no
 bytes, because a solver's error message can leak a model. No cost or objective value is sent,
 although much can be inferred from what is: see docs/guarantees.md. Market flows and the Thevenin
-matrix cross only for ties with a reactance, and with the area's consent.
+matrix cross only for ties with a reactance, and with the area's consent. Offers need its consent too.
 """
 
 from collections import abc as _abc
@@ -976,7 +976,7 @@ class Answer(_message.Message):
     @_builtins.property
     def offered_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """For an OfferTask: the net export at each level of price, laid out as the shifts are. An area that makes no
-        offer leaves it empty.
+        offer leaves it empty. The gateway removes this and the next field unless the area's file sets `share_offers`.
         """
 
     def __init__(

@@ -6,7 +6,7 @@ Everything that crosses an area's border, in either direction.
 Only numbers, identifiers and enumerations appear here. There is no free text and there are no
 bytes, because a solver's error message can leak a model. No cost or objective value is sent,
 although much can be inferred from what is: see docs/guarantees.md. Market flows and the Thevenin
-matrix cross only for ties with a reactance, and with the area's consent.
+matrix cross only for ties with a reactance, and with the area's consent. Offers need its consent too.
 """
 
 from collections import abc as _abc

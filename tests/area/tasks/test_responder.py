@@ -34,7 +34,9 @@ from tests.catalogue.handmade import unit_document
 PERIODS = 2
 
 
-def responder(solver: str = "default", demand_mw: Any = 0, **settings: Any) -> Responder:
+def responder(
+    solver: str = "default", demand_mw: Any = 0, *, consents: bool = True, **settings: Any
+) -> Responder:
     limits = {"limit_mw": [80.0] * PERIODS, "reverse_limit_mw": [80.0] * PERIODS}
     tie = Tie(name="ab", from_area="a", to_area="b", **limits)  # type: ignore[arg-type]
     document = {
@@ -42,7 +44,7 @@ def responder(solver: str = "default", demand_mw: Any = 0, **settings: Any) -> R
         "demand": demand_mw,
         "reserves": 0,
         "thermal_generators": {"g": unit_document(20, 100, 10)},
-    }
+    } | ({"share_offers": True} if consents else {})
     brief = Brief(periods=PERIODS, ties=[tie])
     area_json = json.dumps(document).encode()
     inputs = GetInputsResponse(area="a", brief=brief, area_json=area_json)
@@ -117,6 +119,12 @@ def test_a_large_area_makes_no_offer() -> None:
     assert large.answer(job).answer == Answer(status=Answer.STATUS_SOLVED, no_solver_call=True)
 
 
+def test_an_area_that_has_not_consented_makes_no_offer() -> None:
+    job = Job(task=Task(offer=offering()), state=fix(50).state)
+    answer = responder(consents=False).answer(job).answer
+    assert answer == Answer(status=Answer.STATUS_SOLVED, no_solver_call=True)
+
+
 def test_two_plans_with_the_same_rounded_residual_can_still_be_ranked() -> None:
     bounded = ask(ask(price=PriceTask(terms=terms(50))), bound=BoundTask(multipliers=[-12, -12]))
     first = ask(fix(50, bounded), confirm=confirming(47, price=10, premiums=[10, 10]))
@@ -126,6 +134,7 @@ def test_two_plans_with_the_same_rounded_residual_can_still_be_ranked() -> None:
     assert second.answer.residual_change == -0.49
     job = Job(task=Task(confirm=confirming(47.123, price=10, premiums=[10, 10])), state=first.state)
     assert not responder(offering_units=1).answer(job).answer.HasField("residual_change")
+    assert not responder(consents=False).answer(job).answer.HasField("residual_change")
 
 
 def test_the_residual_is_the_distance_from_the_best_answer_to_the_prices() -> None:

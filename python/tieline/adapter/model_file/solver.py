@@ -25,6 +25,7 @@ class ModelFile(Model):
     solver: str
     start: Time | None = None
     share_market_flows: bool = False
+    share_offers: bool = False
     single_bus: bool = False
     model_file: str
     packed_model: str

@@ -190,6 +190,7 @@ class NetworkFile(Model):
     solver: str
     start: Time | None = None
     share_market_flows: bool = False
+    share_offers: bool = False
     single_bus: bool = False
     # The ties' reactances are in ohms at this voltage. By default it is that of their buses.
     tie_v_nom: Positive | None = None

@@ -2,11 +2,10 @@
 
 import logging
 from collections.abc import Mapping
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import pandas as pd
-import pypsa
 
 from tieline.adapter import Area
 from tieline.adapter.pypsa.file import (
@@ -20,6 +19,12 @@ from tieline.adapter.pypsa.file import (
     level_at_start,
 )
 from tieline.common.arrays import Floats
+from tieline.common.named_code import import_without_settings
+
+if TYPE_CHECKING:
+    import pypsa
+else:
+    pypsa = import_without_settings("pypsa", ".env")
 
 pypsa.options.api.legacy_string_dtype = False
 # It would warn of carriers and resistances, which play no part here.

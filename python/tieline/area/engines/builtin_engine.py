@@ -58,7 +58,7 @@ class BuiltinEngine:
         self._problem = build_problem(inputs)
         self.terms = TermsReader.of(self._problem, settings)
         self.decisions = len(self._problem.units)
-        self.makes_offers = makes_offers(self._problem, settings)
+        self.makes_offers = inputs.file.share_offers and makes_offers(self._problem, settings)
 
     def twin(self) -> Self:
         """An engine that shares this one's model, and has a solver of its own."""

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any, Literal, Self
 
 from tieline.client import Access, BadRequestError, Coordinator, Endpoint, Gateway, group_client
+from tieline.common.named_code import allow_solver
 
 Role = Literal["coordinator", "gateway", "worker"]
 
@@ -87,7 +88,9 @@ class Cluster:
         path = folder / "settings.json"
         try:
             saved = json.loads(path.read_bytes())
-            return cls(folder.resolve(), Settings(**saved["up"]), saved["areas"], saved["host"])
+            settings = Settings(**saved["up"])
+            allow_solver(settings.solver)  # It was given to `up` as an option.
+            return cls(folder.resolve(), settings, saved["areas"], saved["host"])
         except (FileNotFoundError, NotADirectoryError):
             raise BadRequestError(f"--dir: {folder} holds no cluster: see `tieline up`") from None
         except (ValueError, KeyError, TypeError) as error:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from tieline.client import BadRequestError, UnavailableError
 from tieline.common import files
+from tieline.common.named_code import allow_solver
 from tieline.operations.cluster import loading, processes
 from tieline.operations.cluster.layout import Cluster, Settings
 from tieline.operations.cluster.survey import Obstacle, Survey, survey
@@ -76,6 +77,7 @@ def running(folder: Path, settings: Settings) -> Iterator[Cluster]:
 
 def _checked_study(settings: Settings) -> loading.CheckedStudy:
     _check_solver(settings.solver)
+    allow_solver(settings.solver)
     checked = loading.CheckedStudy.read(Path(settings.study))
     for area in settings.solve_floor_s.keys() - {"", *checked.study.grid.areas}:
         raise BadRequestError(f"--solve-floor: {area!r} is not among the areas of grid.json")

@@ -7,8 +7,7 @@ It also allocates nothing, so it can do without reference counts (`_nrt`), which
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
-from numba import njit
-from numba.extending import register_jitable
+from tieline.solvers.columns.jit import njit, register_jitable
 
 _Function = TypeVar("_Function", bound=Callable[..., object])
 _OPTIONS: dict[str, Any] = {"_nrt": False, "error_model": "numpy"}

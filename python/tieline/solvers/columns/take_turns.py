@@ -10,8 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
-from numba import njit
-from numba.core import event
+from tieline.solvers.columns.jit import event, njit
 
 # After this long we assume that the process which has the turn is paused, and compile too.
 _LONGEST_WAIT_S = 600.0

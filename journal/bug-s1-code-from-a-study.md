@@ -1,0 +1,25 @@
+# S1: reading a study ran its code
+
+**State:** fixed.
+
+**How it showed.** An area's file named `venv.__main__:Engine` as its solver. `tieline validate` imported that, which made a
+virtual environment in the study and ran a `.pth` file that had come with it.
+
+**Cause.** `find_solver` imported whatever could be imported. Only workers compared the name with their configuration.
+
+**Fix.** `common/named_code.py` decides before anything is imported. A class is named if an option (`up --solver`) or a node's
+configuration gives it, or if each package on the way to its module is the very file that lies in a folder on `PYTHONPATH`. An
+empty entry there names nothing, nor does a folder's subfolder, nor a bare folder that shares its name with an installed module.
+`__main__` and paths of attributes are refused.
+
+Three libraries also obey a file in the current folder, which may be a study's. Numba's `.numba_config.yaml` can point its cache,
+which is made of pickles, into the study. PyPSA loads `.env` if python-dotenv is installed, and that can set any variable for the
+programs that we start. `matplotlibrc` can name a module as its backend. Tieline now imports all three without those files.
+
+We found no other way. A program is named only by `--engine` or `node.json`. A PyPSA area is JSON, and none of its strings is
+evaluated. The solver's process starts with `-P`, and the supervisor with `-I`.
+
+**Test.** `tests/adapter/test_named_code.py`.
+
+**Cost.** An engine that is only installed must now be named. A solver must be written as `module:Class`. One's own `matplotlibrc`
+in the current folder applies only if the script imports matplotlib first.

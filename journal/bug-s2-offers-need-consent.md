@@ -1,0 +1,46 @@
+# S2: small areas sent their supply curves without consent
+
+**State:** fixed.
+
+**How it showed.** In an ordinary run of four small areas, others were told over 40 exact segments of units' cost curves.
+
+**Cause.** Every area of under 100 units made offers, and had no way to refuse.
+
+**Fix.** Offers need `"share_offers": true` in the area's file. A worker makes none without it, and the gateway removes `offered_mw` and
+`residual_change` from each answer as it sends it, so that an older or faulty worker, or a stored answer, cannot leak them. Bids are built from offers
+alone: an area without one only passes power through, at its present net export. `tieline generate --share-offers` consents.
+
+**Tests.** `TestAGatewayLetsOutOnlyWhatItsFilesConsentTo`, `test_an_area_that_has_not_consented_makes_no_offer`, and
+`test_only_the_areas_that_consent_make_offers`, in whose recording two areas consent and one does not.
+
+## Each field that leaves an area
+
+A second reader, who did not write `border.proto`, went through every field that `border_fields.txt` lists as leaving.
+
+| Fields | Ruling |
+|---|---|
+| `Answer.exports_mw`, `relaxed_exports_mw` | Tie values. Their rows of market flows exist only with `share_market_flows`, without which the run is declined. |
+| `Answer.multipliers` | Multipliers. |
+| `Answer.typical_price` | A starting multiplier, to one digit. |
+| `Answer.residual` | A residual. See S13 for what it reveals. |
+| `Answer.excess_mw`, `shortfall` | Residuals of feasibility. |
+| `Answer.offered_mw` | A supply curve. **It needs `share_offers`.** |
+| `Answer.residual_change` | A finer difference of costs than the residual. **It needs `share_offers`.** |
+| `Answer.thevenin` | Numbers from the network. **It needs `share_market_flows`.** The gateway used to pass it on in a run without reactances if a worker sent it, and now removes it. |
+| `Answer.status`, `bounded`, `unproven`, `plans_only` | Control: how the call ended, and which tasks the engine can do. |
+| `Answer.no_solver_call` | Control. In reply to an offer task it used to tell whether the area had 100 units. Without consent it is now always set. |
+| `Answer.state` | Control: a random name that the gateway draws. |
+| `Report.epoch`, `sequence`, `Receipt.orders_in_hand`, `Recollection.highest_epoch` | Control: the coordinator's own numbers. |
+| `Report.answer`, `decline`, `receipt`, `recollection`, `Recollection.installed`, `prepared`, `Holding.version`, `ties`, `Version.key`, `flows` | Envelopes of the other fields. |
+| `Report.vote` | Control: whether a plan is stored, or still stands. |
+| `Decline.cause`, `tie` | Control: they follow from the brief, the accepted grid and the operator's settings. |
+| `Receipt.ahead`, `no_worker`, `files_unconfirmed`, `upgrade`, `Recollection.restored`, `leaving`, `Inquiry.leaving` | Control: the state of the nodes, and the operator's decisions. |
+| `LocateRequest.certificate_expiring`, `store_filling`, `store_full`, `replicas` | Control: the state of the nodes. |
+| `Inquiry.installed_version`, `runs`, `Recollection.installed_version`, `Version.number`, `void`, `repeats`, `absent`, and all seven of `PlanKey` | Control: names and numbers that the coordinator gave. The digest is of the agreed flows. |
+| `Flow.tie`, `mw` | Tie values, as agreed. |
+| All nine of `Tie` | Tie values: the public grid, as the coordinator sent it. |
+
+## Cost
+
+The gateway reads the area's files once more in each run. An area's consent is enforced once its own gateway has been upgraded: an
+older gateway with older workers still sends offers, and the coordinator cannot tell. Older workers reject a file that has the new field.

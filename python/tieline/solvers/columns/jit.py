@@ -1,0 +1,12 @@
+"""Numba, without the settings that it would take from the current folder."""
+
+from tieline.common.named_code import import_without_settings
+
+# It looks for the file again whenever it compiles, and has no documented way to be told not to.
+import_without_settings("numba", ".numba_config.yaml").config._config_fname = ""
+
+from numba import njit  # noqa: E402
+from numba.core import event  # noqa: E402
+from numba.extending import register_jitable  # noqa: E402
+
+__all__ = ["event", "njit", "register_jitable"]
