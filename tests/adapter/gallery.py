@@ -1,11 +1,14 @@
 """The example's solver, broken in one way after another."""
 
+import threading
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 
 import numpy as np
 from tieline.adapter import Area, Charge, Dispatch, Request, Solution
 from valley import Valley
+
+from tests.waiting import PATIENCE_S
 
 
 def _rewritten(request: Request, change: Callable[[Charge], Charge]) -> Request:
@@ -181,3 +184,28 @@ class StartsTheDayAgain(Valley):
     def __init__(self, area: Area) -> None:
         super().__init__(area)
         self.demand_mw = np.array(area.file["demand_mw"])[: area.periods]
+
+
+class Scribbles(Valley):
+    """It writes into all that it is given."""
+
+    def __init__(self, area: Area) -> None:
+        area.file["lake_mwh"] -= 100
+        super().__init__(area)
+
+    def violations(self, dispatch: Dispatch) -> Iterator[str]:
+        yield from super().violations(dispatch)
+        dispatch.plan["gas_mw"][:] += 500
+
+    def cost(self, dispatch: Dispatch) -> float:
+        cost = super().cost(dispatch)
+        dispatch.plan["lake_mwh"][:] = 0
+        return cost
+
+
+class HangsWhileReading(Valley):
+    time_limit_s = 0.01
+
+    def __init__(self, area: Area) -> None:
+        threading.Event().wait(PATIENCE_S)
+        super().__init__(area)

@@ -68,7 +68,7 @@ def test_a_scenario_brings_its_own_model(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     ("model", "changes", "message"),
     [
-        ("Minimize what", {}, "model_file: HiGHS cannot read valley.lp"),
+        ("Minimize what", {}, "model_file: valley.lp, line 1: expected a sign, a section or End"),
         (MODEL.replace(" cost:", " cost: [ gas_0^2 ] / 2"), {}, "model_file: .* quadratic"),
         (MODEL.replace("pass_7", "pass_8"), {}, "exports.pass: .* each of 8 periods"),
         (MODEL, {"model_file": "../grid.lp"}, "model_file: must name an .lp or .mps file in its"),
@@ -77,8 +77,10 @@ def test_a_scenario_brings_its_own_model(tmp_path: Path) -> None:
         (MODEL, {"period_pattern": "("}, "period_pattern: must be a regular expression"),
         (re.sub(r"(gas|water)_(\d)", r"\1_\2_1", MODEL), {}, "period_pattern: .* of gas_0_1"),
         (MODEL, {"command": ["sh"]}, "command: is an unknown field"),
+        (MODEL, {"exports": {"ridge": "pass_{t}"}}, "exports.ridge: .* already the export on"),
+        (MODEL.replace("900 on_1", "900 on_01"), {}, "period_pattern: .* on_01 and on_1"),
     ],
-    ids=range(9),
+    ids=range(11),
 )
 def test_a_bad_file_names_its_field(
     tmp_path: Path, model: str, changes: dict[str, Any], message: str

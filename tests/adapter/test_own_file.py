@@ -4,9 +4,13 @@ from typing import Any
 import numpy as np
 import pytest
 from tieline.area.engines.own.bid_curves import amount_due, bid_curves_for
+from tieline.area.engines.own.model import OwnModel
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.validator import validate
+from tieline.common.engine_error import EngineError
 from tieline.reference.central import solve_central
 from tieline.solvers.problem import TieEnd
-from tieline.solvers.relaxation import Terms
+from tieline.solvers.relaxation import Terms, prices_only
 from tieline.study import InputError, load_study
 
 from tests.adapter.example import EXAMPLE, example_study
@@ -30,6 +34,26 @@ from tests.adapter.example import EXAMPLE, example_study
 def test_a_bad_file_is_named(tmp_path: Path, changes: dict[str, Any], message: str) -> None:
     with pytest.raises(InputError, match=f"valley.json: {message}"):
         load_study(example_study(tmp_path, **changes))
+
+
+def test_an_engine_can_change_neither_its_file_nor_the_plan_that_it_checks(tmp_path: Path) -> None:
+    study = load_study(example_study(tmp_path, solver="tests.adapter.gallery:Scribbles"))
+    model = OwnModel(inputs := AreaInputs.from_study(study, "valley"))
+    terms = prices_only(np.full(model.terms.shape, -70.0), 0)
+    answer = model.solve(terms, model.nothing_fixed(), integral=True)
+    plan = model.plan(answer)
+    made, verdict = plan.to_json(), validate(inputs, plan)
+    assert plan.to_json() == made
+    assert verdict.violations == ()
+    assert verdict.cost == pytest.approx(answer.cost)
+
+
+def test_an_engine_that_hangs_while_it_reads_its_file_is_stopped(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("tieline.study.own_file.LEAST_READING_S", 0, raising=False)
+    with pytest.raises(EngineError, match="gave no answer"):
+        load_study(example_study(tmp_path, solver="tests.adapter.gallery:HangsWhileReading"))
 
 
 def test_what_needs_a_pglib_file_says_so() -> None:

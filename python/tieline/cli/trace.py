@@ -13,6 +13,7 @@ from tieline.cli import options
 from tieline.cli.outcome import report_of, stage_of, summary_of
 from tieline.cli.runs import newest
 from tieline.client import Access, BadRequestError, Coordinator
+from tieline.common.files import replacing_output
 from tieline.v1.coordinator_pb2 import Run
 
 # Each column's heading, the field that it shows, and the format of its figures.
@@ -60,7 +61,8 @@ def trace(
 
 def _draw(found: Trace, path: Path) -> None:
     try:
-        found.plot().savefig(path, dpi=110, format=path.suffix[1:] or "png")
+        with replacing_output(path) as partial:
+            found.plot().savefig(partial, dpi=110, format=path.suffix[1:] or "png")
     except ImportError:
         raise BadRequestError("--plot: needs matplotlib, of the extra `analysis`") from None
     except (OSError, ValueError) as error:

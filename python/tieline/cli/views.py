@@ -20,6 +20,7 @@ from tieline.client import BadRequestError
 
 if TYPE_CHECKING:
     from tieline.api.report import Report
+from tieline.common.files import replacing_output
 
 log = logging.getLogger(__name__)
 
@@ -116,7 +117,8 @@ def export(
             log.warning("without --codes, names stand in for EICs: no real receiver will take it")
     facts = {**_name(schedule), "format": form, "area": area}
     if out:
-        out.write_text(text, encoding="utf-8")
+        with replacing_output(out) as partial:
+            partial.write_text(text, encoding="utf-8")
         tell(f"{out} has {schedule.name}.", {**facts, "file": str(out)}, as_json=as_json)
     else:
         tell(text.removesuffix("\n"), {**facts, "text": text}, as_json=as_json)
@@ -140,7 +142,8 @@ def report(
     area = client.access.own_area(area)
     found = client.report(_fetch(client, which), area)
     if plan:
-        plan.write_text(found.to_csv(), encoding="utf-8")
+        with replacing_output(plan) as partial:
+            partial.write_text(found.to_csv(), encoding="utf-8")
     if alone:
         os.nice(_BACKGROUND_NICENESS)  # so as not to delay any workers on this machine
     if as_json:

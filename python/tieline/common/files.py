@@ -3,8 +3,10 @@
 import fcntl
 import json
 import os
+import secrets
+import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 
@@ -29,3 +31,43 @@ def locked(path: Path) -> Iterator[None]:
     with path.open("a") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         yield
+
+
+@contextmanager
+def locked_folder(folder: Path) -> Iterator[None]:
+    """The same for a folder, in which it leaves no file unless the file system needs one."""
+    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        except OSError:  # NFS locks only what is open for writing.
+            with locked(folder / ".lock"):
+                yield
+        else:
+            yield
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def replacing(path: Path) -> Iterator[Path]:
+    """Gives a name to write to. That file takes the place of `path` once it is complete."""
+    partial = path.with_name(f".{secrets.token_hex(8)}.partial")
+    try:
+        partial.touch()
+        with suppress(FileNotFoundError):
+            shutil.copymode(path, partial)
+        yield partial
+        partial.replace(path)
+    except OSError as error:
+        raise OSError(error.errno, error.strerror, str(path)) from None
+    finally:
+        partial.unlink(missing_ok=True)
+
+
+def replacing_output(path: Path) -> AbstractContextManager[Path]:
+    """The same for a file that an option names, which may be a link, a pipe or a terminal."""
+    is_stream = str(path).startswith(("/dev/std", "/dev/fd/", "/proc/"))
+    if is_stream or (path.exists() and not path.is_file()):
+        return nullcontext(path)
+    return replacing(path.resolve())

@@ -32,7 +32,7 @@ def is_named(solver: str) -> bool:
 
 def _comes_from(folders: list[str], parts: list[str]) -> bool:
     """Whether an import would run the file in these folders, and no other of the same name."""
-    places = [os.path.abspath(os.path.join(folder, *parts[:-1])) for folder in folders]
+    places = [str(Path(folder, *parts[:-1]).absolute()) for folder in folders]
     if not (named := PathFinder.find_spec(parts[-1], places)):
         return False
     try:
@@ -50,7 +50,7 @@ def import_without_settings(library: str, settings_file: str) -> ModuleType:
 
     That folder may be a study's, and such a file can name modules to import or pickles to load.
     """
-    if not any(os.path.exists("../" * up + settings_file) for up in range(_depth())):
+    if not any(os.access("../" * up + settings_file, os.F_OK) for up in range(_depth())):
         return import_module(library)
     with chdir("/"):
         return import_module(library)

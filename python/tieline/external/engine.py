@@ -33,7 +33,7 @@ class ProgramEngine(Engine):
             raise ValueError("typical_price must be a number, and single_bus true or false")
         if program:
             self.time_limit_s = program.time_limit_s
-        self._checked: tuple[Dispatch, CheckAnswer] | None = None
+        self._checked: tuple[object, CheckAnswer] | None = None
 
     def plan(self, call: Call) -> Result | None:
         bids = {tie: list(map(_bid, row)) for tie, row in call.bids.items()}
@@ -49,9 +49,9 @@ class ProgramEngine(Engine):
         return self._check(dispatch).cost
 
     def _check(self, dispatch: Dispatch) -> CheckAnswer:
-        if not self._checked or self._checked[0] is not dispatch:
-            tables = {"exports_mw": _table(dispatch.exports_mw), "plan": _table(dispatch.plan)}
-            self._checked = dispatch, self._ask("check", CheckAnswer, **tables)
+        tables = {"exports_mw": _table(dispatch.exports_mw), "plan": _table(dispatch.plan)}
+        if not self._checked or self._checked[0] != tables:
+            self._checked = tables, self._ask("check", CheckAnswer, **tables)
         return self._checked[1]
 
     def _ask(self, verb: str, shape: type[Answer], **fields: object) -> Answer:

@@ -9,6 +9,7 @@ from typing import Any, Self, TypeVar
 
 from pydantic import BaseModel, ValidationError
 
+from tieline.common.files import replacing
 from tieline.common.known_fields import dotted, mistaken_removals
 from tieline.study.errors import FieldError, InputError
 
@@ -107,9 +108,8 @@ def write_json(path: Path, document: object) -> None:
 def write_whole(path: Path, encoded: bytes) -> None:
     """Write a document so that a reader finds the old file or the new one, never a part."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    partial = path.with_name(f".{path.name}.partial")
-    partial.write_bytes(encoded + b"\n")
-    partial.replace(path)
+    with replacing(path) as partial:
+        partial.write_bytes(encoded + b"\n")
 
 
 def validated(

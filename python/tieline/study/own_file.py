@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping
+from copy import deepcopy
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from pkgutil import resolve_name
@@ -12,6 +13,7 @@ from pydantic import ValidationError
 from tieline.common.arrays import Floats
 from tieline.common.named_code import allow_solver, is_named
 from tieline.common.solver_interface import Area, Engine
+from tieline.common.time_limit import interrupted_if_hung
 from tieline.external.engine import ProgramEngine
 from tieline.external.program import SOLVER, ExternalProgram
 from tieline.study.errors import FieldError
@@ -19,6 +21,8 @@ from tieline.study.fields import Model, Time
 from tieline.study.times import MS, start_of, time_text
 from tieline.v1 import border_pb2
 
+# Reading a file may take this long, however quick an engine says that its calls are.
+LEAST_READING_S = 10.0
 SHIPPED = {
     "pypsa": "tieline.adapter.pypsa:PypsaSolver",
     "model-file": "tieline.adapter.model_file.solver:ModelFileSolver",
@@ -73,7 +77,7 @@ class OwnFile:
             if rest or first < 0:
                 raise FieldError(f"leads to no period that begins at {time_text(start)}", "start")
         area = Area(
-            file=self.document,
+            file=deepcopy(self.document),  # The next engine must read the same file.
             ties=[tie.name for tie in brief.ties],
             periods=brief.periods - brief.from_period,
             from_period=first,
@@ -84,7 +88,8 @@ class OwnFile:
         )
         try:
             found = find_solver(self.solver)
-            solver = ProgramEngine(area, program) if found is ProgramEngine else found(area)
+            with interrupted_if_hung(_reading_limit_s(found)):
+                solver = ProgramEngine(area, program) if found is ProgramEngine else found(area)
         except (FieldError, ValidationError):
             raise
         except KeyError as error:
@@ -102,6 +107,13 @@ class OwnFile:
     @property
     def _start(self) -> datetime | None:
         return Start.model_validate(self.document).start
+
+
+def _reading_limit_s(engine: type[Engine]) -> float:
+    """There is no instance yet, so only a limit that its class states can count."""
+    stated = engine.time_limit_s
+    is_number = isinstance(stated, int | float) and stated < math.inf
+    return max(stated if is_number else Engine.time_limit_s, LEAST_READING_S)
 
 
 def closed_ties(brief: border_pb2.Brief) -> list[str]:

@@ -4,6 +4,7 @@ import numpy as np
 
 from tieline.common.power_flow import PowerFlow
 from tieline.common.solver_interface import Engine, Solver
+from tieline.common.time_limit import interrupted_if_hung
 from tieline.study.errors import FieldError
 from tieline.study.network import Line, Network
 from tieline.study.own_file import closed_ties
@@ -15,7 +16,9 @@ def own_network(engine: Engine, brief: Brief) -> Network | None:
     ties = [tie.name for tie in brief.ties if tie.HasField("reactance")]
     if not (ties and isinstance(engine, Solver) and engine.can_relax):
         return None
-    if (stated := engine.network()) is None:
+    with interrupted_if_hung(engine.time_limit_s):
+        stated = engine.network()
+    if stated is None:
         return None
     ends = [(line.from_bus, line.to_bus) for line in stated.lines.values()]
     buses = list(dict.fromkeys([*stated.tie_bus.values(), *(bus for pair in ends for bus in pair)]))

@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Mapping, Sequence
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
@@ -9,7 +10,8 @@ from pathlib import Path
 from pydantic import Field
 
 from tieline.common.arrays import Floats
-from tieline.study.documents import Source, parse, write_json, write_whole
+from tieline.common.files import locked_folder, replacing
+from tieline.study.documents import Source, parse
 from tieline.study.errors import InputError
 from tieline.study.fields import Count, Model, Number, Time
 from tieline.study.times import time_text
@@ -40,16 +42,21 @@ def write_result(folder: Path, result: Result) -> None:
     """Write schedule.json and dispatch/, replacing any result that the folder held."""
     plans = [Source(f"dispatch/{area}.json", plan) for area, plan in result.plan_json.items()]
     documents = {plan.name: _with_version(plan, result.version) for plan in plans}
-    # The schedule goes first and comes back last, so a folder that has one is whole.
-    for old in [folder / "schedule.json", *folder.glob("dispatch/*.json")]:
-        old.unlink(missing_ok=True)
-    for file, document in documents.items():
-        write_whole(folder / file, document)
     flows = {tie: [float(mw) for mw in flow] for tie, flow in result.flows_mw.items()}
     start = {"start": time_text(result.start)} if result.start else {}
     held = {"held": list(result.held)} if result.held else {}
     schedule = {"version": result.version, **start, **held, "flows": flows}
-    write_json(folder / "schedule.json", schedule)
+    folder.mkdir(parents=True, exist_ok=True)
+    if documents:
+        (folder / "dispatch").mkdir(exist_ok=True)
+    with locked_folder(folder), ExitStack() as replacements:
+        # All is written before anything is replaced, and is then moved in the opposite order.
+        whole = {"schedule.json": json.dumps(schedule, allow_nan=False).encode()} | documents
+        for file, document in whole.items():
+            replacements.enter_context(replacing(folder / file)).write_bytes(document + b"\n")
+        # The schedule goes first and comes back last, so a folder that has one is whole.
+        for old in [folder / "schedule.json", *folder.glob("dispatch/*.json")]:
+            old.unlink(missing_ok=True)
 
 
 def _with_version(plan: Source, version: int | None) -> bytes:
@@ -63,8 +70,12 @@ def _with_version(plan: Source, version: int | None) -> bytes:
 
 def read_result(folder: Path) -> Result:
     """Read a result whose files are all of one version, or raise InputError."""
-    schedule = parse(_Schedule.from_document, Source.read(folder / "schedule.json"))
-    plans = {path.stem: Source.read(path) for path in sorted(folder.glob("dispatch/*.json"))}
+    with ExitStack() as lock:
+        with suppress(OSError):  # Reading it says what is wrong with the folder.
+            lock.enter_context(locked_folder(folder))
+        source = Source.read(folder / "schedule.json")
+        plans = {path.stem: Source.read(path) for path in sorted(folder.glob("dispatch/*.json"))}
+    schedule = parse(_Schedule.from_document, source)
     for plan in plans.values():
         if parse(_Versioned.model_validate, plan).version != schedule.version:
             raise InputError(plan.name, "version", "differs from the version of schedule.json")

@@ -1,6 +1,7 @@
 """A solver process that does what each job's id says. Only a worker's child may import this."""
 
 import ctypes
+import os
 import sys
 import threading
 from pathlib import Path
@@ -21,6 +22,11 @@ def _answer(_: Responder, job: Job) -> FinishJobRequest:
         case ["deadlock", marker] if not Path(marker).exists():
             Path(marker).touch()
             threading.Event().wait()
+        case ["orphan", marker] if not Path(marker).exists():
+            if not (orphan := os.fork()):
+                threading.Event().wait()
+            Path(marker).write_text(str(orphan))
+            os._exit(1)
         case ["program", seconds]:  # PyDLL holds the interpreter's lock.
             ctypes.PyDLL(None).system(f"{sys.executable} -c '{_SPIN.format(seconds)}'".encode())
     return FinishJobRequest(answer=Answer(status=Answer.STATUS_SOLVED))

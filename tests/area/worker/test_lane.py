@@ -1,11 +1,17 @@
-"""A call that is abandoned while its solver is still loading."""
+"""A solver that is slow to load, hangs there, or dies and leaves a child."""
 
+import math
 import time
+from contextlib import suppress
 from pathlib import Path
 
+import psutil
 import pytest
 from tieline.area.worker import lane
 from tieline.area.worker.priority import Priority
+from tieline.area.worker.solver_process import CrashedError
+from tieline.operations.cluster.processes import is_alive
+from tieline.v1.border_pb2 import Answer
 from tieline.v1.worker_pb2 import GetInputsResponse, Job
 
 from tests.waiting import PATIENCE_S, eventually
@@ -34,3 +40,32 @@ def test_a_solver_that_is_loading_is_not_interrupted(
     # One that loads in time is kept. One that does not is killed, which it cannot complain of.
     assert bool(call.solved.exception(PATIENCE_S)) == (not loading_grace_s)
     assert "Traceback" not in capfd.readouterr().err
+
+
+@pytest.mark.usefixtures("named_engines")
+def test_a_solver_that_dies_is_replaced_though_its_child_lives_on(tmp_path: Path) -> None:
+    solver = "tests.area.worker.scripted:Scripted"
+    dying = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    call = dying.start(Job(id=f"orphan {tmp_path / 'pid'}", state=b"any"), [])
+    assert call.solved.result(PATIENCE_S).result.answer.status == Answer.STATUS_SOLVED
+    with suppress(psutil.NoSuchProcess):
+        orphan = psutil.Process(int((tmp_path / "pid").read_text()))
+        eventually(lambda: not is_alive(orphan))
+
+
+@pytest.mark.usefixtures("named_engines")
+def test_a_solver_that_hangs_while_loading_is_killed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("SLOW_TO_LOAD", str(tmp_path))
+    (tmp_path / "loading").touch()
+    solver = "tests.area.worker.slow_to_load:SlowToLoad"
+    hanging = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    call = hanging.start(Job(id="wanted"), [])
+    try:
+        eventually((tmp_path / "begun").exists)
+        for _ in range(1000):  # The worker counts time in looks.
+            hanging.look_after(math.inf)
+        assert isinstance(call.solved.exception(PATIENCE_S), CrashedError)
+    finally:
+        (tmp_path / "loading").unlink()

@@ -5,19 +5,15 @@ import zlib
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import lru_cache
-from pathlib import Path
-from tempfile import TemporaryDirectory
-
-import highspy
-import numpy as np
-from scipy import sparse
 
 from tieline.adapter.matrix import Matrix
+from tieline.adapter.model_file.draft import Draft, LineError
+from tieline.adapter.model_file.lp import read_lp
+from tieline.adapter.model_file.mps import read_mps
 from tieline.study.errors import FieldError
 from tieline.study.model_file import unpack
 
 PERIOD = "{t}"  # takes the place of the period's number in the name of a series
-_KNOWN_KINDS = {highspy.HighsVarType.kContinuous, highspy.HighsVarType.kInteger}
 
 
 @dataclass(frozen=True)
@@ -31,44 +27,27 @@ class NamedMatrix:
 
 @lru_cache(maxsize=4)  # every check of a plan reads the area's file again
 def read_model(name: str, packed: str, period_pattern: str) -> NamedMatrix:
-    model = _read(name, packed)
-    lp, kinds = model.lp_, model.lp_.integrality_
-    if model.hessian_.dim_ or not set(kinds) <= _KNOWN_KINDS:
-        raise FieldError(f"{name} has quadratic terms or semi-continuous variables", "model_file")
+    draft, matrix = _read(name, packed)
     # linopy ends each name with a serial number, which would differ from one period to the next.
-    names = [re.sub(r"(?<=\))#\d+$", "", variable) for variable in lp.col_names_]
-    if len(set(names)) < lp.num_col_:
+    names = [re.sub(r"(?<=\))#\d+$", "", variable) for variable in draft.variables]
+    if len(set(names)) < len(names):
         raise FieldError(f"{name} must give each variable a name of its own", "model_file")
-    entries = lp.a_matrix_.value_, lp.a_matrix_.index_, lp.a_matrix_.start_
-    matrix = Matrix(
-        costs=np.array(lp.col_cost_) * (-1 if lp.sense_ == highspy.ObjSense.kMaximize else 1),
-        lower=np.array(lp.col_lower_),
-        upper=np.array(lp.col_upper_),
-        rows=sparse.csc_array(entries, shape=(lp.num_row_, lp.num_col_)).tocsr(),
-        row_lower=np.array(lp.row_lower_),
-        row_upper=np.array(lp.row_upper_),
-        integers=np.flatnonzero([kind == highspy.HighsVarType.kInteger for kind in kinds]),
-    )
-    rows = lp.row_names_ or [str(row) for row in range(lp.num_row_)]
-    return NamedMatrix(matrix, names, rows, _numbered(names, period_pattern))
+    return NamedMatrix(matrix, names, draft.rows, _numbered(names, period_pattern))
 
 
-def _read(name: str, packed: str) -> highspy.HighsModel:
-    highs, errors = highspy.Highs(), []  # type: ignore[no-untyped-call]
-    highs.setOptionValue("log_to_console", False)
-    highs.cbLogging += lambda event: errors.append(event.message)
-    with TemporaryDirectory(prefix="tieline-model-") as folder:
-        path = Path(folder, "model.lp" if name.endswith(".lp") else "model.mps")
-        try:
-            path.write_bytes(unpack(packed))
-        except (ValueError, zlib.error):
-            raise FieldError("is damaged: load the area's file again", "packed_model") from None
-        status = highs.readModel(str(path))
-    if status == highspy.HighsStatus.kError or not highs.getNumCol():
-        said = [text.removeprefix("ERROR:").strip() for text in errors if text.startswith("ERROR")]
-        reason = said[0].replace(str(path), name) if said else "it has no variables"
-        raise FieldError(f"HiGHS cannot read {name}: {reason}", "model_file")
-    return highs.getModel()
+def _read(name: str, packed: str) -> tuple[Draft, Matrix]:
+    try:
+        text = unpack(packed).decode("utf-8-sig", errors="replace")
+    except (ValueError, zlib.error):
+        raise FieldError("is damaged: load the area's file again", "packed_model") from None
+    lines = re.split(r"\r\n?|\n", text.rstrip())
+    try:
+        draft = (read_lp if name.endswith(".lp") else read_mps)(lines)
+        if not draft.variables:
+            raise FieldError(f"{name} has no variables", "model_file")
+        return draft, draft.matrix()
+    except LineError as error:
+        raise FieldError(f"{name}, {error}", "model_file") from None
 
 
 def _numbered(names: list[str], period_pattern: str) -> dict[str, dict[int, int]]:
@@ -81,5 +60,7 @@ def _numbered(names: list[str], period_pattern: str) -> dict[str, dict[int, int]
     series: dict[str, dict[int, int]] = defaultdict(dict)
     for variable, (name, match, number) in enumerate(zip(names, found, numbers, strict=True)):
         if match and number is not None:
-            series[name[: match.start(1)] + PERIOD + name[match.end(1) :]][number] = variable
+            members = series[name[: match.start(1)] + PERIOD + name[match.end(1) :]]
+            if (other := members.setdefault(number, variable)) != variable:
+                raise FieldError(f"finds one period in {names[other]} and {name}", "period_pattern")
     return dict(series)

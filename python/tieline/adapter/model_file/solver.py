@@ -102,12 +102,15 @@ class ModelFileSolver(Solver):
         for tie in sorted({*area.ties} - {*area.closed_ties, *self._file.exports}):
             raise FieldError("is missing", "exports", tie)
         count, first = area.from_period + area.periods, None
+        tie_of: dict[str, str] = {}
         for tie, name in self._file.exports.items():
             if name not in numbered:
                 reason = (
                     f"{name!r} is no series of the model, with {PERIOD} for the period's number"
                 )
                 raise FieldError(reason + suggestion(name, numbered), "exports", tie)
+            if (other := tie_of.setdefault(name, tie)) != tie:
+                raise FieldError(f"{name!r} is already the export on {other!r}", "exports", tie)
             first = min(numbered[name]) if first is None else first
             # A file with a `start` is first read before anybody knows which horizon it is for.
             count = len(numbered[name]) if self._file.start and not area.start else count

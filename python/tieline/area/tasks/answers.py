@@ -7,6 +7,7 @@ from decimal import ROUND_CEILING, Context
 import numpy as np
 
 from tieline.area.engines.engine import NOISE_MW, Engine, Optimum
+from tieline.area.engines.own.engine import NoPlanError
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
@@ -54,7 +55,12 @@ class Tasks:
             "plan": self._plan,
             "transit": self._transit,
         }[job.task.WhichOneof("kind") or ""]
-        return answer(job.task, state)
+        try:
+            return answer(job.task, state)
+        except NoPlanError as error:  # Another worker may have. A bound takes a whole solution.
+            whole = state.bound > -np.inf or state.on.any() or (state.fixings != FREE).any()
+            error.doubt(relaxed=state.cost < np.inf, whole=bool(whole))
+            raise
 
     def _quote(self, task: Task, state: State) -> FinishJobRequest:
         state = replace(state, fixings=_nothing_fixed(state))

@@ -3,6 +3,8 @@
 The ties and the past are checked here, and the area's own rules by the operator's `violations`.
 """
 
+from copy import deepcopy
+
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
@@ -28,9 +30,10 @@ def check_own(findings: Findings, inputs: AreaInputs, plan: Plan) -> float | Non
             faulty = ~np.isin(plan.series[name], (0, 1))
             findings.forbid("whole", [f"series/{name}"], faulty, "is neither 0 nor 1")
         with interrupted_if_hung(solver.time_limit_s):
-            for text in solver.violations(dispatch):
+            # Each gets copies, since `+=` in NumPy would write into the plan that is published.
+            for text in solver.violations(deepcopy(dispatch)):
                 findings.add("own", "", text)
-            cost = float(solver.cost(dispatch))
+            cost = float(solver.cost(deepcopy(dispatch)))
         if not np.isfinite(cost):
             findings.add("own", "", f"its cost is {cost}")
         return cost

@@ -1,9 +1,12 @@
 """The worker's end of the process that solves."""
 
 import logging
+import math
 import os
+import socket
 import subprocess
 import sys
+import threading
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from multiprocessing import Pipe
@@ -14,7 +17,7 @@ import psutil
 
 from tieline.area.worker import child, monitor
 from tieline.area.worker.priority import Priority
-from tieline.area.worker.watchdog import Watchdog, threads_of
+from tieline.area.worker.watchdog import LOOK_S, Watchdog, threads_of
 from tieline.common.time_limit import HUNG_STATUS
 from tieline.v1 import worker_pb2 as pb
 
@@ -30,6 +33,9 @@ _KEEP_FREED_MEMORY = {
     "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
 }
 _EXIT_S = 1.0
+# While it loads, an operator's engine may be idle for so long unless `idle_limit_s` is set, and
+# may take so much more in all. Our own solvers may be waiting for another worker to compile.
+LOADING_IDLE_S, LOADING_S = 60.0, 600.0
 
 ReadInputs = Callable[[pb.Job], pb.GetInputsResponse]
 
@@ -57,6 +63,9 @@ class SolverProcess:
                 env=_KEEP_FREED_MEMORY | dict(os.environ) | ONE_THREAD,
                 start_new_session=True,
             )
+        ours = socket.socket(fileno=os.dup(self._pipe.fileno()))
+        threading.Thread(target=self._clear_up_when_ended, args=[ours], daemon=True).start()
+        self._is_operators, self._loading_s = ":" in solver, 0.0
         # For each run that the process is warm for, the name of its inputs.
         self.warm: dict[str, str] = {}
         self._started = False
@@ -113,20 +122,21 @@ class SolverProcess:
             self._processors = processors
 
     def look_after(self, idle_limit_s: float) -> None:
-        """Wakes a solver that somebody else has stopped, and kills one that hangs in a call.
+        """Wakes a solver that somebody else has stopped, and kills one that hangs.
 
         Call it every LOOK_S, from the thread that confines.
         """
         watchdog, pid = self._watchdog, self._process.pid
         if watchdog is None:
             return
+        self._loading_s += 0 if self.ready else LOOK_S
         watchdog.look(set() if self._processors == [] else set(threads_of(pid)))
         if watchdog.stopped:
             log.warning("waking the solver, which something has stopped", extra={"pid": pid})
             for thread in watchdog.stopped:
                 with suppress(OSError):
                     os.kill(thread, SIGCONT)
-        elif self.ready and watchdog.idle_s >= idle_limit_s:
+        elif self._is_wedged(watchdog.idle_s, idle_limit_s):
             log.warning("killing the solver, which is wedged", extra={"idle_s": watchdog.idle_s})
             self.signal(SIGKILL)
 
@@ -135,6 +145,20 @@ class SolverProcess:
             return psutil.Process(self._process.pid).memory_info().rss
         except psutil.Error:
             return 0
+
+    def _is_wedged(self, idle_s: float, idle_limit_s: float) -> bool:
+        if self.ready:
+            return idle_s >= idle_limit_s
+        limit_s = idle_limit_s if idle_limit_s < math.inf else LOADING_IDLE_S
+        return self._is_operators and (idle_s >= limit_s or self._loading_s >= LOADING_S + limit_s)
+
+    def _clear_up_when_ended(self, pipe: socket.socket) -> None:
+        """An engine's children may hold the other end of the pipe, which then never closes."""
+        with pipe:
+            with suppress(ChildProcessError):  # It has been reaped already.
+                os.waitid(os.P_PID, self._process.pid, os.WEXITED | os.WNOWAIT)
+            self.signal(SIGKILL)
+            pipe.shutdown(socket.SHUT_RDWR)
 
     def _receive(self) -> Any:
         try:

@@ -14,9 +14,26 @@ from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.stretch import fractional
 from tieline.common.arrays import Bools, Floats
+from tieline.common.engine_error import EngineError
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import FREE, Fixings, Terms, prices_only
 from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, Task
+
+
+class NoPlanError(InfeasibleAreaError):
+    """The solver found nothing, though nothing was fixed."""
+
+    def __init__(self, *, integral: bool) -> None:
+        super().__init__("its solver finds no plan at any flows")
+        self.integral = integral
+
+    def doubt(self, *, relaxed: bool, whole: bool) -> None:
+        """Raise EngineError if the kinds of solution that it has found show that it only gave up.
+
+        A relaxed solution does not show that there is a whole one.
+        """
+        if whole or (relaxed and not self.integral):
+            raise EngineError("the solver finds no plan, though it has found one") from None
 
 
 class OwnEngine:
@@ -30,6 +47,7 @@ class OwnEngine:
         self._model = OwnModel(inputs)
         self.terms = self._model.terms
         self.decisions = len(self._model.solver.decisions)
+        self._has_relaxed = self._has_whole = False
 
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
         return self._optimum(terms, self._solve(terms, fixings))
@@ -139,11 +157,16 @@ class OwnEngine:
 
     def _solve(self, terms: Terms, fixings: Fixings, *, integral: bool = False) -> OwnAnswer:
         try:
-            return self._model.solve(terms, fixings, integral=integral)
+            answer = self._model.solve(terms, fixings, integral=integral)
         except NoSolutionError:
-            if (fixings == FREE).all():
-                raise InfeasibleAreaError("its solver finds no plan at any flows") from None
-            raise
+            if (fixings != FREE).any():
+                raise
+            error = NoPlanError(integral=integral and self.decisions > 0)
+            error.doubt(relaxed=self._has_relaxed, whole=self._has_whole)
+            raise error from None
+        self._has_relaxed = True
+        self._has_whole |= not fractional(answer.on).any()
+        return answer
 
     def _optimum(self, terms: Terms, answer: OwnAnswer) -> Optimum:
         """The solver reports no prices, but at its optimum they equal the slope of the terms."""

@@ -1,0 +1,14 @@
+# B5: a solver that gave up once had the run refused as infeasible
+
+**State:** fixed.
+
+**How it showed.** A `Solver` returned `None` once, after it had made plans, and the run was refused because the area had "no plan at any flows".
+
+**Cause.** Only engines that take bids were compared with their earlier answers.
+
+**Fix.** `None` counts as a failure, and the call is repeated, if this worker or the run's stored state has seen a solution of the kind that was asked for.
+Relaxed solutions alone do not contradict the claim that there is no integer one.
+
+**Test.** `tests/adapter/test_giving_up.py`.
+
+**Cost.** None.
