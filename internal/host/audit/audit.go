@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/once"
 	"tieline/internal/host/store"
 )
 
@@ -79,7 +80,7 @@ func Write(ctx context.Context, s store.Store, change store.Change, note Note) (
 		if entry.Number > EntriesKept {
 			logged.Delete = append(slices.Clone(change.Delete), store.Key(entryKey(entry.Number-EntriesKept)))
 		}
-		if done, err := s.Write(ctx, logged); err != nil || done {
+		if done, err := once.Write(ctx, s, logged); err != nil || done {
 			return done, err
 		}
 	}

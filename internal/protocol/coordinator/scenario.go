@@ -1,8 +1,11 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
@@ -33,14 +36,33 @@ func (d Frontend) LoadScenario(ctx context.Context, name string, patch *pb.GridP
 	if _, err := patched(grid, name, patch); err != nil {
 		return err
 	}
-	if err := d.deleteCopy(ctx, name); err != nil {
-		return err
-	}
-	return audit.Put(ctx, d.Ledger.Store, store.Record(scenarioPrefix+name, patch), audit.Files("loaded scenario %s", name))
+	return d.setScenario(ctx, name, cmp.Or(patch, &pb.GridPatch{}), audit.Files("loaded scenario %s", name))
 }
 
-func (d Frontend) deleteCopy(ctx context.Context, name string) error {
-	return audit.Delete(ctx, d.Ledger.Store, copyPrefix+name, audit.Files("deleted scenario %s as an earlier release stored it", name))
+// setScenario stores a patch, or with nil deletes it. The same write deletes an earlier release's copy.
+func (d Frontend) setScenario(ctx context.Context, name string, patch *pb.GridPatch, note audit.Note) error {
+	for {
+		s := scenario{name: name}
+		if err := store.Read(ctx, d.Ledger.Store, s.queries()...); err != nil || !s.outdated && proto.Equal(s.patch, patch) {
+			return err
+		}
+		key := scenarioPrefix + name
+		change := store.Change{
+			If:     []store.Condition{{Key: key, Exists: s.patch != nil}, {Key: copyPrefix + name, Exists: s.outdated}},
+			Delete: []store.Span{store.Key(copyPrefix + name)},
+		}
+		if s.patch != nil {
+			change.If[0].Value = store.Record(key, s.patch).Value
+		}
+		if patch != nil {
+			change.Put = []store.Entry{store.Record(key, patch)}
+		} else {
+			change.Delete = append(change.Delete, store.Key(key))
+		}
+		if done, err := audit.Write(ctx, d.Ledger.Store, change, note); err != nil || done {
+			return err
+		}
+	}
 }
 
 // DeleteScenario makes a scenario unknown, and refuses its open runs. The areas delete their patches
@@ -49,14 +71,23 @@ func (d Frontend) DeleteScenario(ctx context.Context, name string) error {
 	if err := checkScenarioName(name); err != nil {
 		return err
 	}
-	if err := d.deleteCopy(ctx, name); err != nil {
+	if err := d.setScenario(ctx, name, nil, audit.Files("deleted scenario %s", name)); err != nil {
 		return err
 	}
-	if err := audit.Delete(ctx, d.Ledger.Store, scenarioPrefix+name, audit.Files("deleted scenario %s", name)); err != nil {
+	// This call may be held up while the scenario is loaded again. Its new runs must go on, so only
+	// those are refused that were open before the scenario was seen to be absent.
+	agenda, err := d.Ledger.Agenda(ctx)
+	var known bool
+	if err == nil {
+		err = store.Read(ctx, d.Ledger.Store, store.Has(scenarioPrefix+name, &known))
+	}
+	if err != nil || known {
 		return err
 	}
-	return d.Ledger.RefuseOpenRuns(ctx, func(run *pb.Run) bool { return run.Request.Scenario == name },
-		cancellation(ctx, "the run's scenario was deleted"), d.Clock)
+	orphaned := func(run *pb.Run) bool {
+		return run.Request.Scenario == name && slices.Contains(agenda.OpenRuns, run.Id)
+	}
+	return d.Ledger.RefuseOpenRuns(ctx, orphaned, cancellation(ctx, "the run's scenario was deleted"), d.Clock)
 }
 
 // Scenarios lists the scenarios.

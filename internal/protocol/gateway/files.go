@@ -11,6 +11,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
+	"tieline/internal/host/once"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
 )
@@ -59,6 +60,7 @@ func revise(ctx context.Context, s store.Store, file string, compressed []byte, 
 		var current []byte
 		err := store.Read(ctx, s, store.Count(revisionKey, &revision), store.Bytes(areaKey, &current))
 		if err != nil || bytes.Equal(current, compressed) {
+			once.Answer(ctx, revision)
 			return revision, err
 		}
 		if replaces := request.Replaces; replaces != 0 && replaces != revision {
@@ -68,6 +70,7 @@ func revise(ctx context.Context, s store.Store, file string, compressed []byte, 
 		if request.OutageChanges != "" {
 			note = audit.Note{Subject: pb.AuditEntry_SUBJECT_OUTAGES, Text: note.Text + ": " + request.OutageChanges}
 		}
+		once.Answer(ctx, revision+1)
 		revised, err := audit.Write(ctx, s, store.Change{
 			If:  []store.Condition{store.CounterAt(revisionKey, revision)},
 			Put: []store.Entry{{Key: areaKey, Value: compressed}, store.Counter(revisionKey, revision+1)},

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tieline/internal/host/audit"
+	"tieline/internal/host/once"
 	"tieline/internal/host/store"
 )
 
@@ -17,7 +18,7 @@ const unconfirmedKey = "files-unconfirmed"
 func reconciled() store.Change {
 	return store.Change{
 		If:     []store.Condition{store.Exists(store.RestoredKey)},
-		Put:    []store.Entry{{Key: unconfirmedKey}},
+		Put:    []store.Entry{{Key: unconfirmedKey}, once.NewEra()},
 		Delete: []store.Span{store.Key(store.RestoredKey)},
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -28,9 +29,13 @@ const (
 	longestLifetime = 7 * 24 * time.Hour
 	// loginsKept bounds what one organisation can store. Another login ends its oldest.
 	loginsKept = 100
+	// secretsKept is how many of its latest logins cannot be made again by a late copy of their request.
+	secretsKept = 1000
 	// loginWork is the cost of a write that every replica must sync, in records read. It allows an area five a second.
 	loginWork = 380
 )
+
+var usableSecret = regexp.MustCompile(`^[A-Za-z0-9]{26,100}$`)
 
 // logins issues and checks logins. They are in the store, so every replica knows them. A login is
 // "<organisation's tag>.<secret>", and only a hash of the secret is kept.
@@ -58,6 +63,9 @@ func (g *Group) CreateLogin(ctx context.Context, request *pb.CreateLoginRequest)
 	if lifetime < 0 || lifetime > longestLifetime {
 		return nil, machine.InputErrorf("lifetime: must be positive and at most %v, not %v", longestLifetime, lifetime)
 	}
+	if request.Secret != "" && !usableSecret.MatchString(request.Secret) {
+		return nil, machine.InputErrorf("secret: must be from 26 to 100 random letters and digits")
+	}
 	if err := rpc.Charge(ctx, loginWork); err != nil {
 		return nil, err
 	}
@@ -67,7 +75,7 @@ func (g *Group) CreateLogin(ctx context.Context, request *pb.CreateLoginRequest)
 	}
 	holder := identity.FromContext(ctx)
 	record := &records.Login{MayAct: holder.Is(identity.Dispatcher) && !request.ReadOnly, Pages: pages}
-	login, err := g.logins.create(ctx, record, holder, identity.ChainFromContext(ctx), lifetime)
+	login, err := g.logins.create(ctx, record, holder, identity.ChainFromContext(ctx), lifetime, request.Secret)
 	if err != nil {
 		return nil, err
 	}
@@ -79,23 +87,26 @@ func (g *Group) CreateLogin(ctx context.Context, request *pb.CreateLoginRequest)
 	return response, nil
 }
 
-// create completes a record with its certificates and its end, and stores it.
+// create completes a record with its certificates and its end, and stores it. A secret that has been used
+// before makes no login, so a late copy of a request neither undoes a logout nor ends another login.
 func (l *logins) create(
-	ctx context.Context, record *records.Login, holder identity.Identity, chain []*x509.Certificate, lifetime time.Duration,
+	ctx context.Context, record *records.Login, holder identity.Identity, chain []*x509.Certificate, lifetime time.Duration, secret string,
 ) (login string, err error) {
 	expires := slices.MinFunc([]time.Time{l.freshNow(ctx).Add(lifetime), chain[0].NotAfter}, time.Time.Compare)
 	record.Expires = timestamppb.New(expires)
 	for _, certificate := range chain {
 		record.CertificatesDer = append(record.CertificatesDer, certificate.Raw)
 	}
-	login = digest(holder.Area)[:8] + "." + rand.Text()
+	login = digest(holder.Area)[:8] + "." + cmp.Or(secret, rand.Text())
 	prefix, name := locate(login)
-	var names []string
-	if err := store.Read(ctx, l.store, store.Names(prefix, &names)); err != nil {
+	usedPrefix := "used-" + prefix
+	var names, used []string
+	if err := store.Read(ctx, l.store, store.Names(prefix, &names), store.Names(usedPrefix, &used)); err != nil {
 		return "", err
 	}
-	var change store.Change
+	change := store.Change{If: []store.Condition{store.Absent(usedPrefix + name)}}
 	change.PutRecent(prefix, names, loginsKept, name, store.Record(name, record).Value)
+	change.PutRecent(usedPrefix, used, secretsKept, name, nil)
 	_, err = l.store.Write(ctx, change)
 	return login, err
 }

@@ -68,7 +68,7 @@ func (g *group) chain(holder identity.Identity) []*x509.Certificate {
 }
 
 func (g *group) logIn(holder identity.Identity, lifetime time.Duration) string {
-	login, err := g.one.create(g.Context(), &records.Login{}, holder, g.chain(holder), lifetime)
+	login, err := g.one.create(g.Context(), &records.Login{}, holder, g.chain(holder), lifetime, "")
 	if err != nil {
 		g.Fatal(err)
 	}
@@ -115,7 +115,7 @@ func TestALoginEndsWithItsCertificate(t *testing.T) {
 	g := newGroup(t)
 	chain := g.chain(north)
 	record := &records.Login{}
-	if _, _ = g.one.create(t.Context(), record, north, chain, 1<<62); !record.Expires.AsTime().Equal(chain[0].NotAfter) {
+	if _, _ = g.one.create(t.Context(), record, north, chain, 1<<62, ""); !record.Expires.AsTime().Equal(chain[0].NotAfter) {
 		t.Errorf("it lasts until %v, and its certificate until %v", record.Expires.AsTime(), chain[0].NotAfter)
 	}
 	login := g.logIn(north, time.Hour)
@@ -195,4 +195,28 @@ func TestALoginThatIsNoLongerUsedIsForgotten(t *testing.T) {
 	if g.expect(g.logIn(north, time.Hour), 2*sessionMemory, nil); len(g.other.known) != 1 {
 		t.Errorf("%d logins are in memory", len(g.other.known))
 	}
+}
+
+func TestTheCopiesOfARequestMakeOneLoginAndUndoNoLogout(t *testing.T) {
+	g := newGroup(t)
+	other, chain := g.logIn(north, time.Hour), g.chain(north)
+	send := func() string {
+		login, err := g.one.create(t.Context(), &records.Login{}, north, chain, time.Hour, strings.Repeat("s", 26))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return login
+	}
+	login := send()
+	for range loginsKept {
+		if send() != login {
+			t.Fatal("a copy got another login")
+		}
+	}
+	g.expect(other, 0, nil)
+	g.expect(login, 0, nil)
+	if err := g.one.end(t.Context(), login); err != nil {
+		t.Fatal(err)
+	}
+	g.expect(send(), recheckInterval, errNoLogin)
 }

@@ -15,7 +15,6 @@ import (
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/host/audit"
 	"tieline/internal/host/clock"
-	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
@@ -136,37 +135,6 @@ func (s *Service) Run(ctx context.Context) error {
 	return s.replica.Lead(ctx, s.border.lead)
 }
 
-func (s *Service) LoadGrid(ctx context.Context, request *pb.LoadGridRequest) (*pb.LoadGridResponse, error) {
-	if request.Scenario != "" {
-		return nil, machine.InputErrorf("scenario: is loaded as a patch, with LoadScenario")
-	}
-	return &pb.LoadGridResponse{}, s.frontend.LoadGrid(ctx, request.Grid)
-}
-
-func (s *Service) LoadScenario(ctx context.Context, request *pb.LoadScenarioRequest) (*pb.LoadScenarioResponse, error) {
-	return &pb.LoadScenarioResponse{}, s.frontend.LoadScenario(ctx, request.Scenario, request.Patch)
-}
-
-func (s *Service) DeleteScenario(ctx context.Context, request *pb.DeleteScenarioRequest) (*pb.DeleteScenarioResponse, error) {
-	return &pb.DeleteScenarioResponse{}, s.frontend.DeleteScenario(ctx, request.Scenario)
-}
-
-func (s *Service) ConfirmFiles(ctx context.Context, _ *pb.ConfirmFilesRequest) (*pb.ConfirmFilesResponse, error) {
-	return &pb.ConfirmFilesResponse{}, publish.ConfirmFiles(ctx, s.frontend.Ledger.Store)
-}
-
-func (s *Service) ListScenarios(ctx context.Context, _ *pb.ListScenariosRequest) (*pb.ListScenariosResponse, error) {
-	return s.frontend.Scenarios(ctx)
-}
-
-func (s *Service) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOutagesRequest) (*pb.ChangeTieOutagesResponse, error) {
-	return &pb.ChangeTieOutagesResponse{}, s.frontend.ChangeTieOutages(ctx, request)
-}
-
-func (s *Service) ListTieOutages(ctx context.Context, _ *pb.ListTieOutagesRequest) (*pb.ListTieOutagesResponse, error) {
-	return s.frontend.TieOutages(ctx)
-}
-
 func (s *Service) SubmitRun(ctx context.Context, request *pb.SubmitRunRequest) (*pb.SubmitRunResponse, error) {
 	lane := s.publishingLane
 	if request.WhatIf {
@@ -226,10 +194,6 @@ func (s *Service) CancelRun(ctx context.Context, request *pb.CancelRunRequest) (
 func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {
 	schedule, err := s.frontend.Ledger.Schedule(ctx, request.Version)
 	return &pb.GetScheduleResponse{Schedule: schedule}, err
-}
-
-func (s *Service) SetTimetable(ctx context.Context, request *pb.SetTimetableRequest) (*pb.SetTimetableResponse, error) {
-	return &pb.SetTimetableResponse{}, s.frontend.SetTimetable(ctx, request.Timetable)
 }
 
 func (s *Service) GetTimetable(ctx context.Context, request *pb.GetTimetableRequest) (*pb.GetTimetableResponse, error) {

@@ -107,22 +107,6 @@ func (s *Service) Run(ctx context.Context) error {
 	return s.replica.Lead(ctx, s.leadership.lead)
 }
 
-func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {
-	return gateway.LoadArea(ctx, s.area.Store, s.node.Area, request)
-}
-
-func (s *Service) GetArea(ctx context.Context, _ *pb.GetAreaRequest) (*pb.GetAreaResponse, error) {
-	return gateway.ReadArea(ctx, s.area.Store)
-}
-
-func (s *Service) ConfirmFiles(ctx context.Context, _ *pb.ConfirmFilesRequest) (*pb.ConfirmFilesResponse, error) {
-	return &pb.ConfirmFilesResponse{}, publish.ConfirmFiles(ctx, s.area.Store)
-}
-
-func (s *Service) ListScenarios(ctx context.Context, _ *pb.ListScenariosRequest) (*pb.ListScenariosResponse, error) {
-	return gateway.Scenarios(ctx, s.area.Store)
-}
-
 func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {
 	schedule, err := s.area.Schedule(ctx, request.Version)
 	return &pb.GetScheduleResponse{Schedule: schedule}, err
@@ -135,10 +119,6 @@ func (s *Service) GetPlan(ctx context.Context, request *pb.GetPlanRequest) (*pb.
 func (s *Service) GetFailure(ctx context.Context, request *pb.GetFailureRequest) (*pb.GetFailureResponse, error) {
 	text, err := gateway.ReadFailure(ctx, s.area.Store, request.Run)
 	return &pb.GetFailureResponse{Text: text}, err
-}
-
-func (s *Service) Leave(ctx context.Context, _ *pb.LeaveRequest) (*pb.LeaveResponse, error) {
-	return &pb.LeaveResponse{}, s.area.Leave(ctx)
 }
 
 func (s *Service) ListAudit(ctx context.Context, request *pb.ListAuditRequest) (*pb.ListAuditResponse, error) {

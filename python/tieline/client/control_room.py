@@ -1,5 +1,6 @@
 """What the control-room page shows, for a dispatcher, a reader or an area's operator."""
 
+import secrets
 from datetime import timedelta
 
 from tieline.client.coordinator import PATIENCE_S
@@ -43,6 +44,6 @@ class ControlRoom(Replicas[ControlRoomServiceStub]):
         self, lifetime: timedelta = timedelta(hours=12), *, read_only: bool = False
     ) -> pb.CreateLoginResponse:
         """Links that open the page with the rights of our certificate, or only to read."""
-        request = pb.CreateLoginRequest(read_only=read_only)
+        request = pb.CreateLoginRequest(read_only=read_only, secret=secrets.token_hex(16))
         request.lifetime.FromTimedelta(lifetime)
         return self.call(lambda stub: stub.CreateLogin, request, self._patience_s)

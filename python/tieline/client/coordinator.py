@@ -9,9 +9,11 @@ from datetime import datetime, timedelta
 from tieline.client.endpoint import Endpoint
 from tieline.client.errors import MismatchError, TurnedAwayError, UnavailableError
 from tieline.client.replicas import HEDGE_S, Replicas
+from tieline.client.tickets import ticket
 from tieline.v1 import audit_pb2
 from tieline.v1 import coordinator_pb2 as pb
 from tieline.v1.coordinator_pb2_grpc import CoordinatorServiceStub
+from tieline.v1.ticket_pb2 import Ticket
 
 log = logging.getLogger(__name__)
 
@@ -34,20 +36,25 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         self._patience_s = patience_s
 
     def load_grid(self, grid: pb.Grid) -> None:
-        self.call(lambda stub: stub.LoadGrid, pb.LoadGridRequest(grid=grid), self._patience_s)
+        request = pb.LoadGridRequest(grid=grid, ticket=self._ticket())
+        self.call(lambda stub: stub.LoadGrid, request, self._patience_s)
 
     def load_scenario(self, name: str, patch: pb.GridPatch | None = None) -> None:
         """Makes a scenario known. Each of its runs applies the patch to the grid then in force."""
-        request = pb.LoadScenarioRequest(scenario=name, patch=patch)
+        request = pb.LoadScenarioRequest(scenario=name, patch=patch, ticket=self._ticket())
         self.call(lambda stub: stub.LoadScenario, request, self._patience_s)
 
     def delete_scenario(self, name: str) -> None:
-        request = pb.DeleteScenarioRequest(scenario=name)
+        request = pb.DeleteScenarioRequest(scenario=name, ticket=self._ticket())
         self.call(lambda stub: stub.DeleteScenario, request, self._patience_s)
 
-    def confirm_files(self) -> None:
-        """Lets the group publish again after a restore. At other times it does nothing."""
-        self.call(lambda stub: stub.ConfirmFiles, pb.ConfirmFilesRequest(), self._patience_s)
+    def confirm_files(self, mark: str = "") -> None:
+        """Lets the group publish again after a restore. At other times it does nothing.
+
+        It fails if the group has been restored since `mark` was read.
+        """
+        request = pb.ConfirmFilesRequest(ticket=self._ticket(mark))
+        self.call(lambda stub: stub.ConfirmFiles, request, self._patience_s)
 
     def scenarios(self) -> pb.ListScenariosResponse:
         request = pb.ListScenariosRequest()
@@ -58,9 +65,10 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         return self.call(lambda stub: stub.ListTieOutages, request, self._patience_s)
 
     def change_tie_outages(
-        self, add: Iterable[pb.TieOutage] = (), remove: Iterable[pb.TieOutage] = ()
+        self, add: Iterable[pb.TieOutage] = (), remove: Iterable[pb.TieOutage] = (), mark: str = ""
     ) -> None:
-        request = pb.ChangeTieOutagesRequest(add=add, remove=remove)
+        """With the `mark` of a listing, it fails if these ties' outages have been changed since."""
+        request = pb.ChangeTieOutagesRequest(add=add, remove=remove, ticket=self._ticket(mark))
         self.call(lambda stub: stub.ChangeTieOutages, request, self._patience_s)
 
     def submit(
@@ -153,7 +161,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
 
     def set_timetable(self, timetable: pb.Timetable | None) -> None:
         """Replaces the timetable from its next slot on. None stops it."""
-        request = pb.SetTimetableRequest(timetable=timetable)
+        request = pb.SetTimetableRequest(timetable=timetable, ticket=self._ticket())
         self.call(lambda stub: stub.SetTimetable, request, self._patience_s)
 
     def timetable(self, limit: int = 0, date: str = "") -> pb.GetTimetableResponse:
@@ -168,6 +176,9 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
 
     def status(self) -> pb.GetStatusResponse:
         return self.call(lambda stub: stub.GetStatus, pb.GetStatusRequest(), self._patience_s)
+
+    def _ticket(self, mark: str = "") -> Ticket | None:
+        return ticket(mark or self.scenarios().mark)
 
 
 def seconds_left(run: pb.Run) -> float:

@@ -5,9 +5,11 @@ from collections.abc import Mapping
 from tieline.client.coordinator import PATIENCE_S
 from tieline.client.endpoint import Endpoint
 from tieline.client.replicas import Replicas
+from tieline.client.tickets import ticket
 from tieline.v1 import acceptance_pb2, audit_pb2, coordinator_pb2
 from tieline.v1 import gateway_pb2 as pb
 from tieline.v1.gateway_pb2_grpc import GatewayServiceStub
+from tieline.v1.ticket_pb2 import Ticket
 
 
 class Gateway(Replicas[GatewayServiceStub]):
@@ -21,14 +23,24 @@ class Gateway(Replicas[GatewayServiceStub]):
         self._patience_s = patience_s
 
     def load_area(
-        self, content: bytes, scenario: str = "", replaces: int = 0, outage_changes: str = ""
+        self,
+        content: bytes,
+        scenario: str = "",
+        replaces: int = 0,
+        outage_changes: str = "",
+        mark: str = "",
     ) -> int:
         """Stores the area's file, or a scenario's patch on it, which may be empty.
 
-        Returns the file's revision. With `replaces`, it fails if that is no longer the latest.
+        Returns the file's revision. With the `replaces` and the `mark` of a reading, it fails if
+        the file has been changed since.
         """
         request = pb.LoadAreaRequest(
-            scenario=scenario, json=content, replaces=replaces, outage_changes=outage_changes
+            scenario=scenario,
+            json=content,
+            replaces=replaces,
+            outage_changes=outage_changes,
+            ticket=self._ticket(mark),
         )
         return self.call(lambda stub: stub.LoadArea, request, self._patience_s).revision
 
@@ -40,11 +52,13 @@ class Gateway(Replicas[GatewayServiceStub]):
         """Deletes the area's patch for a scenario, if it has one."""
         self.load_area(b"", name)
 
-    def confirm_files(self) -> None:
-        """Lets the group publish again after a restore. At other times it does nothing."""
-        self.call(
-            lambda stub: stub.ConfirmFiles, coordinator_pb2.ConfirmFilesRequest(), self._patience_s
-        )
+    def confirm_files(self, mark: str = "") -> None:
+        """Lets the group publish again after a restore. At other times it does nothing.
+
+        It fails if the group has been restored since `mark` was read.
+        """
+        request = coordinator_pb2.ConfirmFilesRequest(ticket=self._ticket(mark))
+        self.call(lambda stub: stub.ConfirmFiles, request, self._patience_s)
 
     def scenarios(self) -> coordinator_pb2.ListScenariosResponse:
         """The scenarios for which the area has a patch."""
@@ -79,11 +93,13 @@ class Gateway(Replicas[GatewayServiceStub]):
         self, grids: Mapping[str, coordinator_pb2.Grid], *, keep_earlier: bool = False
     ) -> None:
         """Accepts the area's ties in grid.json, under the empty name, and in scenarios' grids."""
-        request = acceptance_pb2.AcceptTiesRequest(grids=grids, keep_earlier=keep_earlier)
+        request = acceptance_pb2.AcceptTiesRequest(
+            grids=grids, keep_earlier=keep_earlier, ticket=self._ticket()
+        )
         self.call(lambda stub: stub.AcceptTies, request, self._patience_s)
 
     def cap_what_ifs(self, cap: acceptance_pb2.WhatIfCap | None) -> acceptance_pb2.Acceptance:
-        request = acceptance_pb2.CapWhatIfsRequest(cap=cap)
+        request = acceptance_pb2.CapWhatIfsRequest(cap=cap, ticket=self._ticket())
         return self.call(lambda stub: stub.CapWhatIfs, request, self._patience_s).acceptance
 
     def acceptance(self) -> acceptance_pb2.Acceptance:
@@ -97,7 +113,7 @@ class Gateway(Replicas[GatewayServiceStub]):
 
     def leave(self) -> None:
         """Lets the coordination service take the area out of the grid."""
-        self.call(lambda stub: stub.Leave, pb.LeaveRequest(), self._patience_s)
+        self.call(lambda stub: stub.Leave, pb.LeaveRequest(ticket=self._ticket()), self._patience_s)
 
     def audit(self, limit: int = 0, before: int = 0) -> list[audit_pb2.AuditEntry]:
         """The newest entries of the audit log, or those below a number. The newest is first."""
@@ -110,3 +126,6 @@ class Gateway(Replicas[GatewayServiceStub]):
 
     def _plan(self, request: pb.GetPlanRequest) -> bytes:
         return self.call(lambda stub: stub.GetPlan, request, self._patience_s).json
+
+    def _ticket(self, mark: str = "") -> Ticket | None:
+        return ticket(mark or self.scenarios().mark)

@@ -182,6 +182,7 @@ class TieOutages:
     periods: Periods
     names: list[str]
     outages: dict[str, list[Outage]]
+    mark: str
 
     @classmethod
     def read(cls, coordinator: Coordinator) -> Self:
@@ -190,16 +191,23 @@ class TieOutages:
         for message in listed.outages:
             outages.setdefault(message.tie, []).append(_from_message(message))
         start = listed.start.ToDatetime(UTC) if listed.HasField("start") else None
-        return cls(Periods(start, listed.period_minutes), [*listed.ties, *outages], outages)
+        return cls(
+            Periods(start, listed.period_minutes), [*listed.ties, *outages], outages, listed.mark
+        )
 
 
 def change_tie(coordinator: Coordinator, tie: str, change: Change) -> None:
     held = TieOutages.read(coordinator)
     before = held.outages.get(tie, [])
     after = change.applied(tie, before, held.periods)
+    added = [outage for outage in after if outage not in before]
+    removed = [outage for outage in before if outage not in after]
+    if not added and not removed:  # It must still name the tie, to stop an earlier request for it.
+        added = after[-1:]
     coordinator.change_tie_outages(
-        add=[_to_message(tie, outage) for outage in after if outage not in before],
-        remove=[_to_message(tie, outage) for outage in before if outage not in after],
+        add=[_to_message(tie, outage) for outage in added],
+        remove=[_to_message(tie, outage) for outage in removed],
+        mark=held.mark,
     )
 
 

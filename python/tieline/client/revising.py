@@ -14,6 +14,7 @@ from tieline.client.gateway import Gateway
 from tieline.study.area_file import parse_area_sources
 from tieline.study.documents import Source, merge_patch
 from tieline.v1.border_pb2 import Brief, Tie
+from tieline.v1.gateway_pb2 import GetAreaResponse
 
 
 def replace_file(gateway: Gateway, file: Source) -> int:
@@ -24,20 +25,20 @@ def replace_file(gateway: Gateway, file: Source) -> int:
 
 def patch_file(gateway: Gateway, patch: Source) -> int:
     """Applies a JSON Merge Patch to the file for good, and returns the new revision."""
-    revision, file = _held(gateway)
+    held, file = _held(gateway)
     _check(gateway, file, patch, file.content)
     old = file.decode()
     patched = merge_patch(old, patch.decode())
     unit_outages.warn_of_dropped(old, patched)
-    return _load(gateway, json.dumps(patched).encode(), file.content, revision)
+    return _load(gateway, json.dumps(patched).encode(), held)
 
 
 def load_patch(gateway: Gateway, scenario: str, patch: Source) -> int:
     """Loads the area's part of a scenario, and returns the revision that it was checked against."""
-    revision, file = _held(gateway)
+    held, file = _held(gateway)
     _check(gateway, file, patch, file.content)
-    gateway.load_area(patch.content, scenario)
-    return revision
+    gateway.load_area(patch.content, scenario, mark=held.mark)
+    return held.revision
 
 
 def load_keeping_outages(gateway: Gateway, checked: bytes) -> int:
@@ -47,30 +48,32 @@ def load_keeping_outages(gateway: Gateway, checked: bytes) -> int:
         new = json.loads(checked)
         kept = unit_outages.carried_over(json.loads(held.json), new)
         checked = checked if kept == new else json.dumps(kept).encode()
-    return _load(gateway, checked, held.json, held.revision)
+    return _load(gateway, checked, held)
 
 
 def change_file(gateway: Gateway, name: str, change: Callable[[dict[str, Any]], None]) -> int:
     """Lets a function edit the file in force, and returns the new revision. Errors use `name`."""
-    revision, file = _held(gateway)
+    held, file = _held(gateway)
     change(document := file.decode())
     changed = Source(name, json.dumps(document).encode())
     _check(gateway, changed, None, file.content)
-    return _load(gateway, changed.content, file.content, revision)
+    return _load(gateway, changed.content, held)
 
 
-def _load(gateway: Gateway, content: bytes, earlier: bytes, replaces: int) -> int:
+def _load(gateway: Gateway, content: bytes, held: GetAreaResponse) -> int:
     """Tells the gateway, for its audit log, how the new file's outages differ."""
-    files = (json.loads(file if b'outages"' in file else b"{}") for file in (earlier, content))
+    files = (json.loads(file if b'outages"' in file else b"{}") for file in (held.json, content))
     changes = unit_outages.describe_changes(*files)
-    return gateway.load_area(content, replaces=replaces, outage_changes=changes)
+    return gateway.load_area(
+        content, replaces=held.revision, outage_changes=changes, mark=held.mark
+    )
 
 
-def _held(gateway: Gateway) -> tuple[int, Source]:
+def _held(gateway: Gateway) -> tuple[GetAreaResponse, Source]:
     held = gateway.area()
     if not held.json:
         raise BadRequestError("the gateway has no file to patch: load a whole one first")
-    return held.revision, Source(f"revision {held.revision} at the gateway", held.json)
+    return held, Source(f"revision {held.revision} at the gateway", held.json)
 
 
 def _check(gateway: Gateway, file: Source, patch: Source | None, earlier: bytes) -> None:

@@ -12,6 +12,7 @@ from google.protobuf import message as _message
 from google.protobuf import timestamp_pb2 as _timestamp_pb2
 from google.protobuf.internal import containers as _containers
 from tieline.v1 import coordinator_pb2 as _coordinator_pb2
+from tieline.v1 import ticket_pb2 as _ticket_pb2
 import builtins as _builtins
 import sys
 import typing as _typing
@@ -283,6 +284,7 @@ class AcceptTiesRequest(_message.Message):
 
     GRIDS_FIELD_NUMBER: _builtins.int
     KEEP_EARLIER_FIELD_NUMBER: _builtins.int
+    TICKET_FIELD_NUMBER: _builtins.int
     keep_earlier: _builtins.bool
     """Withdraw nothing, for as long as runs may be on either the old files or the new."""
     @_builtins.property
@@ -292,15 +294,18 @@ class AcceptTiesRequest(_message.Message):
         empty grid withdraws one scenario.
         """
 
+    @_builtins.property
+    def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
         self,
         *,
         grids: _abc.Mapping[_builtins.str, _coordinator_pb2.Grid] | None = ...,
         keep_earlier: _builtins.bool = ...,
+        ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["grids", b"grids", "keep_earlier", b"keep_earlier"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["grids", b"grids", "keep_earlier", b"keep_earlier", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -331,18 +336,22 @@ class CapWhatIfsRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     CAP_FIELD_NUMBER: _builtins.int
+    TICKET_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def cap(self) -> Global___WhatIfCap:
         """Unset to lift the cap."""
 
+    @_builtins.property
+    def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
         self,
         *,
         cap: Global___WhatIfCap | None = ...,
+        ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["cap", b"cap"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["cap", b"cap", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cap", b"cap"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cap", b"cap", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -490,8 +490,13 @@ class CreateLoginRequest(_message.Message):
 
     LIFETIME_FIELD_NUMBER: _builtins.int
     READ_ONLY_FIELD_NUMBER: _builtins.int
+    SECRET_FIELD_NUMBER: _builtins.int
     read_only: _builtins.bool
     """The login can only read, even if its certificate is a dispatcher's."""
+    secret: _builtins.str
+    """Drawn at random for each request, and at least 26 letters and digits. It becomes the login's secret, so
+    that the copies of a request make one login. Without it each copy makes another.
+    """
     @_builtins.property
     def lifetime(self) -> _duration_pb2.Duration:
         """12 hours unless given, and at most 7 days. No login outlasts its certificate."""
@@ -501,10 +506,11 @@ class CreateLoginRequest(_message.Message):
         *,
         lifetime: _duration_pb2.Duration | None = ...,
         read_only: _builtins.bool = ...,
+        secret: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["lifetime", b"lifetime"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["lifetime", b"lifetime", "read_only", b"read_only"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["lifetime", b"lifetime", "read_only", b"read_only", "secret", b"secret"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -11,6 +11,7 @@ from google.protobuf import timestamp_pb2 as _timestamp_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from tieline.v1 import border_pb2 as _border_pb2
+from tieline.v1 import ticket_pb2 as _ticket_pb2
 from tieline.v1 import trust_pb2 as _trust_pb2
 import builtins as _builtins
 import sys
@@ -745,19 +746,23 @@ class LoadGridRequest(_message.Message):
 
     SCENARIO_FIELD_NUMBER: _builtins.int
     GRID_FIELD_NUMBER: _builtins.int
+    TICKET_FIELD_NUMBER: _builtins.int
     scenario: _builtins.str
     """Must be empty. Earlier releases named a scenario here, whose grid must not replace grid.json."""
     @_builtins.property
     def grid(self) -> Global___Grid: ...
+    @_builtins.property
+    def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
         self,
         *,
         scenario: _builtins.str = ...,
         grid: Global___Grid | None = ...,
+        ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "scenario", b"scenario"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "scenario", b"scenario", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -784,20 +789,24 @@ class LoadScenarioRequest(_message.Message):
 
     SCENARIO_FIELD_NUMBER: _builtins.int
     PATCH_FIELD_NUMBER: _builtins.int
+    TICKET_FIELD_NUMBER: _builtins.int
     scenario: _builtins.str
     @_builtins.property
     def patch(self) -> Global___GridPatch:
         """Unset if the scenario leaves the grid alone."""
 
+    @_builtins.property
+    def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
         self,
         *,
         scenario: _builtins.str = ...,
         patch: Global___GridPatch | None = ...,
+        ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["patch", b"patch"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["patch", b"patch", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["patch", b"patch", "scenario", b"scenario"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["patch", b"patch", "scenario", b"scenario", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -823,15 +832,19 @@ class DeleteScenarioRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     SCENARIO_FIELD_NUMBER: _builtins.int
+    TICKET_FIELD_NUMBER: _builtins.int
     scenario: _builtins.str
+    @_builtins.property
+    def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
         self,
         *,
         scenario: _builtins.str = ...,
+        ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["scenario", b"scenario"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["scenario", b"scenario", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -873,6 +886,9 @@ class ListScenariosResponse(_message.Message):
 
     SCENARIOS_FIELD_NUMBER: _builtins.int
     OUTDATED_FIELD_NUMBER: _builtins.int
+    MARK_FIELD_NUMBER: _builtins.int
+    mark: _builtins.str
+    """For the Ticket of a change."""
     @_builtins.property
     def scenarios(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """Sorted. At a gateway: the scenarios for which the area has a patch."""
@@ -888,10 +904,11 @@ class ListScenariosResponse(_message.Message):
         *,
         scenarios: _abc.Iterable[_builtins.str] | None = ...,
         outdated: _abc.Iterable[_builtins.str] | None = ...,
+        mark: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["outdated", b"outdated", "scenarios", b"scenarios"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["mark", b"mark", "outdated", b"outdated", "scenarios", b"scenarios"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -904,26 +921,28 @@ class ChangeTieOutagesRequest(_message.Message):
     REMOVE_FIELD_NUMBER: _builtins.int
     ADD_FIELD_NUMBER: _builtins.int
     GRID_REVISION_FIELD_NUMBER: _builtins.int
+    TICKET_FIELD_NUMBER: _builtins.int
     grid_revision: _builtins.int
-    """If set, a call that would change anything fails unless the grid still has this revision. So a
-    call that is delayed or repeated cannot undo a later one.
-    """
+    """If set, a call that would change anything fails unless the grid still has this revision."""
     @_builtins.property
     def remove(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]:
         """Each must be exactly as it is listed. One that is not in force is passed over."""
 
     @_builtins.property
     def add(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]: ...
+    @_builtins.property
+    def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
         self,
         *,
         remove: _abc.Iterable[Global___TieOutage] | None = ...,
         add: _abc.Iterable[Global___TieOutage] | None = ...,
         grid_revision: _builtins.int | None = ...,
+        ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_grid_revision", b"_grid_revision", "grid_revision", b"grid_revision"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_grid_revision", b"_grid_revision", "grid_revision", b"grid_revision", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grid_revision", b"_grid_revision", "add", b"add", "grid_revision", b"grid_revision", "remove", b"remove"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grid_revision", b"_grid_revision", "add", b"add", "grid_revision", b"grid_revision", "remove", b"remove", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__grid_revision: _TypeAlias = _typing.Literal["grid_revision"]  # noqa: Y015
     _WhichOneofArgType__grid_revision: _TypeAlias = _typing.Literal["_grid_revision", b"_grid_revision"]  # noqa: Y015
@@ -970,8 +989,11 @@ class ListTieOutagesResponse(_message.Message):
     START_FIELD_NUMBER: _builtins.int
     PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
     GRID_REVISION_FIELD_NUMBER: _builtins.int
+    MARK_FIELD_NUMBER: _builtins.int
     period_minutes: _builtins.float
     grid_revision: _builtins.int
+    mark: _builtins.str
+    """For the Ticket of a change."""
     @_builtins.property
     def outages(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]: ...
     @_builtins.property
@@ -990,10 +1012,11 @@ class ListTieOutagesResponse(_message.Message):
         start: _timestamp_pb2.Timestamp | None = ...,
         period_minutes: _builtins.float = ...,
         grid_revision: _builtins.int = ...,
+        mark: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid_revision", b"grid_revision", "outages", b"outages", "period_minutes", b"period_minutes", "start", b"start", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid_revision", b"grid_revision", "mark", b"mark", "outages", b"outages", "period_minutes", b"period_minutes", "start", b"start", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1003,12 +1026,17 @@ Global___ListTieOutagesResponse: _TypeAlias = ListTieOutagesResponse  # noqa: Y0
 class ConfirmFilesRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    TICKET_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
         self,
+        *,
+        ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1332,18 +1360,22 @@ class SetTimetableRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     TIMETABLE_FIELD_NUMBER: _builtins.int
+    TICKET_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def timetable(self) -> Global___Timetable:
         """Unset to stop."""
 
+    @_builtins.property
+    def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
         self,
         *,
         timetable: Global___Timetable | None = ...,
+        ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["timetable", b"timetable"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["ticket", b"ticket", "timetable", b"timetable"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["timetable", b"timetable"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ticket", b"ticket", "timetable", b"timetable"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

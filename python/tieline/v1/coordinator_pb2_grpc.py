@@ -155,7 +155,7 @@ class CoordinatorServiceServicer:
         raise NotImplementedError('Method not implemented!')
 
     def ChangeTieOutages(self, request, context):
-        """ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm.
+        """ChangeTieOutages takes ties out of service or puts them back.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

@@ -42,7 +42,7 @@ class CoordinatorServiceStub:
     """DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs."""
     ListScenarios: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]
     ChangeTieOutages: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ChangeTieOutagesRequest, _coordinator_pb2.ChangeTieOutagesResponse]
-    """ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm."""
+    """ChangeTieOutages takes ties out of service or puts them back."""
     ListTieOutages: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListTieOutagesRequest, _coordinator_pb2.ListTieOutagesResponse]
     ConfirmFiles: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ConfirmFilesRequest, _coordinator_pb2.ConfirmFilesResponse]
     """ConfirmFiles says that the grid and the scenarios are current. After a restore, every publishing
@@ -83,7 +83,7 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
     """DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs."""
     ListScenarios: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]  # type: ignore[assignment]
     ChangeTieOutages: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ChangeTieOutagesRequest, _coordinator_pb2.ChangeTieOutagesResponse]  # type: ignore[assignment]
-    """ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm."""
+    """ChangeTieOutages takes ties out of service or puts them back."""
     ListTieOutages: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListTieOutagesRequest, _coordinator_pb2.ListTieOutagesResponse]  # type: ignore[assignment]
     ConfirmFiles: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ConfirmFilesRequest, _coordinator_pb2.ConfirmFilesResponse]  # type: ignore[assignment]
     """ConfirmFiles says that the grid and the scenarios are current. After a restore, every publishing
@@ -151,7 +151,7 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _coordinator_pb2.ChangeTieOutagesRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.ChangeTieOutagesResponse, _abc.Awaitable[_coordinator_pb2.ChangeTieOutagesResponse]]:
-        """ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm."""
+        """ChangeTieOutages takes ties out of service or puts them back."""
 
     @_abc_1.abstractmethod
     def ListTieOutages(

@@ -5,6 +5,7 @@ A gateway's API for its own area's operator. None of this leaves the area."""
 
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
+from tieline.v1 import ticket_pb2 as _ticket_pb2
 from tieline.v1 import worker_pb2 as _worker_pb2
 import builtins as _builtins
 import sys
@@ -25,6 +26,7 @@ class LoadAreaRequest(_message.Message):
     JSON_FIELD_NUMBER: _builtins.int
     REPLACES_FIELD_NUMBER: _builtins.int
     OUTAGE_CHANGES_FIELD_NUMBER: _builtins.int
+    TICKET_FIELD_NUMBER: _builtins.int
     scenario: _builtins.str
     """The scenario whose JSON Merge Patch this is, or empty for the area's file itself."""
     json: _builtins.bytes
@@ -35,6 +37,8 @@ class LoadAreaRequest(_message.Message):
     """
     outage_changes: _builtins.str
     """How the file's outages differ from the last one's, for the audit log. The gateway cannot read them."""
+    @_builtins.property
+    def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
         self,
         *,
@@ -42,10 +46,11 @@ class LoadAreaRequest(_message.Message):
         json: _builtins.bytes = ...,
         replaces: _builtins.int = ...,
         outage_changes: _builtins.str = ...,
+        ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["json", b"json", "outage_changes", b"outage_changes", "replaces", b"replaces", "scenario", b"scenario"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["json", b"json", "outage_changes", b"outage_changes", "replaces", b"replaces", "scenario", b"scenario", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -92,18 +97,22 @@ class GetAreaResponse(_message.Message):
 
     REVISION_FIELD_NUMBER: _builtins.int
     JSON_FIELD_NUMBER: _builtins.int
+    MARK_FIELD_NUMBER: _builtins.int
     revision: _builtins.int
     json: _builtins.bytes
     """Empty if no file has been loaded."""
+    mark: _builtins.str
+    """For the Ticket of a change."""
     def __init__(
         self,
         *,
         revision: _builtins.int = ...,
         json: _builtins.bytes = ...,
+        mark: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["json", b"json", "revision", b"revision"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["json", b"json", "mark", b"mark", "revision", b"revision"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -208,12 +217,17 @@ Global___GetFailureResponse: _TypeAlias = GetFailureResponse  # noqa: Y015
 class LeaveRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    TICKET_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
         self,
+        *,
+        ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

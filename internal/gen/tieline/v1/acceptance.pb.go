@@ -425,7 +425,8 @@ type AcceptTiesRequest struct {
 	// empty grid withdraws one scenario.
 	Grids map[string]*Grid `protobuf:"bytes,1,rep,name=grids,proto3" json:"grids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Withdraw nothing, for as long as runs may be on either the old files or the new.
-	KeepEarlier   bool `protobuf:"varint,2,opt,name=keep_earlier,json=keepEarlier,proto3" json:"keep_earlier,omitempty"`
+	KeepEarlier   bool    `protobuf:"varint,2,opt,name=keep_earlier,json=keepEarlier,proto3" json:"keep_earlier,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +473,13 @@ func (x *AcceptTiesRequest) GetKeepEarlier() bool {
 		return x.KeepEarlier
 	}
 	return false
+}
+
+func (x *AcceptTiesRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 type AcceptTiesResponse struct {
@@ -522,6 +530,7 @@ type CapWhatIfsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset to lift the cap.
 	Cap           *WhatIfCap `protobuf:"bytes,1,opt,name=cap,proto3" json:"cap,omitempty"`
+	Ticket        *Ticket    `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +568,13 @@ func (*CapWhatIfsRequest) Descriptor() ([]byte, []int) {
 func (x *CapWhatIfsRequest) GetCap() *WhatIfCap {
 	if x != nil {
 		return x.Cap
+	}
+	return nil
+}
+
+func (x *CapWhatIfsRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
 	}
 	return nil
 }
@@ -877,7 +893,7 @@ var File_tieline_v1_acceptance_proto protoreflect.FileDescriptor
 const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\n" +
 	"\x1btieline/v1/acceptance.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ctieline/v1/coordinator.proto\"\xe6\x02\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\"\xe6\x02\n" +
 	"\tTieLimits\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12\x18\n" +
 	"\aperiods\x18\x02 \x01(\rR\aperiods\x12\x1b\n" +
@@ -918,10 +934,11 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\rarea_revision\x18\x1e \x01(\x04R\fareaRevision\"=\n" +
 	"\bShortage\x12\x18\n" +
 	"\aperiods\x18\x01 \x03(\rR\aperiods\x12\x17\n" +
-	"\apeak_mw\x18\x02 \x01(\x01R\x06peakMw\"\xc2\x01\n" +
+	"\apeak_mw\x18\x02 \x01(\x01R\x06peakMw\"\xee\x01\n" +
 	"\x11AcceptTiesRequest\x12>\n" +
 	"\x05grids\x18\x01 \x03(\v2(.tieline.v1.AcceptTiesRequest.GridsEntryR\x05grids\x12!\n" +
-	"\fkeep_earlier\x18\x02 \x01(\bR\vkeepEarlier\x1aJ\n" +
+	"\fkeep_earlier\x18\x02 \x01(\bR\vkeepEarlier\x12*\n" +
+	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\x1aJ\n" +
 	"\n" +
 	"GridsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
@@ -929,9 +946,10 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\x12AcceptTiesResponse\x126\n" +
 	"\n" +
 	"acceptance\x18\x01 \x01(\v2\x16.tieline.v1.AcceptanceR\n" +
-	"acceptance\"<\n" +
+	"acceptance\"h\n" +
 	"\x11CapWhatIfsRequest\x12'\n" +
-	"\x03cap\x18\x01 \x01(\v2\x15.tieline.v1.WhatIfCapR\x03cap\"L\n" +
+	"\x03cap\x18\x01 \x01(\v2\x15.tieline.v1.WhatIfCapR\x03cap\x12*\n" +
+	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"L\n" +
 	"\x12CapWhatIfsResponse\x126\n" +
 	"\n" +
 	"acceptance\x18\x01 \x01(\v2\x16.tieline.v1.AcceptanceR\n" +
@@ -980,7 +998,8 @@ var file_tieline_v1_acceptance_proto_goTypes = []any{
 	nil,                           // 14: tieline.v1.AcceptTiesRequest.GridsEntry
 	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
 	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*Grid)(nil),                  // 17: tieline.v1.Grid
+	(*Ticket)(nil),                // 17: tieline.v1.Ticket
+	(*Grid)(nil),                  // 18: tieline.v1.Grid
 }
 var file_tieline_v1_acceptance_proto_depIdxs = []int32{
 	13, // 0: tieline.v1.TieLimits.ties:type_name -> tieline.v1.TieLimits.Tie
@@ -992,17 +1011,19 @@ var file_tieline_v1_acceptance_proto_depIdxs = []int32{
 	4,  // 6: tieline.v1.AnsweredRun.shed:type_name -> tieline.v1.Shortage
 	4,  // 7: tieline.v1.AnsweredRun.reserve_short:type_name -> tieline.v1.Shortage
 	14, // 8: tieline.v1.AcceptTiesRequest.grids:type_name -> tieline.v1.AcceptTiesRequest.GridsEntry
-	2,  // 9: tieline.v1.AcceptTiesResponse.acceptance:type_name -> tieline.v1.Acceptance
-	1,  // 10: tieline.v1.CapWhatIfsRequest.cap:type_name -> tieline.v1.WhatIfCap
-	2,  // 11: tieline.v1.CapWhatIfsResponse.acceptance:type_name -> tieline.v1.Acceptance
-	2,  // 12: tieline.v1.GetAcceptanceResponse.acceptance:type_name -> tieline.v1.Acceptance
-	3,  // 13: tieline.v1.ListAnsweredResponse.runs:type_name -> tieline.v1.AnsweredRun
-	17, // 14: tieline.v1.AcceptTiesRequest.GridsEntry.value:type_name -> tieline.v1.Grid
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 9: tieline.v1.AcceptTiesRequest.ticket:type_name -> tieline.v1.Ticket
+	2,  // 10: tieline.v1.AcceptTiesResponse.acceptance:type_name -> tieline.v1.Acceptance
+	1,  // 11: tieline.v1.CapWhatIfsRequest.cap:type_name -> tieline.v1.WhatIfCap
+	17, // 12: tieline.v1.CapWhatIfsRequest.ticket:type_name -> tieline.v1.Ticket
+	2,  // 13: tieline.v1.CapWhatIfsResponse.acceptance:type_name -> tieline.v1.Acceptance
+	2,  // 14: tieline.v1.GetAcceptanceResponse.acceptance:type_name -> tieline.v1.Acceptance
+	3,  // 15: tieline.v1.ListAnsweredResponse.runs:type_name -> tieline.v1.AnsweredRun
+	18, // 16: tieline.v1.AcceptTiesRequest.GridsEntry.value:type_name -> tieline.v1.Grid
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_acceptance_proto_init() }
@@ -1011,6 +1032,7 @@ func file_tieline_v1_acceptance_proto_init() {
 		return
 	}
 	file_tieline_v1_coordinator_proto_init()
+	file_tieline_v1_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

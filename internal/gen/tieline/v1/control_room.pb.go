@@ -737,7 +737,10 @@ type CreateLoginRequest struct {
 	// 12 hours unless given, and at most 7 days. No login outlasts its certificate.
 	Lifetime *durationpb.Duration `protobuf:"bytes,1,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
 	// The login can only read, even if its certificate is a dispatcher's.
-	ReadOnly      bool `protobuf:"varint,2,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	ReadOnly bool `protobuf:"varint,2,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// Drawn at random for each request, and at least 26 letters and digits. It becomes the login's secret, so
+	// that the copies of a request make one login. Without it each copy makes another.
+	Secret        string `protobuf:"bytes,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +787,13 @@ func (x *CreateLoginRequest) GetReadOnly() bool {
 		return x.ReadOnly
 	}
 	return false
+}
+
+func (x *CreateLoginRequest) GetSecret() string {
+	if x != nil {
+		return x.Secret
+	}
+	return ""
 }
 
 type CreateLoginResponse struct {
@@ -1204,10 +1214,11 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\fSTATE_ABSENT\x10\x03\x12\x0f\n" +
 	"\vSTATE_AHEAD\x10\x04\x12\x13\n" +
 	"\x0fSTATE_NO_WORKER\x10\x05\x12\x1b\n" +
-	"\x17STATE_FILES_UNCONFIRMED\x10\x06\"h\n" +
+	"\x17STATE_FILES_UNCONFIRMED\x10\x06\"\x80\x01\n" +
 	"\x12CreateLoginRequest\x125\n" +
 	"\blifetime\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x12\x1b\n" +
-	"\tread_only\x18\x02 \x01(\bR\breadOnly\"z\n" +
+	"\tread_only\x18\x02 \x01(\bR\breadOnly\x12\x16\n" +
+	"\x06secret\x18< \x01(\tR\x06secret\"z\n" +
 	"\x13CreateLoginResponse\x12\x14\n" +
 	"\x05links\x18\x01 \x03(\tR\x05links\x124\n" +
 	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x17\n" +

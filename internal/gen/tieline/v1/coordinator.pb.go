@@ -1358,8 +1358,9 @@ func (x *Slot) GetReason() string {
 type LoadGridRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Must be empty. Earlier releases named a scenario here, whose grid must not replace grid.json.
-	Scenario      string `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
-	Grid          *Grid  `protobuf:"bytes,2,opt,name=grid,proto3" json:"grid,omitempty"`
+	Scenario      string  `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
+	Grid          *Grid   `protobuf:"bytes,2,opt,name=grid,proto3" json:"grid,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1408,6 +1409,13 @@ func (x *LoadGridRequest) GetGrid() *Grid {
 	return nil
 }
 
+func (x *LoadGridRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 type LoadGridResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1449,6 +1457,7 @@ type LoadScenarioRequest struct {
 	Scenario string                 `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
 	// Unset if the scenario leaves the grid alone.
 	Patch         *GridPatch `protobuf:"bytes,2,opt,name=patch,proto3" json:"patch,omitempty"`
+	Ticket        *Ticket    `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1497,6 +1506,13 @@ func (x *LoadScenarioRequest) GetPatch() *GridPatch {
 	return nil
 }
 
+func (x *LoadScenarioRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 type LoadScenarioResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1536,6 +1552,7 @@ func (*LoadScenarioResponse) Descriptor() ([]byte, []int) {
 type DeleteScenarioRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Scenario      string                 `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
+	Ticket        *Ticket                `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1575,6 +1592,13 @@ func (x *DeleteScenarioRequest) GetScenario() string {
 		return x.Scenario
 	}
 	return ""
+}
+
+func (x *DeleteScenarioRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 type DeleteScenarioResponse struct {
@@ -1655,7 +1679,9 @@ type ListScenariosResponse struct {
 	Scenarios []string `protobuf:"bytes,1,rep,name=scenarios,proto3" json:"scenarios,omitempty"`
 	// Those that an earlier release stored as whole copies of the grid. They cannot be run until they
 	// have been loaded again.
-	Outdated      []string `protobuf:"bytes,2,rep,name=outdated,proto3" json:"outdated,omitempty"`
+	Outdated []string `protobuf:"bytes,2,rep,name=outdated,proto3" json:"outdated,omitempty"`
+	// For the Ticket of a change.
+	Mark          string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1704,14 +1730,21 @@ func (x *ListScenariosResponse) GetOutdated() []string {
 	return nil
 }
 
+func (x *ListScenariosResponse) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
+}
+
 type ChangeTieOutagesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each must be exactly as it is listed. One that is not in force is passed over.
 	Remove []*TieOutage `protobuf:"bytes,1,rep,name=remove,proto3" json:"remove,omitempty"`
 	Add    []*TieOutage `protobuf:"bytes,2,rep,name=add,proto3" json:"add,omitempty"`
-	// If set, a call that would change anything fails unless the grid still has this revision. So a
-	// call that is delayed or repeated cannot undo a later one.
+	// If set, a call that would change anything fails unless the grid still has this revision.
 	GridRevision  *uint64 `protobuf:"varint,3,opt,name=grid_revision,json=gridRevision,proto3,oneof" json:"grid_revision,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1765,6 +1798,13 @@ func (x *ChangeTieOutagesRequest) GetGridRevision() uint64 {
 		return *x.GridRevision
 	}
 	return 0
+}
+
+func (x *ChangeTieOutagesRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 type ChangeTieOutagesResponse struct {
@@ -1848,6 +1888,8 @@ type ListTieOutagesResponse struct {
 	Start         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	PeriodMinutes float64                `protobuf:"fixed64,4,opt,name=period_minutes,json=periodMinutes,proto3" json:"period_minutes,omitempty"`
 	GridRevision  uint64                 `protobuf:"varint,5,opt,name=grid_revision,json=gridRevision,proto3" json:"grid_revision,omitempty"`
+	// For the Ticket of a change.
+	Mark          string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1917,8 +1959,16 @@ func (x *ListTieOutagesResponse) GetGridRevision() uint64 {
 	return 0
 }
 
+func (x *ListTieOutagesResponse) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
+}
+
 type ConfirmFilesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ticket        *Ticket                `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1951,6 +2001,13 @@ func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ConfirmFilesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmFilesRequest) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ConfirmFilesRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 type ConfirmFilesResponse struct {
@@ -2639,6 +2696,7 @@ type SetTimetableRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset to stop.
 	Timetable     *Timetable `protobuf:"bytes,1,opt,name=timetable,proto3" json:"timetable,omitempty"`
+	Ticket        *Ticket    `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2676,6 +2734,13 @@ func (*SetTimetableRequest) Descriptor() ([]byte, []int) {
 func (x *SetTimetableRequest) GetTimetable() *Timetable {
 	if x != nil {
 		return x.Timetable
+	}
+	return nil
+}
+
+func (x *SetTimetableRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
 	}
 	return nil
 }
@@ -3306,7 +3371,7 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x16tieline/v1/trust.proto\"\xe1\x02\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xe1\x02\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
@@ -3457,36 +3522,43 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\rSTATE_RUNNING\x10\x01\x12\x13\n" +
 	"\x0fSTATE_COMMITTED\x10\x02\x12\x11\n" +
 	"\rSTATE_REFUSED\x10\x03\x12\x10\n" +
-	"\fSTATE_MISSED\x10\x04\"S\n" +
+	"\fSTATE_MISSED\x10\x04\"\x7f\n" +
 	"\x0fLoadGridRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12$\n" +
-	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\"\x12\n" +
-	"\x10LoadGridResponse\"^\n" +
+	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12*\n" +
+	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x12\n" +
+	"\x10LoadGridResponse\"\x8a\x01\n" +
 	"\x13LoadScenarioRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12+\n" +
-	"\x05patch\x18\x02 \x01(\v2\x15.tieline.v1.GridPatchR\x05patch\"\x16\n" +
-	"\x14LoadScenarioResponse\"3\n" +
+	"\x05patch\x18\x02 \x01(\v2\x15.tieline.v1.GridPatchR\x05patch\x12*\n" +
+	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x16\n" +
+	"\x14LoadScenarioResponse\"_\n" +
 	"\x15DeleteScenarioRequest\x12\x1a\n" +
-	"\bscenario\x18\x01 \x01(\tR\bscenario\"\x18\n" +
+	"\bscenario\x18\x01 \x01(\tR\bscenario\x12*\n" +
+	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x18\n" +
 	"\x16DeleteScenarioResponse\"\x16\n" +
-	"\x14ListScenariosRequest\"Q\n" +
+	"\x14ListScenariosRequest\"e\n" +
 	"\x15ListScenariosResponse\x12\x1c\n" +
 	"\tscenarios\x18\x01 \x03(\tR\tscenarios\x12\x1a\n" +
-	"\boutdated\x18\x02 \x03(\tR\boutdated\"\xad\x01\n" +
+	"\boutdated\x18\x02 \x03(\tR\boutdated\x12\x12\n" +
+	"\x04mark\x18< \x01(\tR\x04mark\"\xd9\x01\n" +
 	"\x17ChangeTieOutagesRequest\x12-\n" +
 	"\x06remove\x18\x01 \x03(\v2\x15.tieline.v1.TieOutageR\x06remove\x12'\n" +
 	"\x03add\x18\x02 \x03(\v2\x15.tieline.v1.TieOutageR\x03add\x12(\n" +
-	"\rgrid_revision\x18\x03 \x01(\x04H\x00R\fgridRevision\x88\x01\x01B\x10\n" +
+	"\rgrid_revision\x18\x03 \x01(\x04H\x00R\fgridRevision\x88\x01\x01\x12*\n" +
+	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticketB\x10\n" +
 	"\x0e_grid_revision\"\x1a\n" +
 	"\x18ChangeTieOutagesResponse\"\x17\n" +
-	"\x15ListTieOutagesRequest\"\xdb\x01\n" +
+	"\x15ListTieOutagesRequest\"\xef\x01\n" +
 	"\x16ListTieOutagesResponse\x12/\n" +
 	"\aoutages\x18\x01 \x03(\v2\x15.tieline.v1.TieOutageR\aoutages\x12\x12\n" +
 	"\x04ties\x18\x02 \x03(\tR\x04ties\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\x12#\n" +
-	"\rgrid_revision\x18\x05 \x01(\x04R\fgridRevision\"\x15\n" +
-	"\x13ConfirmFilesRequest\"\x16\n" +
+	"\rgrid_revision\x18\x05 \x01(\x04R\fgridRevision\x12\x12\n" +
+	"\x04mark\x18< \x01(\tR\x04mark\"A\n" +
+	"\x13ConfirmFilesRequest\x12*\n" +
+	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x16\n" +
 	"\x14ConfirmFilesResponse\"\x88\x03\n" +
 	"\x10SubmitRunRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
@@ -3527,9 +3599,10 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x12GetScheduleRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"G\n" +
 	"\x13GetScheduleResponse\x120\n" +
-	"\bschedule\x18\x01 \x01(\v2\x14.tieline.v1.ScheduleR\bschedule\"J\n" +
+	"\bschedule\x18\x01 \x01(\v2\x14.tieline.v1.ScheduleR\bschedule\"v\n" +
 	"\x13SetTimetableRequest\x123\n" +
-	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\"\x16\n" +
+	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x12*\n" +
+	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x16\n" +
 	"\x14SetTimetableResponse\"?\n" +
 	"\x13GetTimetableRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x12\n" +
@@ -3662,9 +3735,10 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil),    // 52: google.protobuf.Timestamp
 	(*Flow)(nil),                     // 53: tieline.v1.Flow
 	(*durationpb.Duration)(nil),      // 54: google.protobuf.Duration
-	(*Expiry)(nil),                   // 55: tieline.v1.Expiry
-	(*ListAuditRequest)(nil),         // 56: tieline.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),        // 57: tieline.v1.ListAuditResponse
+	(*Ticket)(nil),                   // 55: tieline.v1.Ticket
+	(*Expiry)(nil),                   // 56: tieline.v1.Expiry
+	(*ListAuditRequest)(nil),         // 57: tieline.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),        // 58: tieline.v1.ListAuditResponse
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
 	51, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
@@ -3700,69 +3774,75 @@ var file_tieline_v1_coordinator_proto_depIdxs = []int32{
 	52, // 30: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
 	4,  // 31: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
 	5,  // 32: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	7,  // 33: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	6,  // 34: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
-	6,  // 35: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
-	6,  // 36: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	52, // 37: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	54, // 38: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	52, // 39: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	12, // 40: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
-	11, // 41: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	54, // 42: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	11, // 43: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	11, // 44: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	49, // 45: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
-	11, // 46: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	11, // 47: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	9,  // 48: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	13, // 49: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	13, // 50: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	14, // 51: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	14, // 52: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	50, // 53: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	55, // 54: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	47, // 55: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	0,  // 56: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	15, // 57: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	17, // 58: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	19, // 59: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	21, // 60: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	23, // 61: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	25, // 62: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	27, // 63: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	29, // 64: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	31, // 65: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	33, // 66: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	35, // 67: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	37, // 68: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	39, // 69: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	41, // 70: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	43, // 71: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	56, // 72: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	45, // 73: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	16, // 74: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	18, // 75: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	20, // 76: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	22, // 77: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	24, // 78: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	26, // 79: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	28, // 80: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	30, // 81: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	32, // 82: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	34, // 83: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	36, // 84: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	38, // 85: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	40, // 86: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	42, // 87: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	44, // 88: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	57, // 89: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	46, // 90: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	74, // [74:91] is the sub-list for method output_type
-	57, // [57:74] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	55, // 33: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
+	7,  // 34: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
+	55, // 35: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	55, // 36: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	6,  // 37: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
+	6,  // 38: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
+	55, // 39: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
+	6,  // 40: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
+	52, // 41: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	55, // 42: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
+	54, // 43: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	52, // 44: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	12, // 45: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
+	11, // 46: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	54, // 47: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	11, // 48: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	11, // 49: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
+	49, // 50: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	11, // 51: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	11, // 52: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	9,  // 53: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	13, // 54: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	55, // 55: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
+	13, // 56: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	14, // 57: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	14, // 58: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	50, // 59: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	56, // 60: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	47, // 61: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	0,  // 62: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	15, // 63: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	17, // 64: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	19, // 65: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	21, // 66: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	23, // 67: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	25, // 68: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	27, // 69: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	29, // 70: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	31, // 71: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	33, // 72: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	35, // 73: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	37, // 74: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	39, // 75: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	41, // 76: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	43, // 77: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	57, // 78: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	45, // 79: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	16, // 80: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	18, // 81: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	20, // 82: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	22, // 83: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	24, // 84: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	26, // 85: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	28, // 86: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	30, // 87: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	32, // 88: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	34, // 89: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	36, // 90: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	38, // 91: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	40, // 92: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	42, // 93: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	44, // 94: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	58, // 95: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	46, // 96: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	80, // [80:97] is the sub-list for method output_type
+	63, // [63:80] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -3772,6 +3852,7 @@ func file_tieline_v1_coordinator_proto_init() {
 	}
 	file_tieline_v1_audit_proto_init()
 	file_tieline_v1_border_proto_init()
+	file_tieline_v1_ticket_proto_init()
 	file_tieline_v1_trust_proto_init()
 	file_tieline_v1_coordinator_proto_msgTypes[7].OneofWrappers = []any{
 		(*Improvement_Gap)(nil),

@@ -33,7 +33,8 @@ type LoadAreaRequest struct {
 	// loaded since, the call fails and changes nothing.
 	Replaces uint64 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// How the file's outages differ from the last one's, for the audit log. The gateway cannot read them.
-	OutageChanges string `protobuf:"bytes,10,opt,name=outage_changes,json=outageChanges,proto3" json:"outage_changes,omitempty"`
+	OutageChanges string  `protobuf:"bytes,10,opt,name=outage_changes,json=outageChanges,proto3" json:"outage_changes,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +95,13 @@ func (x *LoadAreaRequest) GetOutageChanges() string {
 		return x.OutageChanges
 	}
 	return ""
+}
+
+func (x *LoadAreaRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 type LoadAreaResponse struct {
@@ -181,7 +189,9 @@ type GetAreaResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Empty if no file has been loaded.
-	Json          []byte `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
+	Json []byte `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
+	// For the Ticket of a change.
+	Mark          string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +238,13 @@ func (x *GetAreaResponse) GetJson() []byte {
 		return x.Json
 	}
 	return nil
+}
+
+func (x *GetAreaResponse) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
 }
 
 type GetPlanRequest struct {
@@ -474,6 +491,7 @@ func (x *GetFailureResponse) GetText() string {
 
 type LeaveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ticket        *Ticket                `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +524,13 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LeaveRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 type LeaveResponse struct {
@@ -549,19 +574,21 @@ var File_tieline_v1_gateway_proto protoreflect.FileDescriptor
 const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18tieline/v1/gateway.proto\x12\n" +
-	"tieline.v1\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/worker.proto\"\x84\x01\n" +
+	"tieline.v1\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\xb0\x01\n" +
 	"\x0fLoadAreaRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x12\x1a\n" +
 	"\breplaces\x18\x03 \x01(\x04R\breplaces\x12%\n" +
 	"\x0eoutage_changes\x18\n" +
-	" \x01(\tR\routageChanges\".\n" +
+	" \x01(\tR\routageChanges\x12*\n" +
+	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\".\n" +
 	"\x10LoadAreaResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"\x10\n" +
-	"\x0eGetAreaRequest\"A\n" +
+	"\x0eGetAreaRequest\"U\n" +
 	"\x0fGetAreaResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
-	"\x04json\x18\x02 \x01(\fR\x04json\"u\n" +
+	"\x04json\x18\x02 \x01(\fR\x04json\x12\x12\n" +
+	"\x04mark\x18< \x01(\tR\x04mark\"u\n" +
 	"\x0eGetPlanRequest\x12\x1a\n" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x12 \n" +
 	"\vwhat_if_run\x18\x02 \x01(\tH\x00R\twhatIfRun\x12\x1f\n" +
@@ -575,8 +602,9 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x11GetFailureRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"(\n" +
 	"\x12GetFailureResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text\"\x0e\n" +
-	"\fLeaveRequest\"\x0f\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\":\n" +
+	"\fLeaveRequest\x12*\n" +
+	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x0f\n" +
 	"\rLeaveResponse2\xba\b\n" +
 	"\x0eGatewayService\x12E\n" +
 	"\bLoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12B\n" +
@@ -624,61 +652,64 @@ var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*GetFailureResponse)(nil),    // 7: tieline.v1.GetFailureResponse
 	(*LeaveRequest)(nil),          // 8: tieline.v1.LeaveRequest
 	(*LeaveResponse)(nil),         // 9: tieline.v1.LeaveResponse
-	(*GetInputsResponse)(nil),     // 10: tieline.v1.GetInputsResponse
-	(*ListScenariosRequest)(nil),  // 11: tieline.v1.ListScenariosRequest
-	(*ConfirmFilesRequest)(nil),   // 12: tieline.v1.ConfirmFilesRequest
-	(*GetScheduleRequest)(nil),    // 13: tieline.v1.GetScheduleRequest
-	(*AcceptTiesRequest)(nil),     // 14: tieline.v1.AcceptTiesRequest
-	(*CapWhatIfsRequest)(nil),     // 15: tieline.v1.CapWhatIfsRequest
-	(*GetAcceptanceRequest)(nil),  // 16: tieline.v1.GetAcceptanceRequest
-	(*ListAnsweredRequest)(nil),   // 17: tieline.v1.ListAnsweredRequest
-	(*ListAuditRequest)(nil),      // 18: tieline.v1.ListAuditRequest
-	(*GetStatusRequest)(nil),      // 19: tieline.v1.GetStatusRequest
-	(*ListScenariosResponse)(nil), // 20: tieline.v1.ListScenariosResponse
-	(*ConfirmFilesResponse)(nil),  // 21: tieline.v1.ConfirmFilesResponse
-	(*GetScheduleResponse)(nil),   // 22: tieline.v1.GetScheduleResponse
-	(*AcceptTiesResponse)(nil),    // 23: tieline.v1.AcceptTiesResponse
-	(*CapWhatIfsResponse)(nil),    // 24: tieline.v1.CapWhatIfsResponse
-	(*GetAcceptanceResponse)(nil), // 25: tieline.v1.GetAcceptanceResponse
-	(*ListAnsweredResponse)(nil),  // 26: tieline.v1.ListAnsweredResponse
-	(*ListAuditResponse)(nil),     // 27: tieline.v1.ListAuditResponse
-	(*GetStatusResponse)(nil),     // 28: tieline.v1.GetStatusResponse
+	(*Ticket)(nil),                // 10: tieline.v1.Ticket
+	(*GetInputsResponse)(nil),     // 11: tieline.v1.GetInputsResponse
+	(*ListScenariosRequest)(nil),  // 12: tieline.v1.ListScenariosRequest
+	(*ConfirmFilesRequest)(nil),   // 13: tieline.v1.ConfirmFilesRequest
+	(*GetScheduleRequest)(nil),    // 14: tieline.v1.GetScheduleRequest
+	(*AcceptTiesRequest)(nil),     // 15: tieline.v1.AcceptTiesRequest
+	(*CapWhatIfsRequest)(nil),     // 16: tieline.v1.CapWhatIfsRequest
+	(*GetAcceptanceRequest)(nil),  // 17: tieline.v1.GetAcceptanceRequest
+	(*ListAnsweredRequest)(nil),   // 18: tieline.v1.ListAnsweredRequest
+	(*ListAuditRequest)(nil),      // 19: tieline.v1.ListAuditRequest
+	(*GetStatusRequest)(nil),      // 20: tieline.v1.GetStatusRequest
+	(*ListScenariosResponse)(nil), // 21: tieline.v1.ListScenariosResponse
+	(*ConfirmFilesResponse)(nil),  // 22: tieline.v1.ConfirmFilesResponse
+	(*GetScheduleResponse)(nil),   // 23: tieline.v1.GetScheduleResponse
+	(*AcceptTiesResponse)(nil),    // 24: tieline.v1.AcceptTiesResponse
+	(*CapWhatIfsResponse)(nil),    // 25: tieline.v1.CapWhatIfsResponse
+	(*GetAcceptanceResponse)(nil), // 26: tieline.v1.GetAcceptanceResponse
+	(*ListAnsweredResponse)(nil),  // 27: tieline.v1.ListAnsweredResponse
+	(*ListAuditResponse)(nil),     // 28: tieline.v1.ListAuditResponse
+	(*GetStatusResponse)(nil),     // 29: tieline.v1.GetStatusResponse
 }
 var file_tieline_v1_gateway_proto_depIdxs = []int32{
-	10, // 0: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
-	0,  // 1: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
-	2,  // 2: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
-	11, // 3: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	12, // 4: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	13, // 5: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	4,  // 6: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
-	6,  // 7: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
-	14, // 8: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
-	15, // 9: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
-	16, // 10: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
-	17, // 11: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
-	8,  // 12: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
-	18, // 13: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	19, // 14: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	1,  // 15: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
-	3,  // 16: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
-	20, // 17: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	21, // 18: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	22, // 19: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	5,  // 20: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
-	7,  // 21: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
-	23, // 22: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
-	24, // 23: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
-	25, // 24: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
-	26, // 25: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
-	9,  // 26: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
-	27, // 27: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	28, // 28: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	15, // [15:29] is the sub-list for method output_type
-	1,  // [1:15] is the sub-list for method input_type
-	1,  // [1:1] is the sub-list for extension type_name
-	1,  // [1:1] is the sub-list for extension extendee
-	0,  // [0:1] is the sub-list for field type_name
+	10, // 0: tieline.v1.LoadAreaRequest.ticket:type_name -> tieline.v1.Ticket
+	11, // 1: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
+	10, // 2: tieline.v1.LeaveRequest.ticket:type_name -> tieline.v1.Ticket
+	0,  // 3: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
+	2,  // 4: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
+	12, // 5: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	13, // 6: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	14, // 7: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	4,  // 8: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
+	6,  // 9: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
+	15, // 10: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
+	16, // 11: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
+	17, // 12: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
+	18, // 13: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
+	8,  // 14: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
+	19, // 15: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	20, // 16: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	1,  // 17: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
+	3,  // 18: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
+	21, // 19: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	22, // 20: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	23, // 21: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	5,  // 22: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
+	7,  // 23: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
+	24, // 24: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
+	25, // 25: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
+	26, // 26: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
+	27, // 27: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
+	9,  // 28: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
+	28, // 29: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	29, // 30: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	17, // [17:31] is the sub-list for method output_type
+	3,  // [3:17] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_gateway_proto_init() }
@@ -689,6 +720,7 @@ func file_tieline_v1_gateway_proto_init() {
 	file_tieline_v1_acceptance_proto_init()
 	file_tieline_v1_audit_proto_init()
 	file_tieline_v1_coordinator_proto_init()
+	file_tieline_v1_ticket_proto_init()
 	file_tieline_v1_worker_proto_init()
 	file_tieline_v1_gateway_proto_msgTypes[4].OneofWrappers = []any{
 		(*GetPlanRequest_Version)(nil),

@@ -76,11 +76,14 @@ function putBack(outage) {
   }));
 }
 
-/** A change holds only for the revision that was on the screen, so a late copy of it undoes nothing. */
+/** A change holds only for what was on the screen. Its ticket is drawn once, however often it is sent. */
 function change(request) {
   const gridRevision = revisionOf(state.outages);
+  const { mark } = state.outages;
+  const id = crypto.getRandomValues(new BigUint64Array(2)).join("-");
+  const ticket = mark ? { mark, id } : undefined; // A replica of an earlier release gives no mark.
   return () =>
-    act("ChangeTieOutages", { ...request, gridRevision }).finally(() =>
+    act("ChangeTieOutages", { ...request, gridRevision, ticket }).finally(() =>
       readOutages().catch(failed),
     );
 }

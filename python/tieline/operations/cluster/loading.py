@@ -214,18 +214,20 @@ def load_own_part(access: Access, folder: Path) -> list[str]:
     accepting.accept(access, {each.scenario: each.grid.message() for each in [study, *scenarios]})
     for area in areas:
         with Gateway(access.endpoint(area)) as gateway:
+            mark = gateway.scenarios().mark  # A restore from here on may lose what is loaded.
             revising.replace_file(gateway, Source(f"areas/{area}.json", study.area_json[area]))
             for scenario in scenarios:
                 gateway.load_area(scenario.patch_json[area], scenario.scenario)
             _delete_all_but(gateway, names)
-            gateway.confirm_files()
+            gateway.confirm_files(mark)
     if not access.areas:
         with Coordinator(access.endpoint()) as coordinator:
+            mark = coordinator.scenarios().mark
             coordinator.load_grid(study.grid.message())
             for scenario in scenarios:
                 coordinator.load_scenario(scenario.scenario, scenario.grid_patch)
             _delete_all_but(coordinator, names)
-            coordinator.confirm_files()
+            coordinator.confirm_files(mark)
     return areas or ["accepted ties" if access.areas else "grid"]
 
 

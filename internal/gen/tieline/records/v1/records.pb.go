@@ -936,6 +936,79 @@ func (x *Prepared) GetPlanGzip() []byte {
 	return nil
 }
 
+// Answer is what a group said to a request that changes something.
+type Answer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A digest of the request with its ticket. Empty if it had none.
+	Request []byte `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// What the request set, whether or not that made a difference.
+	Things []string `protobuf:"bytes,2,rep,name=things,proto3" json:"things,omitempty"`
+	// Why it was rejected, if it was.
+	Rejection string `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// The revision that its response has, if it has one.
+	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answer) Reset() {
+	*x = Answer{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answer) ProtoMessage() {}
+
+func (x *Answer) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answer.ProtoReflect.Descriptor instead.
+func (*Answer) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Answer) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Answer) GetThings() []string {
+	if x != nil {
+		return x.Things
+	}
+	return nil
+}
+
+func (x *Answer) GetRejection() string {
+	if x != nil {
+		return x.Rejection
+	}
+	return ""
+}
+
+func (x *Answer) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Tie is a flow, which is positive from `from_area` to `to_area`.
 type Carried_Tie struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -949,7 +1022,7 @@ type Carried_Tie struct {
 
 func (x *Carried_Tie) Reset() {
 	*x = Carried_Tie{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1034,7 @@ func (x *Carried_Tie) String() string {
 func (*Carried_Tie) ProtoMessage() {}
 
 func (x *Carried_Tie) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1157,12 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x06branch\x18\a \x01(\rR\x06branch\"V\n" +
 	"\bPrepared\x12-\n" +
 	"\aholding\x18\x01 \x01(\v2\x13.tieline.v1.HoldingR\aholding\x12\x1b\n" +
-	"\tplan_gzip\x18\x02 \x01(\fR\bplanGzipB\xc3\x01\n" +
+	"\tplan_gzip\x18\x02 \x01(\fR\bplanGzip\"t\n" +
+	"\x06Answer\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12\x16\n" +
+	"\x06things\x18\x02 \x03(\tR\x06things\x12\x1c\n" +
+	"\trejection\x18\x03 \x01(\tR\trejection\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevisionB\xc3\x01\n" +
 	"\x16com.tieline.records.v1B\fRecordsProtoP\x01Z1tieline/internal/gen/tieline/records/v1;recordsv1\xa2\x02\x03TRX\xaa\x02\x12Tieline.Records.V1\xca\x02\x12Tieline\\Records\\V1\xe2\x02\x1eTieline\\Records\\V1\\GPBMetadata\xea\x02\x14Tieline::Records::V1b\x06proto3"
 
 var (
@@ -1099,7 +1177,7 @@ func file_tieline_records_v1_records_proto_rawDescGZIP() []byte {
 	return file_tieline_records_v1_records_proto_rawDescData
 }
 
-var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*Counter)(nil),               // 0: tieline.records.v1.Counter
 	(*Presence)(nil),              // 1: tieline.records.v1.Presence
@@ -1115,41 +1193,42 @@ var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*WhatIfStarts)(nil),          // 11: tieline.records.v1.WhatIfStarts
 	(*Result)(nil),                // 12: tieline.records.v1.Result
 	(*Prepared)(nil),              // 13: tieline.records.v1.Prepared
-	(*Carried_Tie)(nil),           // 14: tieline.records.v1.Carried.Tie
-	(*v1.Run)(nil),                // 15: tieline.v1.Run
-	(*v1.PlanKey)(nil),            // 16: tieline.v1.PlanKey
-	(*v1.Timetable)(nil),          // 17: tieline.v1.Timetable
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
-	(*v1.Grid)(nil),               // 19: tieline.v1.Grid
-	(*v1.Price)(nil),              // 20: tieline.v1.Price
-	(*v1.Flow)(nil),               // 21: tieline.v1.Flow
-	(*v1.Progress)(nil),           // 22: tieline.v1.Progress
-	(*v1.Progress_Sample)(nil),    // 23: tieline.v1.Progress.Sample
-	(*v1.Brief)(nil),              // 24: tieline.v1.Brief
-	(*v1.Answer)(nil),             // 25: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 26: tieline.v1.Holding
+	(*Answer)(nil),                // 14: tieline.records.v1.Answer
+	(*Carried_Tie)(nil),           // 15: tieline.records.v1.Carried.Tie
+	(*v1.Run)(nil),                // 16: tieline.v1.Run
+	(*v1.PlanKey)(nil),            // 17: tieline.v1.PlanKey
+	(*v1.Timetable)(nil),          // 18: tieline.v1.Timetable
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(*v1.Grid)(nil),               // 20: tieline.v1.Grid
+	(*v1.Price)(nil),              // 21: tieline.v1.Price
+	(*v1.Flow)(nil),               // 22: tieline.v1.Flow
+	(*v1.Progress)(nil),           // 23: tieline.v1.Progress
+	(*v1.Progress_Sample)(nil),    // 24: tieline.v1.Progress.Sample
+	(*v1.Brief)(nil),              // 25: tieline.v1.Brief
+	(*v1.Answer)(nil),             // 26: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 27: tieline.v1.Holding
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
-	15, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
-	16, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	17, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
-	18, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
-	19, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	20, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	21, // 6: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
-	21, // 7: tieline.records.v1.Basis.carried_flows:type_name -> tieline.v1.Flow
+	16, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
+	17, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
+	18, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	19, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	20, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	21, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	22, // 6: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
+	22, // 7: tieline.records.v1.Basis.carried_flows:type_name -> tieline.v1.Flow
 	5,  // 8: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
-	14, // 9: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
-	16, // 10: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	21, // 11: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	15, // 9: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
+	17, // 10: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	22, // 11: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
 	4,  // 12: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	22, // 13: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	22, // 14: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	23, // 15: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	18, // 16: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	24, // 17: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	25, // 18: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	26, // 19: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	23, // 13: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	23, // 14: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	24, // 15: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	19, // 16: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	25, // 17: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	26, // 18: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	27, // 19: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
 	20, // [20:20] is the sub-list for method output_type
 	20, // [20:20] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
@@ -1168,7 +1247,7 @@ func file_tieline_records_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_records_v1_records_proto_rawDesc), len(file_tieline_records_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -97,7 +97,7 @@ type CoordinatorServiceClient interface {
 	// DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs.
 	DeleteScenario(context.Context, *v1.DeleteScenarioRequest) (*v1.DeleteScenarioResponse, error)
 	ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error)
-	// ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm.
+	// ChangeTieOutages takes ties out of service or puts them back.
 	ChangeTieOutages(context.Context, *v1.ChangeTieOutagesRequest) (*v1.ChangeTieOutagesResponse, error)
 	ListTieOutages(context.Context, *v1.ListTieOutagesRequest) (*v1.ListTieOutagesResponse, error)
 	// ConfirmFiles says that the grid and the scenarios are current. After a restore, every publishing
@@ -424,7 +424,7 @@ type CoordinatorServiceHandler interface {
 	// DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs.
 	DeleteScenario(context.Context, *v1.DeleteScenarioRequest) (*v1.DeleteScenarioResponse, error)
 	ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error)
-	// ChangeTieOutages takes ties out of service or puts them back. Repeating a call does no harm.
+	// ChangeTieOutages takes ties out of service or puts them back.
 	ChangeTieOutages(context.Context, *v1.ChangeTieOutagesRequest) (*v1.ChangeTieOutagesResponse, error)
 	ListTieOutages(context.Context, *v1.ListTieOutagesRequest) (*v1.ListTieOutagesResponse, error)
 	// ConfirmFiles says that the grid and the scenarios are current. After a restore, every publishing

@@ -1,0 +1,89 @@
+package gatewayserver
+
+import (
+	"context"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/once"
+	"tieline/internal/protocol/acceptance"
+	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/publish"
+)
+
+func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {
+	thing := "areas/" + s.node.Area + ".json"
+	if request.Scenario != "" {
+		thing = "scenarios/" + request.Scenario + "/" + thing
+	}
+	revision, err := once.Do(ctx, s.area.Store, request, []string{thing}, func(ctx context.Context) error {
+		_, err := gateway.LoadArea(ctx, s.area.Store, s.node.Area, request)
+		return err
+	})
+	return &pb.LoadAreaResponse{Revision: revision}, err
+}
+
+func (s *Service) ConfirmFiles(ctx context.Context, request *pb.ConfirmFilesRequest) (*pb.ConfirmFilesResponse, error) {
+	_, err := once.Do(ctx, s.area.Store, request, nil, func(ctx context.Context) error { return publish.ConfirmFiles(ctx, s.area.Store) })
+	return &pb.ConfirmFilesResponse{}, err
+}
+
+func (s *Service) Leave(ctx context.Context, request *pb.LeaveRequest) (*pb.LeaveResponse, error) {
+	_, err := once.Do(ctx, s.area.Store, request, nil, s.area.Leave)
+	return &pb.LeaveResponse{}, err
+}
+
+func (s *Service) AcceptTies(ctx context.Context, request *pb.AcceptTiesRequest) (*pb.AcceptTiesResponse, error) {
+	var things []string
+	for scenario := range request.Grids { // grid.json has the empty name, and so covers every scenario.
+		things = append(things, "the accepted ties/"+scenario)
+	}
+	accepted, err := s.changeAcceptance(ctx, request, things, func(ctx context.Context) (*pb.Acceptance, error) {
+		return acceptance.AcceptTies(ctx, s.area.Store, s.node.Area, request)
+	})
+	return &pb.AcceptTiesResponse{Acceptance: accepted}, err
+}
+
+func (s *Service) CapWhatIfs(ctx context.Context, request *pb.CapWhatIfsRequest) (*pb.CapWhatIfsResponse, error) {
+	accepted, err := s.changeAcceptance(ctx, request, []string{"the cap on what-ifs"}, func(ctx context.Context) (*pb.Acceptance, error) {
+		return acceptance.CapWhatIfs(ctx, s.area.Store, request.Cap)
+	})
+	return &pb.CapWhatIfsResponse{Acceptance: accepted}, err
+}
+
+// changeAcceptance returns what is in force afterwards. For a repeat, that need not be what it asked for.
+func (s *Service) changeAcceptance(
+	ctx context.Context, request once.Request, things []string, apply func(context.Context) (*pb.Acceptance, error),
+) (*pb.Acceptance, error) {
+	_, err := once.Do(ctx, s.area.Store, request, things, func(ctx context.Context) error {
+		_, err := apply(ctx)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return acceptance.Read(ctx, s.area.Store)
+}
+
+func (s *Service) GetArea(ctx context.Context, _ *pb.GetAreaRequest) (*pb.GetAreaResponse, error) {
+	mark, err := once.Mark(ctx, s.area.Store)
+	if err != nil {
+		return nil, err
+	}
+	file, err := gateway.ReadArea(ctx, s.area.Store)
+	if err == nil {
+		file.Mark = mark
+	}
+	return file, err
+}
+
+func (s *Service) ListScenarios(ctx context.Context, _ *pb.ListScenariosRequest) (*pb.ListScenariosResponse, error) {
+	mark, err := once.Mark(ctx, s.area.Store)
+	if err != nil {
+		return nil, err
+	}
+	listed, err := gateway.Scenarios(ctx, s.area.Store)
+	if err == nil {
+		listed.Mark = mark
+	}
+	return listed, err
+}

@@ -1,0 +1,34 @@
+# L2: a delayed copy of a request undid a later change
+
+**State:** fixed.
+
+**How it showed.** The client asks a second replica after 0.5 s. Its first attempt, held up in the network, arrived after
+a later change had been confirmed. A tie's new outage vanished, and a limit of 200 MW went back to 400.
+
+**Cause.** The changing calls were safe to repeat at once, but not after another change. Most had no condition at all.
+
+**Fix.** One rule, in `host/once`, through which every changing call of the coordinator and the gateways goes. A group
+numbers its answers to such calls, in the same transaction as the change. A request's ticket has the number that its
+caller read first, and a random id. The answers since that number show whether a copy was answered, in which case this
+one gets the same answer, and whether another request for the same thing came in between, in which case it changes
+nothing. Requests that changed nothing, were rejected or had no ticket are numbered too. A restore draws a new era,
+which voids the earlier marks. [The API](../docs/api.md#changes) has the rule as a caller sees it.
+
+A revision for each thing would not have been enough: it does not move for a request that changes nothing, it needs a
+tombstone for every deleted scenario, and it repeats after a restore.
+
+Three neighbours were mended too. A `DeleteScenario` that was held up after its write refused the runs of a scenario that
+had been loaded again. Each copy of a `CreateLogin` made a login, and could push out somebody else's, so the client now
+draws the secret. And `tieline outage TIE` sent an empty request if the outage was already recorded.
+
+**Tests.** `TestEveryChangeTakesEffectAtMostOnceAndNeverAfterALaterOne` takes each call through four stories, and fails
+for any call in `proto/` that is neither a read, nor tried, nor listed with a reason. `host/once` has the races and the
+restores. `tests/cluster/test_late_copies.py` delivers the Python client's own requests late.
+
+**Cost.** Each change takes one more read. A request that changes nothing, or is rejected, now takes a write. A store
+holds up to 10,000 answers, and 1,000 digests of logins for each party. Of two simultaneous requests for one thing, the
+second now fails and says why. The fields `ticket`, `mark` and `secret` are new.
+
+**Limits.** The rule holds once the client and every replica of the group have been upgraded. A run is known by its key
+alone, so a copy of a submission that was rejected can still be accepted later. A copy of a `CreateLogin` is recognised
+for that party's next 1,000 logins.

@@ -1,0 +1,13 @@
+"""Tickets, with which a change takes effect at most once and never after a later one.
+
+See "Changes" in docs/api.md.
+"""
+
+import uuid
+
+from tieline.v1.ticket_pb2 import Ticket
+
+
+def ticket(mark: str) -> Ticket | None:
+    """For one request and all its copies. A replica of an earlier release gives no mark."""
+    return Ticket(mark=mark, id=uuid.uuid4().hex) if mark else None

@@ -1,0 +1,80 @@
+"""The client's requests are safe to deliver again after later changes."""
+
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import pytest
+from tieline.client import BadRequestError, Coordinator, Gateway, outages, revising
+from tieline.operations.cluster import Cluster
+from tieline.study import load_study
+from tieline.v1.acceptance_pb2 import WhatIfCap
+
+from tests.cluster.rig import NORTH, Rig
+
+
+@pytest.fixture(scope="module")
+def rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
+    with Rig(tmp_path_factory.mktemp("late"), 1, "--replicas", 1).running() as rig:
+        yield rig
+
+
+def tapped(client: Any, change: Callable[[], object], *, delivered: bool = True) -> Any:
+    """Makes a change, and returns a function that delivers a copy of its request."""
+    send, copies = client.call, []
+
+    def call(method: Any, request: Any, *rest: Any) -> Any:
+        if not type(request).__name__.startswith(("Get", "List")):
+            copies.append(lambda: send(method, request, *rest))
+            if not delivered:
+                return None
+        return send(method, request, *rest)
+
+    client.call = call
+    change()
+    del client.call
+    (copy,) = copies
+    return copy
+
+
+def test_a_late_copy_of_any_change_succeeds_and_undoes_nothing(rig: Rig) -> None:
+    cluster, study = Cluster.open(rig.folder), load_study(rig.study)
+    grid, narrow = study.grid.message(), study.grid.message()
+    narrow.ties[0].limit_mw[0] -= 1
+    tie, file = grid.ties[0].name, study.area_json[NORTH]
+    with Coordinator(cluster.endpoint()) as public, Gateway(cluster.endpoint(NORTH)) as own:
+        undone: list[tuple[Any, Callable[[], object], Callable[[], object]]] = [
+            (public, lambda: public.load_grid(narrow), lambda: public.load_grid(grid)),
+            (public, lambda: public.load_scenario("x"), lambda: public.delete_scenario("x")),
+            (public, lambda: public.delete_scenario("x"), lambda: public.load_scenario("x")),
+            (
+                public,
+                lambda: outages.change_tie(public, tie, outages.Change()),
+                lambda: outages.change_tie(public, tie, outages.Change(over=True)),
+            ),
+            (own, lambda: own.load_area(file + b" "), lambda: own.load_area(file)),
+            (
+                own,
+                lambda: revising.load_keeping_outages(own, file + b" "),
+                lambda: own.load_area(file),
+            ),
+            (own, lambda: own.load_area(b"{}", "x"), lambda: own.delete_scenario("x")),
+            (own, lambda: own.accept_ties({"": narrow}), lambda: own.accept_ties({"": grid})),
+            (own, lambda: own.cap_what_ifs(WhatIfCap()), lambda: own.cap_what_ifs(None)),
+        ]
+        for client, change, undo in undone:
+            copy = tapped(client, change)
+            undo()
+            before = client.audit(1)
+            copy()
+            assert client.audit(1) == before
+
+
+def test_an_outage_that_is_recorded_again_outlives_a_repair_that_was_held_up(rig: Rig) -> None:
+    with Coordinator(Cluster.open(rig.folder).endpoint()) as public:
+        tie, over = public.tie_outages().ties[1], outages.Change(over=True)
+        outages.change_tie(public, tie, outages.Change())
+        repair = tapped(public, lambda: outages.change_tie(public, tie, over), delivered=False)
+        outages.change_tie(public, tie, outages.Change())
+        with pytest.raises(BadRequestError, match="in between"):
+            repair()
+        assert [outage.tie for outage in public.tie_outages().outages] == [tie]
