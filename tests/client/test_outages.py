@@ -21,11 +21,20 @@ FORCED, BOOKED, LATER = {"from": 8}, {"from": 20, "until": 22}, {"from": 30, "un
         ([FORCED, BOOKED], Change(over=True), [BOOKED]),
         ([FORCED, BOOKED], Change(20, over=True), [FORCED]),
         ([FORCED, BOOKED], Change(until=9, over=True), [BOOKED, {"from": 8, "until": 9}]),
-        ([BOOKED, LATER], Change(over=True), []),
+        ([BOOKED, LATER], Change(20, over=True), [LATER]),
+        ([{"from": 0, "until": 2}, LATER], Change(over=True), [LATER]),
     ],
 )
 def test_a_change_leaves_the_other_outages_alone(before: Any, change: Change, after: Any) -> None:
     assert change.applied("g", before, UNTIMED) == after
+
+
+def test_over_spares_booked_maintenance_however_often_it_is_given() -> None:
+    repaired = Change(over=True).applied("g", [FORCED, BOOKED], UNTIMED)
+    with pytest.raises(BadRequestError, match="give its --from"):
+        Change(over=True).applied("g", repaired, UNTIMED)
+    dated = Change(until=9, over=True).applied("g", [FORCED, BOOKED], UNTIMED)
+    assert Change(until=9, over=True).applied("g", dated, UNTIMED) == dated
 
 
 def test_over_ends_the_outage_that_is_under_way() -> None:

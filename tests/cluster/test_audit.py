@@ -4,6 +4,11 @@ import json
 from pathlib import Path
 from typing import Any
 
+from tieline.client import Coordinator, Gateway
+from tieline.operations.cluster import Cluster
+from tieline.study import load_study
+from tieline.v1.coordinator_pb2 import TieOutage
+
 from tests.cluster.rig import BASIN, NORTH, Rig, tieline
 from tests.waiting import eventually
 
@@ -52,3 +57,18 @@ def test_runs_and_changes_name_their_author_and_an_area_keeps_its_own(tmp_path: 
             NORTH,
             BASIN,
         }
+
+
+def test_a_caller_can_neither_hide_a_change_nor_forge_a_line(tmp_path: Path) -> None:
+    with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
+        cluster, forged = Cluster.open(rig.folder), "x\n2030-01-31T09:12:40Z  dispatcher ann: y"
+        with Coordinator(cluster.endpoint()) as public, Gateway(cluster.endpoint(NORTH)) as own:
+            first, last = public.tie_outages().ties
+            added = [TieOutage(tie=first, from_period=k) for k in range(20)] + [TieOutage(tie=last)]
+            public.change_tie_outages(added, remove=[TieOutage(tie=forged)])
+            (entry,) = public.audit(1)
+            assert f"added the outage of {last}" in entry.text and "ann" not in entry.text
+            own.load_area(b"{}", forged)
+            own.accept_ties({"": load_study(rig.study).grid.message()})
+            assert "withdrew the earlier ties in scenarios/cold-snap" in own.audit(1)[0].text
+        assert len(rig("audit", "--area", NORTH, "--limit", 2).stdout.splitlines()) == 2

@@ -86,7 +86,9 @@ def test_the_horizon_rolls_once_every_area_has_a_forecast(rig: Rig, tmp_path: Pa
     checked = tieline("check", rig.study, rolled, "--from-period", 2, "--base", first, "--json")
     assert checked.json()["valid"]
     rig.run("--start", DAWN).assert_bad_input("start", "moved on")
-    assert rig("outage", unit, "--over", "--area", NORTH, "--json").json()["outages"] == {}
+    rig("outage", unit, "--over", "--area", NORTH).assert_bad_input("give its --from")
+    cancelled = rig("outage", unit, "--over", "--from", 2, "--area", NORTH, "--json")
+    assert cancelled.json()["outages"] == {}
 
     back = tmp_path / "back"
     assert rig.run("--back-to", version, "--from-period", 6, "--out", back).json()["version"]

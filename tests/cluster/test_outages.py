@@ -63,8 +63,9 @@ def run(rig: Rig, *options: object) -> tuple[dict[str, Any], dict[str, list[int]
 
 
 def test_outages_last_through_loads_scenarios_and_rolls(rig: Rig) -> None:
-    # With no version yet, these are kept as periods of the area's file.
-    rig("outage", "coal", "--area", NORTH, "--from", 5, "--json").json()
+    # With no version yet, the periods are those of the grid.
+    recorded = rig("outage", "coal", "--area", NORTH, "--from", 5, "--json").json()
+    assert recorded["outages"] == {"coal": [{"from": time_text(START + 5 * DAY)}]}
     rig("outage", "coal", "--area", NORTH, "--from", 12, "--until", 13, "--json").json()
     _, first = run(rig)
     assert (first["east"], first["coal"]) == ([40] * DAYS, [270] * 5 + [0] * 3)

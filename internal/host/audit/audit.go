@@ -25,7 +25,6 @@ const (
 	MostListed = 1000
 
 	usuallyListed = 100
-	maxTextRunes  = 500
 
 	countKey = "audit-count"
 )
@@ -66,7 +65,7 @@ func Files(format string, args ...any) Note {
 // Those must include one that the change makes false, or else a repeated call is logged twice.
 func Write(ctx context.Context, s store.Store, change store.Change, note Note) (bool, error) {
 	caller := CallerOf(ctx)
-	entry := &pb.AuditEntry{At: timestamppb.New(caller.At), By: caller.Name, Subject: note.Subject, Text: shortened(note.Text)}
+	entry := &pb.AuditEntry{At: timestamppb.New(caller.At), By: caller.Name, Subject: note.Subject, Text: note.Text}
 	for {
 		var count uint64
 		// If no other entry has taken the number that was tried, one of the change's own conditions failed.
@@ -84,13 +83,6 @@ func Write(ctx context.Context, s store.Store, change store.Change, note Note) (
 			return done, err
 		}
 	}
-}
-
-func shortened(text string) string {
-	if runes := []rune(text); len(runes) > maxTextRunes {
-		return string(runes[:maxTextRunes]) + "…"
-	}
-	return text
 }
 
 // Put gives a key a value and logs that, unless the key has that value already.

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"path"
@@ -47,7 +48,7 @@ func AcceptTies(ctx context.Context, s store.Store, area string, request *pb.Acc
 		files = append(files, file)
 	}
 	_, replacesAll := request.Grids[""]
-	return update(ctx, s, acceptanceNote(request), func(accepted *pb.Acceptance) {
+	return update(ctx, s, acceptanceNote, func(accepted *pb.Acceptance) {
 		kept := slices.DeleteFunc(accepted.Files, func(old *pb.TieLimits) bool {
 			_, named := request.Grids[old.Scenario]
 			repeated := slices.ContainsFunc(files, func(file *pb.TieLimits) bool { return proto.Equal(file, old) })
@@ -57,16 +58,19 @@ func AcceptTies(ctx context.Context, s store.Store, area string, request *pb.Acc
 	})
 }
 
-func acceptanceNote(request *pb.AcceptTiesRequest) audit.Note {
+// acceptanceNote describes what has changed, which includes the scenarios that a request withdraws by not naming them.
+func acceptanceNote(before, after *pb.Acceptance) audit.Note {
 	var changes []string
-	for _, scenario := range slices.Sorted(maps.Keys(request.Grids)) {
-		verb := "accepted"
-		if proto.Size(request.Grids[scenario]) == 0 {
-			verb = "withdrew"
+	describe := func(verb string, files, others []*pb.TieLimits) {
+		for _, file := range files {
+			if !slices.ContainsFunc(others, func(other *pb.TieLimits) bool { return proto.Equal(file, other) }) {
+				changes = append(changes, verb+" in "+gridFile(file.Scenario))
+			}
 		}
-		changes = append(changes, verb+" the ties in "+gridFile(scenario))
 	}
-	return audit.Files("%s", strings.Join(changes, "; "))
+	describe("withdrew the earlier ties", before.Files, after.Files)
+	describe("accepted the ties", after.Files, before.Files)
+	return audit.Files("%s", cmp.Or(strings.Join(changes, "; "), "accepted the same ties again"))
 }
 
 func gridFile(scenario string) string {
@@ -105,11 +109,11 @@ func CapWhatIfs(ctx context.Context, s store.Store, limit *pb.WhatIfCap) (*pb.Ac
 	if limit != nil {
 		note = audit.Files("capped what-ifs at %d in %v", limit.Most, limit.Per.AsDuration())
 	}
-	return update(ctx, s, note, func(accepted *pb.Acceptance) { accepted.WhatIfCap = limit })
+	return update(ctx, s, func(_, _ *pb.Acceptance) audit.Note { return note }, func(accepted *pb.Acceptance) { accepted.WhatIfCap = limit })
 }
 
 // update edits the acceptance, and tries again if someone else has done so meanwhile.
-func update(ctx context.Context, s store.Store, note audit.Note, edit func(*pb.Acceptance)) (*pb.Acceptance, error) {
+func update(ctx context.Context, s store.Store, describe func(before, after *pb.Acceptance) audit.Note, edit func(*pb.Acceptance)) (*pb.Acceptance, error) {
 	const editsKey = acceptanceKey + "-edits"
 	for {
 		var edits uint64
@@ -124,7 +128,7 @@ func update(ctx context.Context, s store.Store, note audit.Note, edit func(*pb.A
 		done, err := audit.Write(ctx, s, store.Change{
 			If:  []store.Condition{store.CounterAt(editsKey, edits)},
 			Put: []store.Entry{store.Record(acceptanceKey, after), store.Counter(editsKey, edits+1)},
-		}, note)
+		}, describe(before, after))
 		if err != nil || done {
 			return after, err
 		}

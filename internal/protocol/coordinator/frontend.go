@@ -47,7 +47,7 @@ func (d Frontend) LoadGrid(ctx context.Context, grid *pb.Grid) error {
 	if err := checkGrid(grid); err != nil {
 		return machine.InputErrorf("grid.json: %w", err)
 	}
-	return d.reviseGrid(ctx, audit.Files("loaded grid.json"), nil, func(current *pb.Grid) (*pb.Grid, error) {
+	return d.reviseGrid(ctx, filesNote("loaded grid.json"), nil, func(current *pb.Grid) (*pb.Grid, error) {
 		var shape *pb.Grid
 		if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape)); err != nil {
 			return nil, err
@@ -66,7 +66,9 @@ func (d Frontend) LoadGrid(ctx context.Context, grid *pb.Grid) error {
 
 // reviseGrid replaces the grid in force, which may be nil, by what a function makes of a copy of it.
 // Unless `expected` is nil, only that revision is replaced.
-func (d Frontend) reviseGrid(ctx context.Context, note audit.Note, expected *uint64, revise func(*pb.Grid) (*pb.Grid, error)) error {
+func (d Frontend) reviseGrid(
+	ctx context.Context, describe func(before, after *pb.Grid) audit.Note, expected *uint64, revise func(*pb.Grid) (*pb.Grid, error),
+) error {
 	for {
 		var current *pb.Grid
 		var revision uint64
@@ -82,6 +84,7 @@ func (d Frontend) reviseGrid(ctx context.Context, note audit.Note, expected *uin
 		if expected != nil && *expected != revision {
 			return machine.InputErrorf("grid_revision: the grid or its outages have changed since you read them")
 		}
+		note := describe(current, next)
 		revised, err := audit.Write(ctx, d.Ledger.Store, store.Change{
 			If:  []store.Condition{store.CounterAt(gridRevisionKey, revision), {Key: shapeKey, Exists: shaped}},
 			Put: []store.Entry{store.Record(gridKey, next), store.Counter(gridRevisionKey, revision+1)},
@@ -90,6 +93,10 @@ func (d Frontend) reviseGrid(ctx context.Context, note audit.Note, expected *uin
 			return err
 		}
 	}
+}
+
+func filesNote(text string) func(_, _ *pb.Grid) audit.Note {
+	return func(_, _ *pb.Grid) audit.Note { return audit.Files("%s", text) }
 }
 
 // Grid reads grid.json, or nil if it has not been loaded.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
 	"tieline/internal/protocol/publish"
 )
@@ -17,7 +16,7 @@ import (
 // Inquire answers an area's inquiry, once it has stored the news that the area is leaving.
 func (d Frontend) Inquire(ctx context.Context, area string, inquiry *pb.Inquiry) (*pb.Decisions, error) {
 	if inquiry.Leaving {
-		err := d.reviseGrid(ctx, audit.Files("%s is ready to leave", area), nil, func(grid *pb.Grid) (*pb.Grid, error) {
+		err := d.reviseGrid(ctx, filesNote(area+" is ready to leave"), nil, func(grid *pb.Grid) (*pb.Grid, error) {
 			if grid != nil && !slices.Contains(grid.LeavingAreas, area) && !slices.Contains(grid.FormerAreas, area) {
 				grid.LeavingAreas = append(grid.LeavingAreas, area)
 			}

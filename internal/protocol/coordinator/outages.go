@@ -39,7 +39,7 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 		return err
 	}
 	start := publish.StartOf(latest.Version.Key)
-	return d.reviseGrid(ctx, outagesNote(request), request.GridRevision, func(grid *pb.Grid) (*pb.Grid, error) {
+	return d.reviseGrid(ctx, outagesNote, request.GridRevision, func(grid *pb.Grid) (*pb.Grid, error) {
 		if grid == nil {
 			return nil, machine.InputErrorf("grid.json: has not been loaded")
 		}
@@ -62,15 +62,20 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 	})
 }
 
-func outagesNote(request *pb.ChangeTieOutagesRequest) audit.Note {
+// outagesNote describes what has changed. A request may ask for more, and so could put any words in the log.
+func outagesNote(before, after *pb.Grid) audit.Note {
 	var changes []string
-	for _, outage := range request.Remove {
-		changes = append(changes, "removed "+describeOutage(outage))
+	for _, outage := range before.Outages {
+		if !hasOutage(after.Outages, outage) {
+			changes = append(changes, "removed "+describeOutage(outage))
+		}
 	}
-	for _, outage := range request.Add {
-		changes = append(changes, "added "+describeOutage(outage))
+	for _, outage := range after.Outages {
+		if !hasOutage(before.Outages, outage) {
+			changes = append(changes, "added "+describeOutage(outage))
+		}
 	}
-	return audit.Note{Subject: pb.AuditEntry_SUBJECT_OUTAGES, Text: cmp.Or(strings.Join(changes, "; "), "forgot the outages that were over")}
+	return audit.Note{Subject: pb.AuditEntry_SUBJECT_OUTAGES, Text: cmp.Or(strings.Join(changes, "; "), "reordered the outages")}
 }
 
 func describeOutage(o *pb.TieOutage) string {

@@ -19,15 +19,11 @@ import (
 // maxFileGzipBytes leaves room in one write for a run's copy of an area's file and a patch.
 const maxFileGzipBytes = store.MaxChangeBytes / 3
 
-// LoadArea stores an area's file or a scenario's patch. Only the workers interpret the JSON.
+// LoadArea stores an area's file or a scenario's patch. Only the workers interpret its model.
 func LoadArea(ctx context.Context, s store.Store, area string, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {
 	file := "areas/" + area + ".json"
 	if request.Scenario == "" {
-		compressed, err := pack(file, request.Json)
-		if err != nil {
-			return nil, err
-		}
-		revision, err := revise(ctx, s, file, compressed, request)
+		revision, err := revise(ctx, s, file, request)
 		return &pb.LoadAreaResponse{Revision: revision}, err
 	}
 	key, file := patchPrefix+request.Scenario, "scenarios/"+request.Scenario+"/"+file
@@ -54,12 +50,23 @@ func pack(file string, document []byte) ([]byte, error) {
 
 // revise makes a file the area's next revision. Loading what it has already changes nothing, so a
 // call whose reply was lost can be repeated.
-func revise(ctx context.Context, s store.Store, file string, compressed []byte, request *pb.LoadAreaRequest) (uint64, error) {
+func revise(ctx context.Context, s store.Store, file string, request *pb.LoadAreaRequest) (uint64, error) {
 	for {
 		var revision uint64
 		var current []byte
 		err := store.Read(ctx, s, store.Count(revisionKey, &revision), store.Bytes(areaKey, &current))
-		if err != nil || bytes.Equal(current, compressed) {
+		if err == nil {
+			current, err = decompress(current)
+		}
+		if err != nil {
+			return 0, err
+		}
+		next, outageChanges, err := keepOutages(current, request)
+		if err != nil {
+			return 0, machine.InputErrorf("%s: %w", file, err)
+		}
+		compressed, err := pack(file, next)
+		if err != nil || bytes.Equal(current, next) {
 			once.Answer(ctx, revision)
 			return revision, err
 		}
@@ -67,8 +74,8 @@ func revise(ctx context.Context, s store.Store, file string, compressed []byte, 
 			return 0, machine.InputErrorf("%s: was made from revision %d, but the area now has revision %d", file, replaces, revision)
 		}
 		note := audit.Files("loaded revision %d of %s", revision+1, file)
-		if request.OutageChanges != "" {
-			note = audit.Note{Subject: pb.AuditEntry_SUBJECT_OUTAGES, Text: note.Text + ": " + request.OutageChanges}
+		if outageChanges != "" {
+			note = audit.Note{Subject: pb.AuditEntry_SUBJECT_OUTAGES, Text: note.Text + ": " + outageChanges}
 		}
 		once.Answer(ctx, revision+1)
 		revised, err := audit.Write(ctx, s, store.Change{

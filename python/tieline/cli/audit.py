@@ -30,7 +30,13 @@ def audit(
         return
     for report in reports:
         log = report["area"] or "coordinator"
-        print(f"{report['at']}  {log} #{report['number']}  {report['by']}: {report['text']}")
+        line = f"{report['at']}  {log} #{report['number']}  {report['by']}: {report['text']}"
+        print(_printable(line))
+
+
+def _printable(line: str) -> str:
+    """Names come from callers, and a line break in one would look like somebody else's entry."""
+    return "".join(c if c.isprintable() else c.encode("unicode_escape").decode() for c in line)
 
 
 def _newest(access: Access, area: str | None, limit: int) -> list[AuditEntry]:

@@ -44,8 +44,8 @@ def outage(
         bool,
         Option(
             "--over",
-            help="End the outages that are under way or have no end. If there are none, cancel "
-            "the planned ones.",
+            help="End the outages that are under way or have no end. To cancel a planned one, "
+            "name it with --from.",
         ),
     ] = False,
     as_json: options.Json = False,
@@ -109,7 +109,7 @@ def _change_unit(access: Access, area: str, unit: str, change: Change, *, as_jso
     from tieline.client.outages import UnitOutages, change_unit
 
     with Gateway(access.endpoint(area)) as gateway:
-        change_unit(gateway, unit, change)
+        change_unit(gateway, unit, change, access.coordinator)
         held = UnitOutages.read(gateway)
     facts = {"revision": held.revision, "outages": held.outages}
     print(json.dumps(facts) if as_json else _text(held.outages, unit))

@@ -6,6 +6,7 @@ from typing import Self
 
 from tieline.client import revising, unit_outages
 from tieline.client.coordinator import Coordinator
+from tieline.client.endpoint import Endpoint
 from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.client.results import start_of
@@ -16,6 +17,8 @@ from tieline.study.times import read_time, time_text
 from tieline.v1.coordinator_pb2 import Schedule, TieOutage
 
 Moment = int | datetime
+
+_GRID_PATIENCE_S = 10.0
 
 
 @dataclass(frozen=True)
@@ -46,6 +49,9 @@ class Change:
     until: Moment | None = None
     over: bool = False
 
+    def needs_periods(self) -> bool:
+        return self.over or not isinstance(self.since, datetime) or isinstance(self.until, int)
+
     def applied(self, name: str, outages: list[Outage], periods: Periods) -> list[Outage]:
         """Returns the outages that a unit or a tie has afterwards."""
         since = None if self.since is None else periods.moment(self.since)
@@ -55,7 +61,14 @@ class Change:
             if until is not None and not _is_before(new["from"], until):
                 raise BadRequestError("--until: must be after --from")
             return outages if new in outages else [*outages, new]
-        ended = _to_end(name, outages, since)
+        ends_then = until is not None and any(o.get("until") == until for o in outages)
+        if (
+            ends_then
+            and since is None
+            and not any(_is_open_or_under_way(o, periods) for o in outages)
+        ):
+            return outages  # The command is being repeated.
+        ended = _to_end(name, outages, since, periods)
         shortened = [
             _until(outage, until)
             for outage in ended
@@ -64,24 +77,31 @@ class Change:
         return [outage for outage in outages if outage not in ended] + shortened
 
 
-def _to_end(name: str, outages: list[Outage], since: int | str | None) -> list[Outage]:
-    """A repair ends what is wrong now. It leaves alone any maintenance that is booked besides."""
+def _to_end(
+    name: str, outages: list[Outage], since: int | str | None, periods: Periods
+) -> list[Outage]:
+    """A repair ends what is wrong now. Booked maintenance is cancelled only if it is named."""
     if since is not None:
         chosen = [outage for outage in outages if outage["from"] == since]
     else:
-        chosen = [outage for outage in outages if _is_open_or_under_way(outage)] or outages
-    if not chosen:
-        others = "".join(f"; it is out {unit_outages.describe(outage)}" for outage in outages)
-        raise BadRequestError(f"{name}: has no {'such ' if outages else ''}outage{others}")
-    return chosen
+        chosen = [outage for outage in outages if _is_open_or_under_way(outage, periods)]
+    if chosen:
+        return chosen
+    if not outages:
+        raise BadRequestError(f"{name}: has no outage")
+    others = "".join(f"; it is out {unit_outages.describe(outage)}" for outage in outages)
+    if since is not None:
+        raise BadRequestError(f"{name}: has no such outage{others}")
+    raise BadRequestError(f"{name}: has no outage under way{others}. To end one, give its --from")
 
 
-def _is_open_or_under_way(outage: Outage) -> bool:
-    now = time_text(datetime.now(UTC))
-    if outage.get("until") is None:
-        return True
-    is_timed = isinstance(outage["from"], str)
-    return is_timed and _is_before(outage["from"], now) and _is_before(now, outage["until"])
+def _is_open_or_under_way(outage: Outage, periods: Periods) -> bool:
+    """Before the horizon begins, and in a study without times, the present is period 0."""
+    if outage.get("until") is None or not isinstance(outage["from"], str):
+        return outage.get("until") is None or outage["from"] == 0
+    now = datetime.now(UTC)
+    has_begun = read_time(outage["from"]) <= max(now, periods.start or now)
+    return has_begun and now < read_time(outage["until"])
 
 
 def _is_before(one: int | str, other: int | str) -> bool:
@@ -114,10 +134,15 @@ class UnitOutages:
         return cls(held.revision, [*file.get("thermal_generators", {}), *outages], outages)
 
 
-def change_unit(gateway: Gateway, unit: str, change: Change) -> None:
-    """Changes a unit's outages, or fails if somebody else revises the file meanwhile."""
+def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoint | None) -> None:
+    """Changes a unit's outages, or fails if somebody else revises the file meanwhile.
+
+    The coordinator is asked only before the first version, when it alone knows the periods' times.
+    """
     latest = _latest(gateway, change)
     periods = Periods(start_of(latest), latest.period_minutes)
+    if not latest.version and change.needs_periods():
+        periods = _first_periods(coordinator, change)
 
     def edit(file: Document) -> None:
         if "solver" in file:
@@ -157,9 +182,28 @@ def _latest(gateway: Gateway, change: Change) -> Schedule:
     try:
         return gateway.schedule()
     except UnavailableError:
-        if change.over or not isinstance(change.since, datetime) or isinstance(change.until, int):
+        if change.needs_periods():
             raise
         return Schedule()
+
+
+def _first_periods(coordinator: Endpoint | None, change: Change) -> Periods:
+    """The grid's. A period that was stored without its time would move with the horizon."""
+    try:
+        if coordinator:
+            with Coordinator(coordinator, _GRID_PATIENCE_S) as client:
+                if (periods := TieOutages.read(client).periods).minutes:
+                    return periods
+        unknown: Exception = BadRequestError(
+            "--from, --until: must be times until grid.json has been loaded at the coordinator"
+        )
+    except UnavailableError as error:
+        unknown = UnavailableError(
+            f"until there is a version, only the coordinator knows when a period begins: {error}"
+        )
+    if not change.over and (change.since or change.until):
+        raise unknown
+    return Periods(None, 0)  # An outage with neither a beginning nor an end cannot move.
 
 
 def _by_time(outage: Outage, file: Document, latest: Periods) -> Outage:

@@ -61,7 +61,7 @@ def change_file(gateway: Gateway, name: str, change: Callable[[dict[str, Any]], 
 
 
 def _load(gateway: Gateway, content: bytes, held: GetAreaResponse) -> int:
-    """Tells the gateway, for its audit log, how the new file's outages differ."""
+    """Tells the gateway that the new file's outages are meant to differ, if they do."""
     files = (json.loads(file if b'outages"' in file else b"{}") for file in (held.json, content))
     changes = unit_outages.describe_changes(*files)
     return gateway.load_area(

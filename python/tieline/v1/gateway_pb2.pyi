@@ -36,7 +36,9 @@ class LoadAreaRequest(_message.Message):
     loaded since, the call fails and changes nothing.
     """
     outage_changes: _builtins.str
-    """How the file's outages differ from the last one's, for the audit log. The gateway cannot read them."""
+    """How the file's outages differ from the last one's. Unless it is empty, and if `replaces` is given, the
+    file is stored with no outages but its own. Only a gateway of protocol 3 copies the text to its audit log.
+    """
     @_builtins.property
     def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(

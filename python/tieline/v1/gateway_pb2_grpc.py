@@ -115,8 +115,8 @@ class GatewayServiceServicer:
     """
 
     def LoadArea(self, request, context):
-        """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with,
-        unless another version overtakes it.
+        """LoadArea stores the area's file, or one scenario's patch. The outages in force stay, as docs/api.md
+        says. A run keeps what it started with, unless another version overtakes it.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

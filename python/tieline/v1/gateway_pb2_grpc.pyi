@@ -37,8 +37,8 @@ class GatewayServiceStub:
     @_typing.overload
     def __new__(cls, channel: _aio.Channel) -> GatewayServiceAsyncStub: ...
     LoadArea: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.LoadAreaRequest, _gateway_pb2.LoadAreaResponse]
-    """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with,
-    unless another version overtakes it.
+    """LoadArea stores the area's file, or one scenario's patch. The outages in force stay, as docs/api.md
+    says. A run keeps what it started with, unless another version overtakes it.
     """
     GetArea: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetAreaRequest, _gateway_pb2.GetAreaResponse]
     """GetArea reads the area's file as it was last loaded."""
@@ -77,8 +77,8 @@ class GatewayServiceAsyncStub(GatewayServiceStub):
 
     def __init__(self, channel: _aio.Channel) -> None: ...
     LoadArea: _aio.UnaryUnaryMultiCallable[_gateway_pb2.LoadAreaRequest, _gateway_pb2.LoadAreaResponse]  # type: ignore[assignment]
-    """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with,
-    unless another version overtakes it.
+    """LoadArea stores the area's file, or one scenario's patch. The outages in force stay, as docs/api.md
+    says. A run keeps what it started with, unless another version overtakes it.
     """
     GetArea: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetAreaRequest, _gateway_pb2.GetAreaResponse]  # type: ignore[assignment]
     """GetArea reads the area's file as it was last loaded."""
@@ -120,8 +120,8 @@ class GatewayServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _gateway_pb2.LoadAreaRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_gateway_pb2.LoadAreaResponse, _abc.Awaitable[_gateway_pb2.LoadAreaResponse]]:
-        """LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with,
-        unless another version overtakes it.
+        """LoadArea stores the area's file, or one scenario's patch. The outages in force stay, as docs/api.md
+        says. A run keeps what it started with, unless another version overtakes it.
         """
 
     @_abc_1.abstractmethod

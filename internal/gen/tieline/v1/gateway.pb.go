@@ -32,7 +32,8 @@ type LoadAreaRequest struct {
 	// Unless 0, the revision of the area's file that this one was made from. If another has been
 	// loaded since, the call fails and changes nothing.
 	Replaces uint64 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	// How the file's outages differ from the last one's, for the audit log. The gateway cannot read them.
+	// How the file's outages differ from the last one's. Unless it is empty, and if `replaces` is given, the
+	// file is stored with no outages but its own. Only a gateway of protocol 3 copies the text to its audit log.
 	OutageChanges string  `protobuf:"bytes,10,opt,name=outage_changes,json=outageChanges,proto3" json:"outage_changes,omitempty"`
 	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields

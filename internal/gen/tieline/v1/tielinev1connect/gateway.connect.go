@@ -77,8 +77,8 @@ const (
 
 // GatewayServiceClient is a client for the tieline.v1.GatewayService service.
 type GatewayServiceClient interface {
-	// LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with,
-	// unless another version overtakes it.
+	// LoadArea stores the area's file, or one scenario's patch. The outages in force stay, as docs/api.md
+	// says. A run keeps what it started with, unless another version overtakes it.
 	LoadArea(context.Context, *v1.LoadAreaRequest) (*v1.LoadAreaResponse, error)
 	// GetArea reads the area's file as it was last loaded.
 	GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error)
@@ -354,8 +354,8 @@ func (c *gatewayServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusR
 
 // GatewayServiceHandler is an implementation of the tieline.v1.GatewayService service.
 type GatewayServiceHandler interface {
-	// LoadArea stores the area's file, or one scenario's patch. A run keeps what it started with,
-	// unless another version overtakes it.
+	// LoadArea stores the area's file, or one scenario's patch. The outages in force stay, as docs/api.md
+	// says. A run keeps what it started with, unless another version overtakes it.
 	LoadArea(context.Context, *v1.LoadAreaRequest) (*v1.LoadAreaResponse, error)
 	// GetArea reads the area's file as it was last loaded.
 	GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error)

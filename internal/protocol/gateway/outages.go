@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// An area's file has the outages that it states itself, and those that `tieline outage` has recorded. A new
+// forecast must not put a broken unit back in service, whichever program loads it, so the gateway reads both.
+const stated, recorded = "outages", "recorded_outages"
+
+// document is an area's file, of which only a few fields are decoded.
+type document map[string]json.RawMessage
+
+// outage has `from`, and perhaps `until` and `counted_from`.
+type outage map[string]any
+
+type outagesByUnit map[string][]outage
+
+// outages reads those of one kind. A file may have a single outage without its list.
+func (d document) outages(key string) (outagesByUnit, error) {
+	var units map[string]json.RawMessage
+	if _, ownSolver := d["solver"]; ownSolver || d[key] == nil {
+		return outagesByUnit{}, nil
+	}
+	if json.Unmarshal(d[key], &units) != nil {
+		return outagesByUnit{}, fmt.Errorf("%s: must be an object", key)
+	}
+	all := outagesByUnit{}
+	for _, unit := range slices.Sorted(maps.Keys(units)) {
+		text := units[unit]
+		if bytes.HasPrefix(text, []byte("{")) {
+			text = slices.Concat([]byte("["), text, []byte("]"))
+		}
+		var own []outage
+		if json.Unmarshal(text, &own) != nil || slices.ContainsFunc(own, func(o outage) bool { return o["from"] == nil }) {
+			return all, fmt.Errorf("%s.%s: must be a list of outages, each with `from`", key, unit)
+		}
+		all[unit] = own
+	}
+	return all, nil
+}
+
+func (o outage) String() string {
+	when := func(moment any) string {
+		if period, byPeriod := moment.(float64); byPeriod {
+			return fmt.Sprintf("period %.0f", period)
+		}
+		if moment == nil {
+			return "further notice"
+		}
+		return fmt.Sprint(moment)
+	}
+	text := "from " + when(o["from"]) + " until " + when(o["until"])
+	if o["counted_from"] != nil {
+		text += ", counted from " + when(o["counted_from"])
+	}
+	return text
+}
+
+// keepOutages returns the file to store for a request, and how its outages differ from those of the file in force.
+func keepOutages(current []byte, request *pb.LoadAreaRequest) (file []byte, changes string, err error) {
+	var old, next document
+	_ = json.Unmarshal(current, &old) // There may be none.
+	if err := json.Unmarshal(request.Json, &next); err != nil || next == nil {
+		return nil, "", fmt.Errorf("is not a JSON object: %w", cmp.Or(err, errors.New("it is null")))
+	}
+	file = request.Json
+	for _, key := range []string{stated, recorded} {
+		own, err := next.outages(key)
+		if err != nil {
+			return nil, "", err
+		}
+		if carryOver(old, next, key, own, request) {
+			next[key], _ = json.Marshal(own) // Both were JSON a moment ago.
+			file, _ = json.Marshal(next)
+		}
+	}
+	before, after := old.describeOutages(), next.describeOutages()
+	var lines []string
+	for _, text := range before {
+		if !slices.Contains(after, text) {
+			lines = append(lines, "removed the outage of "+text)
+		}
+	}
+	for _, text := range after {
+		if !slices.Contains(before, text) {
+			lines = append(lines, "added the outage of "+text)
+		}
+	}
+	return file, strings.Join(lines, "; "), nil
+}
+
+// carryOver adds the old file's outages of one kind to the next file's own, and reports whether there were any to add.
+// Only a caller who has read the file in force, and says that it changes the outages, can end a recorded one.
+func carryOver(old, next document, key string, own outagesByUnit, request *pb.LoadAreaRequest) (added bool) {
+	_, ownSolver := next["solver"]
+	_, states := next[key]
+	hasRead := request.Replaces != 0
+	if ownSolver || hasRead && request.OutageChanges != "" || states && (hasRead || key == stated) {
+		return false
+	}
+	var units map[string]json.RawMessage
+	var oldStart, nextStart string
+	_, _, _ = json.Unmarshal(next["thermal_generators"], &units), json.Unmarshal(old["start"], &oldStart), json.Unmarshal(next["start"], &nextStart)
+	earlier, _ := old.outages(key) // No run has used what cannot be read.
+	for unit, outages := range earlier {
+		if key == stated && units[unit] == nil { // A file can state outages of its own units only.
+			continue
+		}
+		for _, o := range outages {
+			// An outage by period must go on meaning the same hours in a file with another start.
+			if _, byPeriod := o["from"].(float64); byPeriod && oldStart != "" && oldStart != nextStart && o["counted_from"] == nil {
+				own[unit] = slices.DeleteFunc(own[unit], func(copied outage) bool { return copied.String() == o.String() })
+				o["counted_from"] = oldStart
+			}
+			if !slices.ContainsFunc(own[unit], func(other outage) bool { return other.String() == o.String() }) {
+				own[unit], added = append(own[unit], o), true
+			}
+		}
+	}
+	return added
+}
+
+func (d document) describeOutages() (texts []string) {
+	for _, key := range []string{stated, recorded} {
+		all, _ := d.outages(key)
+		for _, unit := range slices.Sorted(maps.Keys(all)) {
+			for _, o := range all[unit] {
+				texts = append(texts, unit+" "+o.String())
+			}
+		}
+	}
+	return texts
+}
