@@ -16,13 +16,19 @@ const (
 	partnerPeopleBytesPerSecond  = 256 << 10
 )
 
-// Listener admits any identity of a trusted party, within that party's limits. What each may then
+// Listener admits whoever has business at this replica, within its party's limits. What each may then
 // do is for the handlers to decide: see Middleware.
 func (c *Credentials) Listener(plain net.Listener) net.Listener {
 	return connlimit.Listen(plain, connlimit.Port{
 		Name: "api", Waiting: connlimit.Share(8, 2048), Handshaking: connlimit.Share(16, 1024), HandshakesPerSecond: 1000,
-		Handshake: c.handshake(func(Identity) bool { return true }, c.classOf, "h2", "http/1.1"),
+		Handshake: c.handshake(c.receives, c.classOf, "h2", "http/1.1"),
 	})
+}
+
+// receives admits the replica's own party, and at the coordinator the areas' gateways and operators. Nobody else may
+// even hold a connection, because a party does not tell its partners when it revokes a worker, a dispatcher or a reader.
+func (c *Credentials) receives(id Identity) bool {
+	return id.Area == c.Self.Area || c.Self.Area == "" && id.Is(Gateway, Operator)
 }
 
 // PeerListener admits only the replicas of this replica's own group.

@@ -67,3 +67,28 @@ func TestAPaddedChainIsRefused(t *testing.T) {
 		t.Error("one was admitted")
 	}
 }
+
+// A partner is not told of these roles' revocations, so it could not turn a stolen key away.
+func TestOnlyThoseWithBusinessAtAReplicaGetAConnection(t *testing.T) {
+	authorities := identitytest.New(t, "north")
+	for _, c := range []struct {
+		at       identity.Identity
+		area     string
+		role     identity.Role
+		admitted bool
+	}{
+		{coordinator, "north", identity.Gateway, true},
+		{coordinator, "north", identity.Operator, true},
+		{coordinator, "north", identity.Worker, false},
+		{coordinator, "", identity.Reader, true},
+		{northGateway, "north", identity.Worker, true},
+		{northGateway, "", identity.Dispatcher, false},
+		{northGateway, "", identity.Reader, false},
+		{northGateway, "", identity.Coordinator, false},
+	} {
+		url, caller := serve(t, authorities.Credentials(c.at).Listener), identity.Identity{Area: c.area, Role: c.role, Name: "x"}
+		if got := hold(t, url, authorities.Issue(c.area, caller)); got != c.admitted {
+			t.Errorf("%s at %s: admitted is %v", caller, c.at, got)
+		}
+	}
+}
