@@ -31,6 +31,9 @@ func (n *Node) loadCredentials() error {
 	if n.Credentials, err = identity.NewCredentials(certificate, trust); err != nil {
 		return fmt.Errorf("tls.cert: %w", err)
 	}
+	if err := n.loadCard(); err != nil {
+		return err
+	}
 	if want := (identity.Identity{Area: n.Area, Role: n.Role, Name: n.Name}); n.Credentials.Self != want {
 		return fmt.Errorf("tls.cert: is for %s, but this node is %s", n.Credentials.Self, want)
 	}
@@ -69,7 +72,9 @@ func (n *Node) checkHost(certificate tls.Certificate) error {
 }
 
 // Reload takes up a new certificate or a later trust file. After an error the old ones stay in use.
-func (n *Node) Reload() error { return errors.Join(n.reloadTrust(), n.reloadCertificate()) }
+func (n *Node) Reload() error {
+	return errors.Join(n.reloadTrust(), n.reloadCertificate(), n.saveCard())
+}
 
 // reloadTrust asks for no signature: whoever can write the file can also replace the program.
 func (n *Node) reloadTrust() error {
@@ -122,9 +127,11 @@ func (n *Node) Offer(document []byte) error {
 	return nil
 }
 
-// saveTrust leaves the file readable by all: it is public.
-func (n *Node) saveTrust(document []byte) error {
-	return durable.Replace(n.TLS.Trust, func(file *os.File) error {
+func (n *Node) saveTrust(document []byte) error { return savePublic(n.TLS.Trust, document) }
+
+// savePublic leaves the file readable by all.
+func savePublic(path string, document []byte) error {
+	return durable.Replace(path, func(file *os.File) error {
 		_, err := file.Write(document)
 		return cmp.Or(err, file.Chmod(0o644))
 	})

@@ -82,6 +82,9 @@ func (t *Trust) CoordinationSerial() uint64 {
 	return 0
 }
 
+// LaterCard returns the card that has been followed past the admitted one, or nil.
+func (t *Trust) LaterCard() *SignedCard { return t.later }
+
 // Follow takes up a later card of the coordination service, and reports whether it was one.
 func (c *Credentials) Follow(later *SignedCard) bool {
 	c.adopting.Lock()

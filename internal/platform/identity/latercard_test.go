@@ -1,7 +1,6 @@
 package identity_test
 
 import (
-	"encoding/json"
 	"slices"
 	"testing"
 
@@ -16,9 +15,7 @@ func TestAGatewayFollowsOnlyALaterCardOfTheAdmittedAuthority(t *testing.T) {
 	leaf := coordinator.Certificate().Leaf
 	card := func(signer string, serial uint64, api string) *identity.SignedCard {
 		content := identity.Card{Serial: serial, Revoked: []string{leaf.SerialNumber.Text(16)}, Replicas: []identity.Member{{API: api}}}
-		signed, _ := json.Marshal(map[string]any{"card": content})
-		document, _ := json.Marshal(map[string]any{"signed": json.RawMessage(signed), "signatures": [][]byte{authorities.Signature(signer, signed)}})
-		return identity.ParseSignedCard(document)
+		return identity.ParseSignedCard(authorities.PublicCard(signer, content))
 	}
 	if gateway.Follow(nil) || gateway.Follow(card("north", 9, "forged")) || !gateway.Follow(card("", 3, "new")) || gateway.Follow(card("", 2, "old")) {
 		t.Fatal("the wrong cards were followed")

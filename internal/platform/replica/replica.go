@@ -122,6 +122,7 @@ func (r *Replica) run(ctx context.Context) {
 	select {
 	case <-e.server.ReadyNotify(): // a write of its own has been committed, and applied here
 		_ = r.node.Offer(r.readOwnCopy(ctx, trustKey)) // before it answers. keepTrust reports a failure.
+		r.node.OfferCard(r.readOwnCopy(ctx, cardKey))
 		r.log.Info("caught up with the group")
 		r.measure(ctx, e)
 		close(r.caughtUp)

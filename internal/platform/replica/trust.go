@@ -20,8 +20,10 @@ import (
 
 // A node's trust file is copied to the group's store, and from there to every member. So a
 // revocation is as durable as a version, and a member with an old disk has it before it answers.
+// So is the coordination service's later card, which a gateway follows without its operator.
 const (
 	trustKey      = "replica/trust"
+	cardKey       = trustKey + "-card" // One watch and one read cover both.
 	trustInterval = time.Second
 	maxTrustBytes = 4 << 20
 )
@@ -35,6 +37,9 @@ func (r *Replica) keepTrust(ctx context.Context) {
 		err := r.node.Reload()
 		if r.Ready() == nil {
 			if shared := r.shareTrust(ctx, r.readOwnCopy(ctx, trustKey)); shared != errTrustRaced && ctx.Err() == nil {
+				err = errors.Join(err, shared)
+			}
+			if shared := r.shareCard(ctx, r.readOwnCopy(ctx, cardKey)); shared != errTrustRaced && ctx.Err() == nil {
 				err = errors.Join(err, shared)
 			}
 		}
@@ -65,18 +70,29 @@ func (n news) tell(level slog.Level, message, key string, value any) {
 	n.last[message] = text
 }
 
-// adoptStoredTrust takes up a snapshot's trust file before anything is read from it. A member that was cut
-// off during a revocation would otherwise answer the holder's waiting calls as it catches up.
+// adoptStoredTrust takes up a snapshot's trust file and card before anything is read from it. A member that was
+// cut off during a revocation would otherwise answer the holder's waiting calls as it catches up.
 func (r *Replica) adoptStoredTrust(ctx context.Context, snapshot mvcc.ReadView) error {
-	found, err := readSpan(ctx, snapshot, store.Span{Key: trustKey, KeysOnly: true})
-	if len(found) == 0 || found[0].Revision == r.adoptedTrust.Load() {
+	found, err := readSpan(ctx, snapshot, store.Span{Key: trustKey, Prefix: true, KeysOnly: true})
+	var revision int64
+	for _, entry := range found {
+		revision = max(revision, entry.Revision)
+	}
+	if len(found) == 0 || revision == r.adoptedTrust.Load() {
 		return err
 	}
-	if found, err = readSpan(ctx, snapshot, store.Key(trustKey)); err == nil {
-		_ = r.node.Offer(found[0].Value) // keepTrust logs what is wrong with it.
-		r.adoptedTrust.Store(found[0].Revision)
+	if found, err = readSpan(ctx, snapshot, store.Under(trustKey)); err != nil {
+		return err
 	}
-	return err
+	for _, entry := range found { // The trust file comes first, and may admit the authority that signed the card.
+		if entry.Key == trustKey {
+			_ = r.node.Offer(entry.Value) // keepTrust logs what is wrong with it.
+		} else {
+			r.node.OfferCard(entry.Value)
+		}
+	}
+	r.adoptedTrust.Store(revision)
+	return nil
 }
 
 // ShareTrust returns nil once a majority of the group has stored the node's trust file.
@@ -114,6 +130,33 @@ func (r *Replica) shareTrust(ctx context.Context, stored []byte) error {
 		If:  []store.Condition{{Key: trustKey, Exists: stored != nil, Value: stored}},
 		Put: []store.Entry{{Key: trustKey, Value: own.Document}},
 	}, audit.Note{Subject: pb.AuditEntry_SUBJECT_TRUST, Text: own.ChangesSince(earlier)})
+	if err == nil && !done {
+		return errTrustRaced
+	}
+	return err
+}
+
+// ShareCard stores the coordination service's later card in the group. If it fails, keepTrust tries again.
+func (r *Replica) ShareCard(ctx context.Context) error {
+	var stored []byte
+	if err := store.Read(ctx, r, store.Bytes(cardKey, &stored)); err != nil {
+		return err
+	}
+	return r.shareCard(ctx, stored)
+}
+
+// shareCard leaves the node and the store with the later of their cards. A stored one that the node cannot
+// follow is from an authority that has been expelled, and is replaced even by a lower serial.
+func (r *Replica) shareCard(ctx context.Context, stored []byte) error {
+	r.node.OfferCard(stored)
+	own := r.node.Credentials.Trust().LaterCard()
+	if own == nil || own.Serial() == identity.ParseSignedCard(stored).Serial() {
+		return nil
+	}
+	done, err := r.Write(ctx, store.Change{
+		If:  []store.Condition{{Key: cardKey, Exists: stored != nil, Value: stored}},
+		Put: []store.Entry{{Key: cardKey, Value: own.Document}},
+	})
 	if err == nil && !done {
 		return errTrustRaced
 	}

@@ -18,7 +18,7 @@ import (
 func (g *coordinatorGroup) probe(ctx context.Context, own *replica.Replica) {
 	var probing sync.WaitGroup
 	for i, coordinator := range g.replicas {
-		probing.Go(func() { g.followCard(ctx, g.clients[i], strconv.Itoa(i)) })
+		probing.Go(func() { g.followCard(ctx, own, g.clients[i], strconv.Itoa(i)) })
 		probing.Go(func() {
 			g.links.Keep(ctx, strconv.Itoa(i), func(ctx context.Context) (*pb.LeaderDistance, error) {
 				if err := own.Ready(); err != nil {

@@ -35,6 +35,7 @@ const (
 type coordinatorGroup struct {
 	replicas    []api.BorderServiceClient
 	clients     []*http.Client
+	node        *config.Node
 	credentials *identity.Credentials
 	links       *probe.Links[*pb.LeaderDistance]
 	log         *slog.Logger
@@ -43,7 +44,7 @@ type coordinatorGroup struct {
 }
 
 func dialCoordinator(node *config.Node, standing func(link string) placement.Standing, log *slog.Logger) *coordinatorGroup {
-	group := &coordinatorGroup{credentials: node.Credentials, log: log}
+	group := &coordinatorGroup{node: node, credentials: node.Credentials, log: log}
 	group.links = probe.NewLinks[*pb.LeaderDistance](func(link string) placement.Standing {
 		s := standing(link)
 		index, _ := strconv.Atoi(link) // Every link is named by its index.

@@ -64,6 +64,15 @@ func (a *Authorities) Signed(own identity.Card) *identity.Trust {
 	return parsed
 }
 
+// PublicCard is the coordination service's card as gateways are given it, signed by an area's authority or by its own.
+func (a *Authorities) PublicCard(signer string, card identity.Card) []byte {
+	signed, err := json.Marshal(map[string]any{"card": card})
+	a.check(err)
+	document, err := json.Marshal(map[string]any{"signed": json.RawMessage(signed), "signatures": [][]byte{a.Signature(signer, signed)}})
+	a.check(err)
+	return document
+}
+
 // Signature signs a message with an area's authority, or for "" the coordination service's.
 func (a *Authorities) Signature(area string, message []byte) []byte {
 	digest := sha256.Sum256(message)

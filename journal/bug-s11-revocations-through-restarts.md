@@ -1,0 +1,20 @@
+# S11: a restarted gateway trusted a revoked replica again
+
+**State:** fixed.
+
+**How it showed.** The coordination service revoked a replica, and the gateway followed the new card by itself. After
+all of the gateway's replicas had restarted, it dialled the revoked replica again, and installed a forged version from
+it.
+
+**Cause.** The later card was only in memory.
+
+**Fix.** A replica saves the card beside its trust file as soon as it has followed it, and reads it when it loads its
+configuration. It also stores the card in its group, from which every member takes it before it is ready and before each
+read. Neither copy is enough alone: the group may have no majority at that moment or be restored from an older backup,
+and the folder may be read-only or new. Both copies are signed, and are checked like one from the network.
+
+**Test.** `TestAGatewayRemembersTheCoordinatorsRevocationsThroughRestarts` in `internal/platform/replica` covers each
+copy on its own.
+
+**Cost.** One file, `coordination-card.json`, and one key, `replica/trust-card`. Older builds ignore both, so this holds
+only at replicas that have been upgraded.
