@@ -38,16 +38,21 @@ type Host interface {
 	Go(Effect)
 }
 
-// Loop is the Host of a real process. It lasts as long as its context.
+// Loop is the Host of a real process. It lasts as long as its context, or until a panic that its machine has
+// not caught. The machine's state is then in doubt, but the next term reads its own from the store.
 type Loop struct {
 	ctx     context.Context
+	end     context.CancelCauseFunc
 	mu      sync.Mutex
 	effects sync.WaitGroup
 	watched watchdog
 }
 
 // NewLoop returns a loop that has no machine yet.
-func NewLoop(ctx context.Context) *Loop { return &Loop{ctx: ctx} }
+func NewLoop(ctx context.Context) *Loop {
+	ctx, end := context.WithCancelCause(ctx)
+	return &Loop{ctx: ctx, end: end}
+}
 
 // Now reads the clock.
 func (l *Loop) Now() time.Time { return time.Now() }
@@ -57,7 +62,7 @@ func (l *Loop) Go(effect Effect) {
 	l.effects.Go(func() {
 		ctx, cancel := context.WithTimeout(l.ctx, EffectTimeout)
 		defer cancel()
-		l.Do(effect(ctx))
+		l.Do(Guarded(effect, l.end)(ctx))
 	})
 }
 
@@ -68,13 +73,18 @@ func (l *Loop) Do(event func()) {
 	if l.ctx.Err() == nil {
 		defer l.Watch("")()
 		began := time.Now()
-		event()
+		if cause := Catch(event); cause != nil {
+			l.end(cause)
+		}
 		eventSeconds.Observe(time.Since(began).Seconds())
 	}
 }
 
 // Done is closed when the loop ends.
 func (l *Loop) Done() <-chan struct{} { return l.ctx.Done() }
+
+// Err says why the loop has ended.
+func (l *Loop) Err() error { return context.Cause(l.ctx) }
 
 // Run ticks until the loop ends, and then waits for its effects. It returns a *Stuck if an event, or other work that is
 // watched, does not end. Nothing can stop that work, so the process must then start again.

@@ -68,7 +68,11 @@ func Absent(key string) Condition { return Condition{Key: key} }
 
 // Record encodes a message as an entry.
 func Record(key string, message proto.Message) Entry {
-	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	encoding := proto.MarshalOptions{Deterministic: true}
+	value, err := encoding.Marshal(message)
+	if err != nil {
+		value, err = encoding.Marshal(withValidText(message))
+	}
 	if err != nil {
 		panic(fmt.Sprintf("cannot encode %s: %v", key, err))
 	}

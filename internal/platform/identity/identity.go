@@ -14,6 +14,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // Role is what the holder of a certificate may do.
@@ -62,6 +64,9 @@ func Parse(uri string) (Identity, error) {
 		if err != nil || part == "" {
 			return Identity{}, fmt.Errorf("%q has an empty or badly escaped segment", uri)
 		}
+		if !isPrintable(part) {
+			return Identity{}, fmt.Errorf("%q has a segment that is not printable text in UTF-8", uri)
+		}
 		parts[i] = part
 	}
 	switch {
@@ -71,6 +76,11 @@ func Parse(uri string) (Identity, error) {
 		return Identity{Area: parts[1], Role: Role(parts[2]), Name: parts[3]}, nil
 	}
 	return Identity{}, fmt.Errorf("%q names no role of the coordination service or of an area", uri)
+}
+
+// isPrintable is the rule for every name. A party chooses its own, and they go into others' records, replies and logs.
+func isPrintable(name string) bool {
+	return utf8.ValidString(name) && !strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) })
 }
 
 // String returns the URI that Parse reads.

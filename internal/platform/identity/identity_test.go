@@ -38,6 +38,11 @@ func TestParseRefusesAllElse(t *testing.T) {
 		"spiffe://tieline/area/north/coordinator/x",
 		"spiffe://tieline/area//gateway/x",
 		"spiffe://tieline/area/north/gateway/%zz",
+		"spiffe://tieline/area/north/gateway/%FF",
+		"spiffe://tieline/area/n%C3/gateway/x",
+		"spiffe://tieline/area/north/operator/two%0Alines",
+		"spiffe://tieline/coordination/reader/%1B%5B2J",
+		"spiffe://tieline/coordination/reader/%E2%80%AEdesk",
 	} {
 		if id, err := identity.Parse(uri); err == nil {
 			t.Errorf("%s was read as %#v", uri, id)

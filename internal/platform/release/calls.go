@@ -68,5 +68,5 @@ func Recognise(text, caller, called string) error {
 	if !strings.Contains(text, mustUpgrade) {
 		return nil
 	}
-	return fmt.Errorf("%w: %.500s", ErrTurnedAway, text)
+	return fmt.Errorf("%w: %.500s", ErrTurnedAway, strings.ToValidUTF8(text, "\uFFFD"))
 }

@@ -122,7 +122,7 @@ func (l *Leader) awaitsGrid(r *run) bool {
 
 func (l *Leader) readGridAgain(r *run) {
 	latest := l.latest
-	r.readingGrid.Start(l.Host, 0, func(ctx context.Context) func() {
+	r.readingGrid.Start(l.Host, 0, l.guarded(r, func(ctx context.Context) func() {
 		work, err := Frontend{Ledger: l.Ledger}.updateGrid(ctx, r.Id, latest)
 		return func() {
 			switch {
@@ -137,7 +137,7 @@ func (l *Leader) readGridAgain(r *run) {
 				l.guard(r, func() { l.advance(r) })
 			}
 		}
-	})
+	}))
 }
 
 // updateGrid returns an undecided run once its stored grid is new enough to follow a version.

@@ -9,6 +9,7 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
 	"tieline/internal/method"
 	"tieline/internal/protocol/publish"
 )
@@ -94,7 +95,12 @@ func (l *Leader) refuse(r *run) {
 // and the ledger then returns whatever was recorded first.
 func (l *Leader) decide(r *run, record func(context.Context) (*records.Run, error)) {
 	r.busy = true
-	l.Host.Go(func(ctx context.Context) func() {
+	failed := func(cause error) {
+		l.Log.Error("a run panicked", "run", r.Id, "cause", cause)
+		r.busy, r.progress = false, &pb.Progress{} // The refusal must not rest on what could not be recorded.
+		r.refuseForPanic()
+	}
+	l.Host.Go(machine.Guarded(func(ctx context.Context) func() {
 		outcome, err := record(ctx)
 		return func() {
 			r.busy = false
@@ -110,7 +116,7 @@ func (l *Leader) decide(r *run, record func(context.Context) (*records.Run, erro
 				l.warn("cannot record an outcome", err, "run", r.Id)
 			}
 		}
-	})
+	}, failed))
 }
 
 // conclude tells the areas a run's outcome, and forgets the run.

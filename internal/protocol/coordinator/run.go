@@ -103,6 +103,14 @@ func (l *Leader) panics(r *run, work func()) (panicked bool) {
 	return false
 }
 
+// guarded does the same for a run's effect.
+func (l *Leader) guarded(r *run, effect machine.Effect) machine.Effect {
+	return machine.Guarded(effect, func(cause error) {
+		l.Log.Error("a run panicked", "run", r.Id, "cause", cause)
+		r.refuseForPanic()
+	})
+}
+
 func (r *run) refuseForPanic() {
 	r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, "the coordinator met an internal error, which its log describes")
 }
@@ -319,13 +327,13 @@ func (l *Leader) save(r *run, interval time.Duration) (bytes int) {
 	interval = max(interval, interval*time.Duration(len(checkpoint.Negotiation))/usualCheckpointBytes)
 	progress, page := r.progress, nextPage(r.progress.GetHistory(), r.pagedLines)
 	checkpoint.PagedLines, r.unsaved = max(r.pagedLines, lastLine(page)), false
-	r.saving.Start(l.Host, interval, func(ctx context.Context) func() {
+	r.saving.Start(l.Host, interval, l.guarded(r, func(ctx context.Context) func() {
 		err := l.Ledger.Save(ctx, r.Id, checkpoint, progress, page)
 		if err != nil {
 			l.Log.Warn("cannot save a checkpoint", "run", r.Id, "error", err)
 			return func() { r.unsaved = true }
 		}
 		return func() { r.pagedLines = checkpoint.PagedLines }
-	})
+	}))
 	return len(checkpoint.Negotiation)
 }

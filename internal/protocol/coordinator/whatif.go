@@ -52,7 +52,7 @@ func (l *Leader) admit() {
 	if next == nil || running >= l.Limits.OrDefaults().RunningWhatIfs {
 		return
 	}
-	l.admitting.Start(l.Host, 0, func(ctx context.Context) func() {
+	l.admitting.Start(l.Host, 0, l.guarded(next, func(ctx context.Context) func() {
 		works, err := l.Ledger.Resume(ctx, next.Id)
 		return func() {
 			switch {
@@ -64,7 +64,7 @@ func (l *Leader) admit() {
 				l.admit()
 			}
 		}
-	})
+	}))
 }
 
 // saveWhatIf checkpoints the what-if that has gone without for longest.

@@ -1,6 +1,7 @@
 package coordinatorserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -95,7 +96,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	if stuck := new(machine.Stuck); errors.As(err, &stuck) && stuck.Subject != "" {
 		b.refuseStuck(stuck.Subject)
 	}
-	return err
+	return cmp.Or(err, s.loop.Err())
 }
 
 // refuseStuck does not depend on the term, which may be over. If it fails, the next leader gets stuck too and tries again.

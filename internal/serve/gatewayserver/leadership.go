@@ -1,6 +1,7 @@
 package gatewayserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -51,6 +52,8 @@ type session struct {
 
 // lead serves one term.
 func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
+	ctx, resign := context.WithCancel(ctx)
+	defer resign()
 	loop, uplink := machine.NewLoop(ctx), ls.coordinator.newUplink()
 	leader, err := gateway.NewLeader(ctx, gateway.Term{
 		Name: ls.node.Area, Host: loop, Area: publish.Area{Store: archive.Behind(term, ls.node), Inquire: ls.coordinator.inquire},
@@ -69,9 +72,10 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 		present.Update(leader.Workers())
 	})
 	if err == nil { // Otherwise the uplink may be waiting for the loop that is stuck.
+		resign() // After a panic the loop ends before the term does.
 		wait()
 	}
-	return err
+	return cmp.Or(err, loop.Err())
 }
 
 // do gives the leader an event, if this replica has one.

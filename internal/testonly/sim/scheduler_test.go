@@ -5,6 +5,8 @@ import (
 	"iter"
 	"math/rand/v2"
 	"time"
+
+	"tieline/internal/host/machine"
 )
 
 const ms = time.Millisecond
@@ -104,9 +106,6 @@ type task struct {
 	naps int
 }
 
-// stopped unwinds the tasks that are still asleep when a simulation ends.
-type stopped struct{}
-
 // spawn starts a task in a process.
 func (s *scheduler) spawn(p *process, body func()) {
 	var t *task
@@ -123,7 +122,7 @@ func (s *scheduler) newTask() *task {
 	t := &task{}
 	t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
 		defer func() {
-			if cause := recover(); cause != nil && cause != (stopped{}) {
+			if cause := recover(); cause != nil && cause != (machine.Abandoned{}) {
 				panic(cause)
 			}
 		}()
@@ -138,7 +137,7 @@ func (s *scheduler) newTask() *task {
 
 func (t *task) suspend() {
 	if !t.yield(struct{}{}) {
-		panic(stopped{})
+		panic(machine.Abandoned{}) // It was still asleep when the simulation ended.
 	}
 }
 
