@@ -77,6 +77,7 @@ AT_GATEWAY = {
         "ListAnswered",
         "ListAudit",
         "Leave",
+        "ForgetEpoch",
         "GetStatus",
     )
 } | {

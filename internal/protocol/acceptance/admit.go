@@ -73,7 +73,7 @@ func (a *admission) read(ctx context.Context) error {
 	if a.entry = proto.CloneOf(a.stored); a.entry == nil {
 		a.entry = &pb.AnsweredRun{
 			Number: a.count + 1, Received: timestamppb.New(a.now), WhatIf: a.brief.WhatIf, FromPeriod: a.brief.FromPeriod,
-			Run: fmt.Sprintf("%.*s", maxNameBytes, a.brief.Run), Scenario: fmt.Sprintf("%.*s", maxNameBytes, a.brief.Scenario),
+			Run: fmt.Sprintf("%.*s", MaxNameBytes, a.brief.Run), Scenario: fmt.Sprintf("%.*s", MaxNameBytes, a.brief.Scenario),
 		}
 	}
 	a.entry.AreaRevision = max(a.entry.AreaRevision, inputs.GetRevision())

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// maxNameBytes is the coordinator's limit too. It bounds what a brief can put in the list.
-	maxNameBytes = 200
+	// MaxNameBytes is the coordinator's limit too. It bounds what a brief can put in the list.
+	MaxNameBytes = 200
 	// largestMW is the study files' limit too.
 	largestMW = 1e15
 )
@@ -57,7 +57,7 @@ func limitsOf(brief *pb.Brief) *pb.TieLimits {
 // malformed says what is wrong with a brief that no valid grid gives, or returns "". Comparing limits
 // would not stop such a brief: a tie that is listed twice, for example, carries twice its limit.
 func malformed(brief *pb.Brief) string {
-	if len(brief.Run) > maxNameBytes || len(brief.Scenario) > maxNameBytes {
+	if len(brief.Run) > MaxNameBytes || len(brief.Scenario) > MaxNameBytes {
 		return "the name of the run or of its scenario is too long"
 	}
 	if brief.FromPeriod >= brief.Periods {

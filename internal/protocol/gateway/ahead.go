@@ -27,7 +27,8 @@ func (l *Leader) rejectOldEpoch(instruction *pb.Instruction) {
 		return
 	}
 	if l.lostEpoch == nil {
-		l.lostEpoch = fmt.Errorf("%w: it has seen epoch %d, and the coordinator is in %d", publish.ErrAhead, l.epoch, instruction.Epoch)
+		l.lostEpoch = fmt.Errorf("%w: it has seen epoch %d, and the coordinator is in %d (if the first is false, run `tieline forget-epoch %[2]d`)",
+			publish.ErrAhead, l.epoch, instruction.Epoch)
 		l.Log.Error("cannot take part in any run", "error", l.lostEpoch)
 	}
 	l.sayAhead(instruction)

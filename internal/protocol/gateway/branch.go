@@ -12,13 +12,9 @@ import (
 	"tieline/internal/protocol/publish"
 )
 
-const (
-	// mostRuns is more than a coordinator's limits allow at their highest.
-	mostRuns = 1000
-	// replayWithin is more than a new coordinator takes to repeat the rounds since its checkpoint. A call
-	// of an earlier epoch is left alone for so long, since the new one will probably want it too.
-	replayWithin = 5 * time.Second
-)
+// replayWithin is more than a new coordinator takes to repeat the rounds since its checkpoint. A call
+// of an earlier epoch is left alone for so long, since the new one will probably want it too.
+const replayWithin = 5 * time.Second
 
 // branch is one of a run's sequences of calls. It has one order at a time.
 type branch struct {
@@ -28,6 +24,8 @@ type branch struct {
 	// A withdrawn order is remembered only so that a late copy of it is not taken for a new one.
 	withdrawn bool
 	pooled    *pool.Branch
+	// bytes is the memory of its largest order so far, since the run may still hold parts of that.
+	bytes int
 
 	// solving describes the job that the pool offers to the workers, if there is one.
 	solving *records.Result
@@ -61,11 +59,16 @@ func (r *run) branch(number uint32) *branch {
 func (l *Leader) takeOrder(instruction *pb.Instruction) {
 	order := instruction.GetOrder()
 	r := l.find(order.GetBrief().GetRun())
-	if order.GetBranch() >= publish.MostBranches || r == nil && len(l.runs) >= mostRuns {
+	more := memoryOf(order)
+	if r != nil && r.branch(order.Branch) != nil {
+		more = max(0, more-r.branch(order.Branch).bytes)
+	}
+	if order.GetBranch() >= publish.MostBranches || !l.hasRoom(r, order.Brief.WhatIf, more) {
+		l.noteFault("it is beyond the limits on runs, branches or memory")
 		return
 	}
 	if r == nil {
-		r = &run{id: order.GetBrief().GetRun(), pooled: l.pool.Open(order, l.agenda.GetAgenda())}
+		r = &run{id: order.GetBrief().GetRun(), beganAsWhatIf: order.Brief.WhatIf, pooled: l.pool.Open(order, l.agenda.GetAgenda())}
 		l.runs = append(l.runs, r)
 	}
 	switch b := r.branch(order.GetBranch()); {
@@ -79,6 +82,7 @@ func (l *Leader) takeOrder(instruction *pb.Instruction) {
 	case b.reply != nil && !before(instruction, b.order):
 		l.Send(b.reply) // The same order again, so the reply was lost.
 	}
+	r.branch(order.Branch).bytes += more
 }
 
 // begin gives a branch its next order. A run has one brief at a time, that of its latest order: the
@@ -86,7 +90,7 @@ func (l *Leader) takeOrder(instruction *pb.Instruction) {
 func (l *Leader) begin(r *run, b *branch, instruction *pb.Instruction) {
 	b.order, b.reply, b.withdrawn = instruction, nil, false
 	if before(r.latest, instruction) {
-		r.latest = instruction
+		r.latest, r.latestAt = instruction, l.Host.Now()
 	}
 	for _, other := range r.branches {
 		if other.order != r.latest && !other.withdrawn && !proto.Equal(other.order.GetOrder().GetBrief(), r.brief()) {

@@ -20,12 +20,8 @@ import (
 	"tieline/internal/protocol/publish"
 )
 
-const (
-	// epochKey has the highest of the coordinator's epochs that the area has acted on.
-	epochKey = "coordinator-epoch"
-	// followInterval only backs up the checks made whenever the agenda changes.
-	followInterval = 2 * time.Second
-)
+// followInterval only backs up the checks made whenever the agenda changes.
+const followInterval = 2 * time.Second
 
 // Term is what a Leader has to work with.
 type Term struct {
@@ -50,8 +46,12 @@ type Leader struct {
 	pool               pool.Pool
 	// began is the time of the first Tick.
 	began time.Time
-	// firstAgendaAt is when the first agenda of the present epoch came.
-	firstAgendaAt time.Time
+	// firstAgendaAt is when the first agenda of the present epoch came, and agendaAt when the latest did.
+	firstAgendaAt, agendaAt time.Time
+
+	far       farEpoch
+	errands   int
+	lastFault string
 
 	// See Ahead. Only lower epochs have been heard since oldEpochSince, unless it is zero.
 	lostVersion, lostEpoch error
@@ -60,7 +60,7 @@ type Leader struct {
 	confirmation  confirmation
 	whatIfEffects machine.Semaphore[*run]
 
-	raising, following machine.Periodic
+	raising, rereading, following machine.Periodic
 }
 
 // NewLeader reads what a leader must know before it hears from the coordinator.
@@ -78,6 +78,7 @@ func (l *Leader) Tick() {
 		l.began = l.Host.Now()
 	}
 	l.raiseEpoch()
+	l.watchEpoch()
 	l.watchConfirmation()
 	l.follow(l.agenda)
 	l.advanceAll()
@@ -86,12 +87,19 @@ func (l *Leader) Tick() {
 
 // Receive takes an instruction from the coordinator.
 func (l *Leader) Receive(instruction *pb.Instruction) {
+	if fault := malformed(instruction); fault != "" {
+		l.rejectMalformed(instruction, fault)
+		return
+	}
 	if instruction.GetRecall() != nil {
 		l.recall(instruction)
 		return
 	}
 	if instruction.Epoch < l.epoch {
 		l.rejectOldEpoch(instruction) // From a leader that has been replaced, and may not know it yet.
+		return
+	}
+	if !l.believes(instruction) {
 		return
 	}
 	if instruction.Epoch > l.epoch {
@@ -106,8 +114,8 @@ func (l *Leader) Receive(instruction *pb.Instruction) {
 	case *pb.Instruction_Order:
 		l.takeOrder(instruction)
 	case *pb.Instruction_Decisions:
-		l.Host.Go(func(ctx context.Context) func() {
-			_, err := l.Area.Apply(ctx, body.Decisions)
+		l.errand(func(ctx context.Context) func() {
+			err := l.Area.ApplyNews(ctx, body.Decisions)
 			return func() { l.warn("cannot apply a decision", err) }
 		})
 	}
@@ -136,7 +144,8 @@ func (l *Leader) raiseEpoch() {
 
 // takeAgenda stops work on the runs that are over and the calls that are withdrawn, and says which orders are being worked on.
 func (l *Leader) takeAgenda(instruction *pb.Instruction) {
-	if !before(l.agenda, instruction) {
+	now := l.Host.Now()
+	if !before(l.agenda, instruction) && (l.lostVersion != nil || now.Sub(l.agendaAt) < sequenceDoubtedAfter) {
 		l.checkOldAgenda(instruction)
 		return
 	}
@@ -146,14 +155,11 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 		l.following.Hasten()
 	}
 	if instruction.Epoch != l.agenda.GetEpoch() {
-		l.firstAgendaAt = l.Host.Now()
+		l.firstAgendaAt = now
 	}
-	l.agenda = instruction
-	l.runs = slices.DeleteFunc(l.runs, func(r *run) bool {
-		if r.over = before(r.latest, instruction) && !slices.Contains(agenda.OpenRuns, r.id); r.over {
-			l.pool.Close(r.pooled)
-		}
-		return r.over
+	l.agenda, l.agendaAt = instruction, now
+	l.endRuns(func(r *run) bool {
+		return (before(r.latest, instruction) || now.Sub(r.latestAt) >= sequenceDoubtedAfter) && !slices.Contains(agenda.OpenRuns, r.id)
 	})
 	for _, r := range l.runs {
 		l.withdrawUnlisted(r, instruction)
@@ -169,6 +175,15 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 	l.pool.Dispatch()
 }
 
+func (l *Leader) endRuns(isOver func(*run) bool) {
+	l.runs = slices.DeleteFunc(l.runs, func(r *run) bool {
+		if r.over = isOver(r); r.over {
+			l.pool.Close(r.pooled)
+		}
+		return r.over
+	})
+}
+
 // follow installs the versions and drops the runs that the agenda shows to have been decided.
 func (l *Leader) follow(instruction *pb.Instruction) {
 	agenda, epoch := instruction.GetAgenda(), instruction.GetEpoch()
@@ -176,7 +191,7 @@ func (l *Leader) follow(instruction *pb.Instruction) {
 		return
 	}
 	ahead := l.lostVersion != nil
-	l.following.Start(l.Host, followInterval, func(ctx context.Context) func() {
+	l.following.Start(l.Host, followInterval, l.guarded(func(ctx context.Context) func() {
 		if ahead && l.Area.SharesHistory(ctx) {
 			return l.foundVersion
 		}
@@ -185,7 +200,7 @@ func (l *Leader) follow(instruction *pb.Instruction) {
 			return func() { l.noteLostVersion(epoch, err) }
 		}
 		return func() { l.warn("cannot catch up with the coordinator", err) }
-	})
+	}))
 }
 
 func (l *Leader) find(id string) *run {
@@ -204,7 +219,7 @@ func (l *Leader) advanceAll() {
 // recall tells a restored coordinator what this area has that the backup may lack.
 func (l *Leader) recall(instruction *pb.Instruction) {
 	epoch := l.epoch
-	l.Host.Go(func(ctx context.Context) func() {
+	l.errand(func(ctx context.Context) func() {
 		recollection, err := l.Area.Recall(ctx, instruction.GetRecall().AfterVersion)
 		if err != nil {
 			return func() { l.warn("cannot recall the versions", err) }

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/pool"
@@ -22,9 +24,11 @@ const mostWhatIfEffects = 3
 
 // run is an open run in the leader's memory.
 type run struct {
-	id string
+	id            string
+	beganAsWhatIf bool
 	// latest is the coordinator's latest order in any branch.
-	latest *pb.Instruction
+	latest   *pb.Instruction
+	latestAt time.Time
 	// branches has each that has had an order, by number.
 	branches []*branch
 	// pooled is the main branch's place in the pool, which stands for the run.
@@ -84,7 +88,11 @@ func (l *Leader) effect(r *run, busy *bool, work func(context.Context) (then fun
 	}
 	*busy = true
 	l.Host.Go(func(ctx context.Context) func() {
-		then, err := work(ctx)
+		var then func()
+		var err error
+		if cause := machine.Catch(func() { then, err = work(ctx) }); cause != nil {
+			then = func() { l.declineForPanic(r, cause) }
+		}
 		return func() {
 			*busy = false
 			switch {
@@ -104,6 +112,16 @@ func (l *Leader) effect(r *run, busy *bool, work func(context.Context) (then fun
 			}
 		}
 	})
+}
+
+// declineForPanic has the run refused, so that a bug which its orders meet costs that run alone.
+func (l *Leader) declineForPanic(r *run, cause error) {
+	l.Log.Error("an instruction caused a panic", "run", r.id, "cause", cause)
+	for _, b := range r.branches {
+		b.finished, b.withdrawn = nil, b.withdrawn || b.order.Epoch != l.epoch
+		l.stopSolving(b)
+		l.respond(b, b.order, &pb.Report{Body: &pb.Report_Decline{Decline: &pb.Decline{}}})
+	}
 }
 
 // leave forgets what was read for a run that the store no longer has.

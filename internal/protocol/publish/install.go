@@ -17,6 +17,8 @@ const (
 	RunsKept = 200
 	// MaxRunsPerInquiry bounds the work that one inquiry makes for the coordinator.
 	MaxRunsPerInquiry = 1000
+	// mostInquiryBytes keeps an inquiry below the size that the coordinator takes, however long the runs' names are.
+	mostInquiryBytes = 48 << 10
 )
 
 // Follow catches up with the coordinator if its agenda shows a decision that the area has missed.
@@ -48,7 +50,7 @@ func (a Area) SharesHistory(ctx context.Context) bool {
 
 // catchUp installs every version committed before the call, and returns the last reply.
 func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
-	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Runs: s.joined[:min(len(s.joined), MaxRunsPerInquiry)], Leaving: s.leaving}
+	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Runs: fitInquiry(s.joined), Leaving: s.leaving}
 	for {
 		decisions, err := a.Inquire(ctx, inquiry)
 		if err != nil {
@@ -63,6 +65,18 @@ func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 		}
 		inquiry = &pb.Inquiry{InstalledVersion: installed, Runs: inquiry.Runs}
 	}
+}
+
+// fitInquiry returns as many of the runs as one inquiry can name.
+func fitInquiry(runs []string) (named []string) {
+	const framing = 3
+	room := mostInquiryBytes
+	for _, run := range runs {
+		if len(run)+framing <= room && len(named) < MaxRunsPerInquiry {
+			named, room = append(named, run), room-len(run)-framing
+		}
+	}
+	return named
 }
 
 // Apply acts on decisions, and returns how many versions the area then has. Decisions are facts,

@@ -180,7 +180,7 @@ func (b *border) Attend(ctx context.Context, wire *connect.BidiStream[pb.Report,
 }
 
 func requireBinary(wire *connect.BidiStream[pb.Report, pb.Instruction]) error {
-	if strings.Contains(wire.RequestHeader().Get("Content-Type"), "json") { // which would bypass boundedCodec
+	if strings.Contains(wire.RequestHeader().Get("Content-Type"), "json") { // which would bypass rpc.BoundedCodec
 		return connect.NewError(connect.CodeUnimplemented, errors.New("reports must be in binary"))
 	}
 	return nil

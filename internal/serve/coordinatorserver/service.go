@@ -120,7 +120,7 @@ func (s *Service) Handler() http.Handler {
 	// Most of an order repeats itself. On a lossy line TCP's window shrinks to a few packets, and an
 	// order that overflows it costs another round trip: see journal/many-machines.md.
 	mux.Handle(api.NewBorderServiceHandler(s.border, rpc.Options(maxRequestBytes),
-		connect.WithCodec(boundedCodec{}), connect.WithCompressMinBytes(1<<10)))
+		connect.WithCodec(rpc.BoundedCodec{}), connect.WithCompressMinBytes(1<<10)))
 	_, inquiries := api.NewBorderServiceHandler(s.border, rpc.Options(maxInquiryBytes))
 	mux.Handle(api.BorderServiceInquireProcedure, inquiries)
 	mux.Handle(api.BorderServiceLocateProcedure, inquiries)

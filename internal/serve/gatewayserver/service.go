@@ -46,6 +46,7 @@ var (
 		api.GatewayServiceGetAcceptanceProcedure:   operators,
 		api.GatewayServiceListAnsweredProcedure:    operators,
 		api.GatewayServiceLeaveProcedure:           operators,
+		api.GatewayServiceForgetEpochProcedure:     operators,
 		api.GatewayServiceListAuditProcedure:       operators,
 		api.GatewayServiceGetStatusProcedure:       operators,
 		api.ControlRoomServiceCreateLoginProcedure: operators,
@@ -119,6 +120,11 @@ func (s *Service) GetPlan(ctx context.Context, request *pb.GetPlanRequest) (*pb.
 func (s *Service) GetFailure(ctx context.Context, request *pb.GetFailureRequest) (*pb.GetFailureResponse, error) {
 	text, err := gateway.ReadFailure(ctx, s.area.Store, request.Run)
 	return &pb.GetFailureResponse{Text: text}, err
+}
+
+func (s *Service) ForgetEpoch(ctx context.Context, request *pb.ForgetEpochRequest) (*pb.ForgetEpochResponse, error) {
+	// A restored area cannot reconcile itself while it ignores the coordinator, so this does not wait for that.
+	return &pb.ForgetEpochResponse{}, gateway.ForgetEpoch(ctx, s.replica, request.Epoch)
 }
 
 func (s *Service) ListAudit(ctx context.Context, request *pb.ListAuditRequest) (*pb.ListAuditResponse, error) {

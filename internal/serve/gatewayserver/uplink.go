@@ -24,8 +24,9 @@ import (
 )
 
 const (
-	redialPause         = 100 * time.Millisecond
-	maxInstructionBytes = 64 << 20
+	redialPause = 100 * time.Millisecond
+	// maxInstructionBytes holds after decompression. It is the coordinator's limit on a report.
+	maxInstructionBytes = 16 << 20
 	// longestSilence is eight missed agendas.
 	longestSilence = 2 * time.Second
 )
@@ -53,10 +54,14 @@ func dialCoordinator(node *config.Node, standing func(link string) placement.Sta
 	})
 	group.clients = rpc.CoordinatorClients(node)
 	for _, client := range group.clients {
-		group.replicas = append(group.replicas,
-			api.NewBorderServiceClient(client, rpc.CoordinatorURL, connect.WithReadMaxBytes(maxInstructionBytes)))
+		group.replicas = append(group.replicas, newBorderClient(client, rpc.CoordinatorURL))
 	}
 	return group
+}
+
+func newBorderClient(client connect.HTTPClient, url string) api.BorderServiceClient {
+	return api.NewBorderServiceClient(client, url,
+		connect.WithReadMaxBytes(maxInstructionBytes), connect.WithCodec(rpc.BoundedCodec{KeepsUnknown: true}))
 }
 
 // inquire asks every replica at once. Each gives a linearizable answer or none, so the first will

@@ -1,5 +1,6 @@
 // Package hostile has tests and nothing else: it pins the border's schema, and gives the
-// coordinator what a hostile area or a careless dispatcher might send.
+// coordinator what a hostile area or a careless dispatcher might send, and a gateway what a hostile
+// coordinator might.
 //
 //	go test ./internal/testonly/hostile      the seeds, and each input that has ever failed
 //	make fuzz                       a minute of new inputs for each target

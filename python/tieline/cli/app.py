@@ -74,6 +74,7 @@ PANELS: dict[str, tuple[Callable[..., None], ...]] = {
         nodes.load,
         nodes.confirm,
         nodes.leave,
+        nodes.forget_epoch,
         nodes.down,
         nodes.worker,
         demo.demo,

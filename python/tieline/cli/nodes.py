@@ -1,4 +1,4 @@
-"""`up`, `status`, `load`, `confirm`, `leave`, `down` and `worker`."""
+"""`up`, `status`, `load`, `confirm`, `leave`, `forget-epoch`, `down` and `worker`."""
 
 import json
 from dataclasses import asdict, replace
@@ -147,6 +147,23 @@ def leave(folder: options.Dir, as_json: options.Json = False) -> None:
         gateway.leave()
     text = f"The coordination service can now load a grid without {area}."
     tell(text, {"leaving": area}, as_json=as_json)
+
+
+def forget_epoch(
+    epoch: Annotated[
+        int, Argument(min=1, max=2**64 - 1, help="The false epoch, as `tieline status` gives it.")
+    ],
+    folder: options.Dir,
+    as_json: options.Json = False,
+) -> None:
+    """Have your area follow the coordinator again, after an impostor has named a later epoch."""
+    access = Access.open(folder)
+    if not access.is_one_area():
+        raise BadRequestError("--dir: must hold one area's credentials")
+    area = access.own_area()
+    with Gateway(access.endpoint(area)) as gateway:
+        gateway.forget_epoch(epoch)
+    tell(f"{area} does not hold to epoch {epoch}.", {"forgotten": epoch}, as_json=as_json)
 
 
 def down(folder: options.Dir, as_json: options.Json = False) -> None:

@@ -115,6 +115,11 @@ class Gateway(Replicas[GatewayServiceStub]):
         """Lets the coordination service take the area out of the grid."""
         self.call(lambda stub: stub.Leave, pb.LeaveRequest(ticket=self._ticket()), self._patience_s)
 
+    def forget_epoch(self, epoch: int) -> None:
+        """Has the area follow the coordinator again, after it was told of a false epoch."""
+        request = pb.ForgetEpochRequest(epoch=epoch)
+        self.call(lambda stub: stub.ForgetEpoch, request, self._patience_s)
+
     def audit(self, limit: int = 0, before: int = 0) -> list[audit_pb2.AuditEntry]:
         """The newest entries of the audit log, or those below a number. The newest is first."""
         request = audit_pb2.ListAuditRequest(limit=limit, before=before)

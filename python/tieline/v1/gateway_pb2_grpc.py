@@ -98,6 +98,11 @@ class GatewayServiceStub:
                 request_serializer=tieline_dot_v1_dot_gateway__pb2.LeaveRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_gateway__pb2.LeaveResponse.FromString,
                 _registered_method=True)
+        self.ForgetEpoch = channel.unary_unary(
+                '/tieline.v1.GatewayService/ForgetEpoch',
+                request_serializer=tieline_dot_v1_dot_gateway__pb2.ForgetEpochRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_gateway__pb2.ForgetEpochResponse.FromString,
+                _registered_method=True)
         self.ListAudit = channel.unary_unary(
                 '/tieline.v1.GatewayService/ListAudit',
                 request_serializer=tieline_dot_v1_dot_audit__pb2.ListAuditRequest.SerializeToString,
@@ -201,6 +206,13 @@ class GatewayServiceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def ForgetEpoch(self, request, context):
+        """ForgetEpoch has the area follow the coordinator again after it has been told of a false, higher epoch.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def ListAudit(self, request, context):
         """ListAudit lists who changed the area's files, outages, accepted ties and trust.
         """
@@ -277,6 +289,11 @@ def add_GatewayServiceServicer_to_server(servicer, server):
                     servicer.Leave,
                     request_deserializer=tieline_dot_v1_dot_gateway__pb2.LeaveRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_gateway__pb2.LeaveResponse.SerializeToString,
+            ),
+            'ForgetEpoch': grpc.unary_unary_rpc_method_handler(
+                    servicer.ForgetEpoch,
+                    request_deserializer=tieline_dot_v1_dot_gateway__pb2.ForgetEpochRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_gateway__pb2.ForgetEpochResponse.SerializeToString,
             ),
             'ListAudit': grpc.unary_unary_rpc_method_handler(
                     servicer.ListAudit,
@@ -614,6 +631,33 @@ class GatewayService:
             '/tieline.v1.GatewayService/Leave',
             tieline_dot_v1_dot_gateway__pb2.LeaveRequest.SerializeToString,
             tieline_dot_v1_dot_gateway__pb2.LeaveResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ForgetEpoch(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.GatewayService/ForgetEpoch',
+            tieline_dot_v1_dot_gateway__pb2.ForgetEpochRequest.SerializeToString,
+            tieline_dot_v1_dot_gateway__pb2.ForgetEpochResponse.FromString,
             options,
             channel_credentials,
             insecure,

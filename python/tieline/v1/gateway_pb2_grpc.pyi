@@ -66,6 +66,8 @@ class GatewayServiceStub:
     """Leave lets the coordination service take the area out of the grid. From then on the gateway needs
     the coordinator in order to say which version is the latest.
     """
+    ForgetEpoch: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.ForgetEpochRequest, _gateway_pb2.ForgetEpochResponse]
+    """ForgetEpoch has the area follow the coordinator again after it has been told of a false, higher epoch."""
     ListAudit: _grpc.UnaryUnaryMultiCallable[_audit_pb2.ListAuditRequest, _audit_pb2.ListAuditResponse]
     """ListAudit lists who changed the area's files, outages, accepted ties and trust."""
     GetStatus: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]
@@ -106,6 +108,8 @@ class GatewayServiceAsyncStub(GatewayServiceStub):
     """Leave lets the coordination service take the area out of the grid. From then on the gateway needs
     the coordinator in order to say which version is the latest.
     """
+    ForgetEpoch: _aio.UnaryUnaryMultiCallable[_gateway_pb2.ForgetEpochRequest, _gateway_pb2.ForgetEpochResponse]  # type: ignore[assignment]
+    """ForgetEpoch has the area follow the coordinator again after it has been told of a false, higher epoch."""
     ListAudit: _aio.UnaryUnaryMultiCallable[_audit_pb2.ListAuditRequest, _audit_pb2.ListAuditResponse]  # type: ignore[assignment]
     """ListAudit lists who changed the area's files, outages, accepted ties and trust."""
     GetStatus: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]  # type: ignore[assignment]
@@ -215,6 +219,14 @@ class GatewayServiceServicer(metaclass=_abc_1.ABCMeta):
         """Leave lets the coordination service take the area out of the grid. From then on the gateway needs
         the coordinator in order to say which version is the latest.
         """
+
+    @_abc_1.abstractmethod
+    def ForgetEpoch(
+        self,
+        request: _gateway_pb2.ForgetEpochRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_gateway_pb2.ForgetEpochResponse, _abc.Awaitable[_gateway_pb2.ForgetEpochResponse]]:
+        """ForgetEpoch has the area follow the coordinator again after it has been told of a false, higher epoch."""
 
     @_abc_1.abstractmethod
     def ListAudit(

@@ -490,6 +490,87 @@ func (x *GetFailureResponse) GetText() string {
 	return ""
 }
 
+type ForgetEpochRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest that the area has seen, as its status gives it.
+	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetEpochRequest) Reset() {
+	*x = ForgetEpochRequest{}
+	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetEpochRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetEpochRequest) ProtoMessage() {}
+
+func (x *ForgetEpochRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetEpochRequest.ProtoReflect.Descriptor instead.
+func (*ForgetEpochRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ForgetEpochRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type ForgetEpochResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetEpochResponse) Reset() {
+	*x = ForgetEpochResponse{}
+	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetEpochResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetEpochResponse) ProtoMessage() {}
+
+func (x *ForgetEpochResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetEpochResponse.ProtoReflect.Descriptor instead.
+func (*ForgetEpochResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{9}
+}
+
 type LeaveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ticket        *Ticket                `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
@@ -499,7 +580,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +592,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +605,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LeaveRequest) GetTicket() *Ticket {
@@ -542,7 +623,7 @@ type LeaveResponse struct {
 
 func (x *LeaveResponse) Reset() {
 	*x = LeaveResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +635,7 @@ func (x *LeaveResponse) String() string {
 func (*LeaveResponse) ProtoMessage() {}
 
 func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +648,7 @@ func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveResponse.ProtoReflect.Descriptor instead.
 func (*LeaveResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 var File_tieline_v1_gateway_proto protoreflect.FileDescriptor
@@ -603,10 +684,13 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x11GetFailureRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"(\n" +
 	"\x12GetFailureResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text\":\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\"*\n" +
+	"\x12ForgetEpochRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x15\n" +
+	"\x13ForgetEpochResponse\":\n" +
 	"\fLeaveRequest\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x0f\n" +
-	"\rLeaveResponse2\xba\b\n" +
+	"\rLeaveResponse2\x8a\t\n" +
 	"\x0eGatewayService\x12E\n" +
 	"\bLoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12B\n" +
 	"\aGetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n" +
@@ -622,7 +706,8 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"CapWhatIfs\x12\x1d.tieline.v1.CapWhatIfsRequest\x1a\x1e.tieline.v1.CapWhatIfsResponse\x12T\n" +
 	"\rGetAcceptance\x12 .tieline.v1.GetAcceptanceRequest\x1a!.tieline.v1.GetAcceptanceResponse\x12Q\n" +
 	"\fListAnswered\x12\x1f.tieline.v1.ListAnsweredRequest\x1a .tieline.v1.ListAnsweredResponse\x12<\n" +
-	"\x05Leave\x12\x18.tieline.v1.LeaveRequest\x1a\x19.tieline.v1.LeaveResponse\x12H\n" +
+	"\x05Leave\x12\x18.tieline.v1.LeaveRequest\x1a\x19.tieline.v1.LeaveResponse\x12N\n" +
+	"\vForgetEpoch\x12\x1e.tieline.v1.ForgetEpochRequest\x1a\x1f.tieline.v1.ForgetEpochResponse\x12H\n" +
 	"\tListAudit\x12\x1c.tieline.v1.ListAuditRequest\x1a\x1d.tieline.v1.ListAuditResponse\x12H\n" +
 	"\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseB\x92\x01\n" +
 	"\x0ecom.tieline.v1B\fGatewayProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
@@ -641,7 +726,7 @@ func file_tieline_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_gateway_proto_rawDescData
 }
 
-var file_tieline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tieline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*LoadAreaRequest)(nil),       // 0: tieline.v1.LoadAreaRequest
 	(*LoadAreaResponse)(nil),      // 1: tieline.v1.LoadAreaResponse
@@ -651,63 +736,67 @@ var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*GetPlanResponse)(nil),       // 5: tieline.v1.GetPlanResponse
 	(*GetFailureRequest)(nil),     // 6: tieline.v1.GetFailureRequest
 	(*GetFailureResponse)(nil),    // 7: tieline.v1.GetFailureResponse
-	(*LeaveRequest)(nil),          // 8: tieline.v1.LeaveRequest
-	(*LeaveResponse)(nil),         // 9: tieline.v1.LeaveResponse
-	(*Ticket)(nil),                // 10: tieline.v1.Ticket
-	(*GetInputsResponse)(nil),     // 11: tieline.v1.GetInputsResponse
-	(*ListScenariosRequest)(nil),  // 12: tieline.v1.ListScenariosRequest
-	(*ConfirmFilesRequest)(nil),   // 13: tieline.v1.ConfirmFilesRequest
-	(*GetScheduleRequest)(nil),    // 14: tieline.v1.GetScheduleRequest
-	(*AcceptTiesRequest)(nil),     // 15: tieline.v1.AcceptTiesRequest
-	(*CapWhatIfsRequest)(nil),     // 16: tieline.v1.CapWhatIfsRequest
-	(*GetAcceptanceRequest)(nil),  // 17: tieline.v1.GetAcceptanceRequest
-	(*ListAnsweredRequest)(nil),   // 18: tieline.v1.ListAnsweredRequest
-	(*ListAuditRequest)(nil),      // 19: tieline.v1.ListAuditRequest
-	(*GetStatusRequest)(nil),      // 20: tieline.v1.GetStatusRequest
-	(*ListScenariosResponse)(nil), // 21: tieline.v1.ListScenariosResponse
-	(*ConfirmFilesResponse)(nil),  // 22: tieline.v1.ConfirmFilesResponse
-	(*GetScheduleResponse)(nil),   // 23: tieline.v1.GetScheduleResponse
-	(*AcceptTiesResponse)(nil),    // 24: tieline.v1.AcceptTiesResponse
-	(*CapWhatIfsResponse)(nil),    // 25: tieline.v1.CapWhatIfsResponse
-	(*GetAcceptanceResponse)(nil), // 26: tieline.v1.GetAcceptanceResponse
-	(*ListAnsweredResponse)(nil),  // 27: tieline.v1.ListAnsweredResponse
-	(*ListAuditResponse)(nil),     // 28: tieline.v1.ListAuditResponse
-	(*GetStatusResponse)(nil),     // 29: tieline.v1.GetStatusResponse
+	(*ForgetEpochRequest)(nil),    // 8: tieline.v1.ForgetEpochRequest
+	(*ForgetEpochResponse)(nil),   // 9: tieline.v1.ForgetEpochResponse
+	(*LeaveRequest)(nil),          // 10: tieline.v1.LeaveRequest
+	(*LeaveResponse)(nil),         // 11: tieline.v1.LeaveResponse
+	(*Ticket)(nil),                // 12: tieline.v1.Ticket
+	(*GetInputsResponse)(nil),     // 13: tieline.v1.GetInputsResponse
+	(*ListScenariosRequest)(nil),  // 14: tieline.v1.ListScenariosRequest
+	(*ConfirmFilesRequest)(nil),   // 15: tieline.v1.ConfirmFilesRequest
+	(*GetScheduleRequest)(nil),    // 16: tieline.v1.GetScheduleRequest
+	(*AcceptTiesRequest)(nil),     // 17: tieline.v1.AcceptTiesRequest
+	(*CapWhatIfsRequest)(nil),     // 18: tieline.v1.CapWhatIfsRequest
+	(*GetAcceptanceRequest)(nil),  // 19: tieline.v1.GetAcceptanceRequest
+	(*ListAnsweredRequest)(nil),   // 20: tieline.v1.ListAnsweredRequest
+	(*ListAuditRequest)(nil),      // 21: tieline.v1.ListAuditRequest
+	(*GetStatusRequest)(nil),      // 22: tieline.v1.GetStatusRequest
+	(*ListScenariosResponse)(nil), // 23: tieline.v1.ListScenariosResponse
+	(*ConfirmFilesResponse)(nil),  // 24: tieline.v1.ConfirmFilesResponse
+	(*GetScheduleResponse)(nil),   // 25: tieline.v1.GetScheduleResponse
+	(*AcceptTiesResponse)(nil),    // 26: tieline.v1.AcceptTiesResponse
+	(*CapWhatIfsResponse)(nil),    // 27: tieline.v1.CapWhatIfsResponse
+	(*GetAcceptanceResponse)(nil), // 28: tieline.v1.GetAcceptanceResponse
+	(*ListAnsweredResponse)(nil),  // 29: tieline.v1.ListAnsweredResponse
+	(*ListAuditResponse)(nil),     // 30: tieline.v1.ListAuditResponse
+	(*GetStatusResponse)(nil),     // 31: tieline.v1.GetStatusResponse
 }
 var file_tieline_v1_gateway_proto_depIdxs = []int32{
-	10, // 0: tieline.v1.LoadAreaRequest.ticket:type_name -> tieline.v1.Ticket
-	11, // 1: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
-	10, // 2: tieline.v1.LeaveRequest.ticket:type_name -> tieline.v1.Ticket
+	12, // 0: tieline.v1.LoadAreaRequest.ticket:type_name -> tieline.v1.Ticket
+	13, // 1: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
+	12, // 2: tieline.v1.LeaveRequest.ticket:type_name -> tieline.v1.Ticket
 	0,  // 3: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
 	2,  // 4: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
-	12, // 5: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	13, // 6: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	14, // 7: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	14, // 5: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	15, // 6: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	16, // 7: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
 	4,  // 8: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
 	6,  // 9: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
-	15, // 10: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
-	16, // 11: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
-	17, // 12: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
-	18, // 13: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
-	8,  // 14: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
-	19, // 15: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	20, // 16: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	1,  // 17: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
-	3,  // 18: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
-	21, // 19: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	22, // 20: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	23, // 21: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	5,  // 22: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
-	7,  // 23: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
-	24, // 24: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
-	25, // 25: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
-	26, // 26: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
-	27, // 27: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
-	9,  // 28: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
-	28, // 29: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	29, // 30: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	17, // [17:31] is the sub-list for method output_type
-	3,  // [3:17] is the sub-list for method input_type
+	17, // 10: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
+	18, // 11: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
+	19, // 12: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
+	20, // 13: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
+	10, // 14: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
+	8,  // 15: tieline.v1.GatewayService.ForgetEpoch:input_type -> tieline.v1.ForgetEpochRequest
+	21, // 16: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	22, // 17: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	1,  // 18: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
+	3,  // 19: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
+	23, // 20: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	24, // 21: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	25, // 22: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	5,  // 23: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
+	7,  // 24: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
+	26, // 25: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
+	27, // 26: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
+	28, // 27: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
+	29, // 28: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
+	11, // 29: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
+	9,  // 30: tieline.v1.GatewayService.ForgetEpoch:output_type -> tieline.v1.ForgetEpochResponse
+	30, // 31: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	31, // 32: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	18, // [18:33] is the sub-list for method output_type
+	3,  // [3:18] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -733,7 +822,7 @@ func file_tieline_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_gateway_proto_rawDesc), len(file_tieline_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

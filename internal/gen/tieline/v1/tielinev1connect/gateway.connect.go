@@ -67,6 +67,9 @@ const (
 	GatewayServiceListAnsweredProcedure = "/tieline.v1.GatewayService/ListAnswered"
 	// GatewayServiceLeaveProcedure is the fully-qualified name of the GatewayService's Leave RPC.
 	GatewayServiceLeaveProcedure = "/tieline.v1.GatewayService/Leave"
+	// GatewayServiceForgetEpochProcedure is the fully-qualified name of the GatewayService's
+	// ForgetEpoch RPC.
+	GatewayServiceForgetEpochProcedure = "/tieline.v1.GatewayService/ForgetEpoch"
 	// GatewayServiceListAuditProcedure is the fully-qualified name of the GatewayService's ListAudit
 	// RPC.
 	GatewayServiceListAuditProcedure = "/tieline.v1.GatewayService/ListAudit"
@@ -104,6 +107,8 @@ type GatewayServiceClient interface {
 	// Leave lets the coordination service take the area out of the grid. From then on the gateway needs
 	// the coordinator in order to say which version is the latest.
 	Leave(context.Context, *v1.LeaveRequest) (*v1.LeaveResponse, error)
+	// ForgetEpoch has the area follow the coordinator again after it has been told of a false, higher epoch.
+	ForgetEpoch(context.Context, *v1.ForgetEpochRequest) (*v1.ForgetEpochResponse, error)
 	// ListAudit lists who changed the area's files, outages, accepted ties and trust.
 	ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error)
 	// GetStatus succeeds once this replica has caught up and its group has a leader.
@@ -193,6 +198,12 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(gatewayServiceMethods.ByName("Leave")),
 			connect.WithClientOptions(opts...),
 		),
+		forgetEpoch: connect.NewClient[v1.ForgetEpochRequest, v1.ForgetEpochResponse](
+			httpClient,
+			baseURL+GatewayServiceForgetEpochProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("ForgetEpoch")),
+			connect.WithClientOptions(opts...),
+		),
 		listAudit: connect.NewClient[v1.ListAuditRequest, v1.ListAuditResponse](
 			httpClient,
 			baseURL+GatewayServiceListAuditProcedure,
@@ -222,6 +233,7 @@ type gatewayServiceClient struct {
 	getAcceptance *connect.Client[v1.GetAcceptanceRequest, v1.GetAcceptanceResponse]
 	listAnswered  *connect.Client[v1.ListAnsweredRequest, v1.ListAnsweredResponse]
 	leave         *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
+	forgetEpoch   *connect.Client[v1.ForgetEpochRequest, v1.ForgetEpochResponse]
 	listAudit     *connect.Client[v1.ListAuditRequest, v1.ListAuditResponse]
 	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 }
@@ -334,6 +346,15 @@ func (c *gatewayServiceClient) Leave(ctx context.Context, req *v1.LeaveRequest) 
 	return nil, err
 }
 
+// ForgetEpoch calls tieline.v1.GatewayService.ForgetEpoch.
+func (c *gatewayServiceClient) ForgetEpoch(ctx context.Context, req *v1.ForgetEpochRequest) (*v1.ForgetEpochResponse, error) {
+	response, err := c.forgetEpoch.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListAudit calls tieline.v1.GatewayService.ListAudit.
 func (c *gatewayServiceClient) ListAudit(ctx context.Context, req *v1.ListAuditRequest) (*v1.ListAuditResponse, error) {
 	response, err := c.listAudit.CallUnary(ctx, connect.NewRequest(req))
@@ -381,6 +402,8 @@ type GatewayServiceHandler interface {
 	// Leave lets the coordination service take the area out of the grid. From then on the gateway needs
 	// the coordinator in order to say which version is the latest.
 	Leave(context.Context, *v1.LeaveRequest) (*v1.LeaveResponse, error)
+	// ForgetEpoch has the area follow the coordinator again after it has been told of a false, higher epoch.
+	ForgetEpoch(context.Context, *v1.ForgetEpochRequest) (*v1.ForgetEpochResponse, error)
 	// ListAudit lists who changed the area's files, outages, accepted ties and trust.
 	ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error)
 	// GetStatus succeeds once this replica has caught up and its group has a leader.
@@ -466,6 +489,12 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithSchema(gatewayServiceMethods.ByName("Leave")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceForgetEpochHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceForgetEpochProcedure,
+		svc.ForgetEpoch,
+		connect.WithSchema(gatewayServiceMethods.ByName("ForgetEpoch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gatewayServiceListAuditHandler := connect.NewUnaryHandlerSimple(
 		GatewayServiceListAuditProcedure,
 		svc.ListAudit,
@@ -504,6 +533,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceListAnsweredHandler.ServeHTTP(w, r)
 		case GatewayServiceLeaveProcedure:
 			gatewayServiceLeaveHandler.ServeHTTP(w, r)
+		case GatewayServiceForgetEpochProcedure:
+			gatewayServiceForgetEpochHandler.ServeHTTP(w, r)
 		case GatewayServiceListAuditProcedure:
 			gatewayServiceListAuditHandler.ServeHTTP(w, r)
 		case GatewayServiceGetStatusProcedure:
@@ -563,6 +594,10 @@ func (UnimplementedGatewayServiceHandler) ListAnswered(context.Context, *v1.List
 
 func (UnimplementedGatewayServiceHandler) Leave(context.Context, *v1.LeaveRequest) (*v1.LeaveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.Leave is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) ForgetEpoch(context.Context, *v1.ForgetEpochRequest) (*v1.ForgetEpochResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.ForgetEpoch is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error) {

@@ -1,4 +1,4 @@
-package coordinatorserver
+package rpc
 
 import (
 	"errors"
@@ -21,9 +21,9 @@ func TestAReportThatWouldSwellInMemoryIsNotDecoded(t *testing.T) {
 		recollection(1, mostValues, &pb.Tie{}):                                       errTooManyValues,
 		receipt:                                                                      errTooManyValues,
 	} {
-		wire, _ := boundedCodec{}.Marshal(report)
+		wire, _ := BoundedCodec{}.Marshal(report)
 		decoded := &pb.Report{}
-		if err := (boundedCodec{}).Unmarshal(wire, decoded); !errors.Is(err, want) || err == nil && !proto.Equal(decoded, report) {
+		if err := (BoundedCodec{}).Unmarshal(wire, decoded); !errors.Is(err, want) || err == nil && !proto.Equal(decoded, report) {
 			t.Errorf("a report of %d bytes: got %v, want %v", len(wire), err, want)
 		}
 	}

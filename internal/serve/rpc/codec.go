@@ -1,4 +1,4 @@
-package coordinatorserver
+package rpc
 
 import (
 	"errors"
@@ -8,28 +8,31 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// mostValues is far more than an honest report holds, doubles aside: the largest is a Recollection
+// mostValues is far more than an honest message holds, doubles aside: the largest is a Recollection
 // of 32 versions, with about ten values for each tie in each.
 const mostValues = 200_000
 
 var errTooManyValues = errors.New("the message has too many values")
 
-// boundedCodec is protobuf for messages that an area has written. A limit on their size is not
+// BoundedCodec is protobuf for messages that another party has written. A limit on their size is not
 // enough: two bytes of an empty Tie take 200 in memory.
-type boundedCodec struct{}
+type BoundedCodec struct {
+	// KeepsUnknown is for a gateway, which passes an order on to workers that may be newer than it is.
+	KeepsUnknown bool
+}
 
-func (boundedCodec) Name() string { return "proto" }
+func (BoundedCodec) Name() string { return "proto" }
 
-func (boundedCodec) Marshal(message any) ([]byte, error) {
+func (BoundedCodec) Marshal(message any) ([]byte, error) {
 	return proto.Marshal(message.(proto.Message))
 }
 
-func (boundedCodec) Unmarshal(wire []byte, into any) error {
+func (c BoundedCodec) Unmarshal(wire []byte, into any) error {
 	message := into.(proto.Message)
 	if countValues(wire, message.ProtoReflect().Descriptor()) > mostValues {
 		return errTooManyValues
 	}
-	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(wire, message)
+	return proto.UnmarshalOptions{DiscardUnknown: !c.KeepsUnknown}.Unmarshal(wire, message)
 }
 
 // countValues counts what takes more room decoded than encoded. It stops at anything malformed,
