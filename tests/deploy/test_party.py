@@ -3,13 +3,14 @@
 import stat
 from collections.abc import Callable
 from dataclasses import replace
+from datetime import timedelta
 from pathlib import Path
 from typing import NoReturn
 
 import pytest
 from tieline.client import Access, BadRequestError, exchange
 from tieline.client.trust import Trust
-from tieline.operations.party import enrolment
+from tieline.operations.party import authority, enrolment
 from tieline.operations.party.cards import read_card, read_signatures
 from tieline.operations.party.party import Party
 from tieline.v1.trust_pb2 import ExchangeTrustRequest, ExchangeTrustResponse
@@ -87,6 +88,64 @@ def test_a_grant_is_good_only_where_its_key_was_made(north: Party, tmp_path: Pat
     for _ in range(2):
         enrolment.accept(mine, grant)
     assert {stat.S_IMODE(key.stat().st_mode) for key in tmp_path.rglob("*.key")} == {0o600}
+
+
+def test_enrolling_after_a_new_founding_drops_the_old_authority(
+    north: Party, tmp_path: Path
+) -> None:
+    north.revoke("operator")  # Its serial is now the higher one.
+    north.enrol(person := tmp_path / "person", "operator", "bob")
+    north.enrol(worker := tmp_path / "worker", "worker", "w")
+    new = Party.found(tmp_path / "new", "north", ["a.example"])
+    new.enrol(person, "operator", "bob")
+    assert Trust.read(person) == new.trust
+    assert (person / "ca.pem").read_bytes() == (new.folder / "ca.pem").read_bytes()
+
+    grant, before = new.sign(enrolment.request(worker), "worker", "w"), contents(worker)
+    with pytest.raises(BadRequestError, match="stop the node and delete"):
+        enrolment.accept(worker, grant)
+    assert contents(worker) == before
+
+
+def test_a_late_grant_does_not_undo_a_revocation(north: Party, tmp_path: Path) -> None:
+    grant = north.sign(enrolment.request(person := tmp_path / "person"), "operator", "bob")
+    north.revoke("operator")
+    north.trust.write(person)
+    enrolment.accept(person, grant)
+    assert Trust.read(person) == north.trust
+
+
+def test_a_card_lists_only_the_revocations_that_still_matter(
+    north: Party, coordination: Party, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    coordination.admit(north.card)
+    with monkeypatch.context() as earlier:
+        earlier.setattr(authority, "_CLOCK_SLACK", timedelta(days=9))
+        north.sign(enrolment.request(tmp_path / "a"), "operator", "expired", days=-2)
+    north.enrol(tmp_path / "b", "operator", "stolen")
+    north.revoke("expired")
+    (stolen,) = north.revoke("stolen")
+    assert north.card.revoked == (stolen.serial,)
+
+    north.rotate()
+    assert north.card.revoked == (stolen.serial,)
+    north.enrol(north.folder, "operator", "operator")
+    north.retire()
+    assert north.card == read_card(north.folder / "card.json")
+    assert (len(north.card.revoked), len(north.trust.own.revoked)) == (0, 2)
+    coordination.admit(north.card, read_signatures(north.folder / "card.json"))
+
+
+def test_gateways_are_still_told_the_revocations_of_a_retired_authority(
+    coordination: Party, tmp_path: Path
+) -> None:
+    coordination.enrol(tmp_path / "replica", "coordinator", "coordinator-0")
+    (stolen,) = coordination.revoke("coordinator-0")
+    coordination.rotate()
+    for role in ("dispatcher", "reader"):
+        coordination.enrol(coordination.folder, role, role)
+    coordination.retire()
+    assert coordination.card.revoked == (stolen.serial,)
 
 
 def test_a_holder_takes_only_its_own_partys_trust_files(north: Party, tmp_path: Path) -> None:

@@ -21,7 +21,7 @@ from tieline.operations.party.authority import Authority
 T = TypeVar("T")
 
 # Every admitted card is copied into the trust file, which must fit in one record of the store.
-# This is room for about 350 revoked certificates, at each of 60 areas.
+# This is room for about 350 revoked certificates that are still valid, at each of 60 areas.
 _MOST_BYTES = 16 << 10
 
 
@@ -64,7 +64,10 @@ def _signatures(card: Card, signers: Iterable[Authority]) -> list[str]:
 def check_admissible(card: Card, signatures: Iterable[str], partners: Iterable[Card]) -> None:
     """Refuses a card that would let one of the admitted parties speak for another."""
     if card.area and len(compact(asdict(card))) > _MOST_BYTES:
-        raise BadRequestError(f"the card is larger than {_MOST_BYTES} bytes")
+        raise BadRequestError(
+            f"the card is larger than {_MOST_BYTES} bytes. If it lists many revocations, its owner "
+            "can end them all with `tieline party rotate` and `retire`"
+        )
     for known in partners:
         if known.area == card.area:
             _check_update(card, signatures, known)

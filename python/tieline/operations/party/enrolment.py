@@ -2,6 +2,7 @@
 
 import json
 from dataclasses import asdict, dataclass
+from datetime import datetime
 from pathlib import Path
 from typing import Self
 
@@ -9,6 +10,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 
 from tieline.client import BadRequestError
+from tieline.client.signatures import is_signed
 from tieline.client.trust import FILE, Trust
 from tieline.common import files
 from tieline.operations.party import authority
@@ -66,7 +68,7 @@ def accept(folder: Path, grant: Grant, **settings: object) -> None:
     held = Trust.read(folder) if (folder / FILE).exists() else trust
     if held.own.area != trust.own.area:
         raise BadRequestError(f"{folder}: belongs to {held.own.title}, not to {trust.own.title}")
-    if trust.own.serial >= held.own.serial:
+    if trust.own.serial >= held.own.serial or _is_founded_anew(folder, held, trust, grant):
         trust.write(folder)
     files.write(stem.with_suffix(".pem"), grant.certificate.encode())
     key.replace(stem.with_suffix(".key"))
@@ -76,6 +78,28 @@ def accept(folder: Path, grant: Grant, **settings: object) -> None:
         path = folder / "node.json"
         config = json.loads(path.read_bytes()) if path.exists() else _node_config(grant, trust)
         files.write_json(path, config | settings)
+
+
+def _is_founded_anew(folder: Path, held: Trust, granted: Trust, grant: Grant) -> bool:
+    """Whether a folder's trust file is of another authority, whose higher serial means nothing."""
+    if is_signed(held, granted.own):
+        return False
+    if grant.role in NODE_ROLES:  # If it is running, it would write the file back.
+        raise BadRequestError(
+            f"{folder / FILE}: is not signed by the grant's authority. If the party has been "
+            "founded anew, stop the node and delete that file. Otherwise ask for a new grant"
+        )
+    if _founded(granted) < _founded(held):
+        raise BadRequestError(
+            f"{folder / FILE}: has a later authority than the grant. Ask for a new grant, or "
+            "delete that file if you know its authority to be false"
+        )
+    return True
+
+
+def _founded(trust: Trust) -> datetime:
+    newest = x509.load_pem_x509_certificate(trust.own.authorities[-1].encode())
+    return newest.not_valid_before_utc
 
 
 def monitor_at(address: str) -> dict[str, str]:

@@ -11,7 +11,7 @@ import re
 import secrets
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Self
 
@@ -28,6 +28,7 @@ from tieline.operations.party.register import Issued, Register
 
 CARD = "card.json"
 DAYS = 365
+_CLOCKS_APART = timedelta(days=1)
 _DEFAULT_PORT = 7400
 _ADDRESS = re.compile(r"(?P<host>[A-Za-z0-9_.-]+|\[[0-9A-Fa-f:]+\])(:(?P<port>[0-9]{1,5}))?")
 
@@ -73,11 +74,15 @@ class Party:
 
     def _public_part(self, own: Card) -> Card:
         issued = (i for name in self.register.names() for i in self.register.of(name))
-        domestic = {i.serial for i in issued if i.role in ("worker", "dispatcher", "reader")}
-        revoked = tuple(serial for serial in own.revoked if serial not in domestic)
-        card = replace(own, revoked=revoked, replicas=() if own.area else own.replicas)
+        needless = {i.serial for i in issued if not _concerns_partners(i, own)}
+
+        def pruned(card: Card) -> Card:
+            revoked = tuple(serial for serial in card.revoked if serial not in needless)
+            return replace(card, serial=own.serial, revoked=revoked)
+
+        card = pruned(replace(own, replicas=() if own.area else own.replicas))
         sent = self._sent_card() or card
-        return sent if replace(sent, serial=card.serial) == card else card
+        return sent if pruned(sent) == card else card  # An expiry alone is no news.
 
     @property
     def register(self) -> Register:
@@ -86,7 +91,7 @@ class Party:
     def in_force(self) -> list[Issued]:
         """The certificates that are neither revoked nor expired, and whose authority stands."""
         own, now = self.trust.own, datetime.now(UTC)
-        issuers = [x509.load_pem_x509_certificate(pem.encode()).subject for pem in own.authorities]
+        issuers = _issuers(own)
         return [
             issued
             for name in self.register.names()
@@ -251,6 +256,21 @@ class Party:
 
     def _sent_card(self) -> Card | None:
         return cards.read_card(self.folder / CARD) if (self.folder / CARD).exists() else None
+
+
+def _concerns_partners(issued: Issued, own: Card) -> bool:
+    """Whether a partner would let a certificate in unless the card had its revocation."""
+    certificate = issued.certificate
+    if issued.role in ("worker", "dispatcher", "reader"):
+        return False
+    if certificate.not_valid_after_utc < datetime.now(UTC) - _CLOCKS_APART:
+        return False
+    # A gateway follows the coordination service's revocations, but not the end of an authority.
+    return not own.area or certificate.issuer in _issuers(own)
+
+
+def _issuers(own: Card) -> list[x509.Name]:
+    return [x509.load_pem_x509_certificate(pem.encode()).subject for pem in own.authorities]
 
 
 def _at(name: str, address: str) -> Replica:

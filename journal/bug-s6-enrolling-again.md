@@ -1,0 +1,18 @@
+# S6: a folder that was enrolled again kept the stolen authority
+
+**State:** fixed.
+
+**How it showed.** After a party had been founded anew, `tieline enrol accept` in a person's old folder exited 0, and
+the folder went on trusting only the stolen authority.
+
+**Cause.** The folder kept whichever trust file had the higher serial, although the serials of two foundings have
+nothing to do with each other.
+
+**Fix.** The folder's file wins only if one of the grant's authorities has signed it. Otherwise a person's folder takes
+the grant's file. A node's folder is refused with the runbook's step, because a running node would write its old file
+back. So is a grant whose authority is older than the folder's, which would bring back a retired one.
+
+**Tests.** `test_enrolling_after_a_new_founding_drops_the_old_authority` and
+`test_a_late_grant_does_not_undo_a_revocation` in `tests/deploy/test_party.py`.
+
+**Cost.** None.

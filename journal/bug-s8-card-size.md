@@ -1,0 +1,18 @@
+# S8: a card outgrew its limit, and no revocation could be admitted
+
+**State:** fixed.
+
+**How it showed.** After about 350 revocations an area's card was over 16 KiB, and stayed so for good, even after a
+rotation.
+
+**Cause.** The card listed every revocation there had ever been.
+
+**Fix.** The card leaves out certificates that expired more than a day ago and, for an area, those of a retired
+authority. The coordination service keeps the latter, because a gateway follows its revocations by itself but not the
+end of an authority, and its card has no limit. The party's own trust file keeps them all. An area with over 350 revoked
+certificates that are still valid can rotate its authority, which ends them all, and the error says so.
+
+**Tests.** `test_a_card_lists_only_the_revocations_that_still_matter` and the test after it, in
+`tests/deploy/test_party.py`.
+
+**Cost.** None. The card's format is unchanged.
