@@ -18,6 +18,15 @@ import (
 
 const whatIfStartsKey = "what-if-starts"
 
+// limitsKeptFor is how long a run keeps the limits that it began with, as it does the files, whatever the operator loads
+// meanwhile. It cannot be for ever, because it is the coordinator that says when a run is over.
+const limitsKeptFor = 15 * time.Minute
+
+// KeepsItsLimits reports whether a run is still young enough for that. If not, each of its orders must be admitted.
+func KeepsItsLimits(run *pb.AnsweredRun, now time.Time) bool {
+	return now.Sub(run.GetReceived().AsTime()).Abs() < limitsKeptFor
+}
+
 // numberKey is the key which says that the area has joined a run. Its value is the run's number in the list
 // of answered runs, by which a new leader finds the entry to continue.
 func numberKey(run string) string { return publish.Joined(run).Key }
@@ -105,7 +114,7 @@ func (a *admission) checkBrief(ctx context.Context) (*Objection, error) {
 		return object(pb.Decline_CAUSE_NO_CONSENT, i, "tie %.200q has a reactance, and the area's file does not set share_market_flows", a.brief.Ties[i].Name), nil
 	}
 	asked, files := limitsOf(a.brief), a.accepted.GetFiles()
-	if a.entry.Limits != nil { // A run under way keeps the limits that it began with, as it does the files.
+	if a.entry.Limits != nil && KeepsItsLimits(a.entry, a.now) {
 		files = append(files, a.entry.Limits)
 	}
 	objection := check(asked, files, nil)

@@ -3,17 +3,22 @@ package gateway
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
 	"tieline/internal/protocol/acceptance"
+	"tieline/internal/protocol/publish"
 )
 
 // admit compares the order's brief with what the operator has accepted, and declines the order if it goes
-// beyond that. Every order repeats its brief, so this is done for the first and for any that differs.
+// beyond that. Every order repeats its brief, so this is done for the first and for any that differs, and in a
+// run that has been open for long, for all.
 func (l *Leader) admit(r *run, b *branch) {
 	instruction, brief, now := b.order, b.order.GetOrder().GetBrief(), l.Host.Now()
 	// A job on offer is for the earlier brief. Its answer must not be counted while the entry changes.
-	for _, other := range r.branches {
-		l.stopSolving(other)
+	if !proto.Equal(brief, r.admitted) {
+		l.stopAllSolving(r)
 	}
 	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
 		given, err := readConsent(ctx, l.Area.Store, brief)
@@ -25,12 +30,37 @@ func (l *Leader) admit(r *run, b *branch) {
 			repeated := entry.Declined == r.answered.GetDeclined()
 			r.answered = entry
 			if objection == nil {
-				r.admitted, r.consent = brief, given
+				r.admitted, r.consent, b.admitted = brief, given, instruction
 				return
+			}
+			if proto.Equal(brief, r.admitted) { // The operator has withdrawn its limits.
+				r.admitted = nil
+				l.stopAllSolving(r)
 			}
 			if !repeated {
 				l.Log.Warn("declined a run", "run", entry.Run, "scenario", entry.Scenario, "what_if", entry.WhatIf, "reason", objection.Text)
 			}
+			l.respond(b, instruction, &pb.Report{Body: &pb.Report_Decline{Decline: objection.Decline}})
+		}, err
+	})
+}
+
+func (l *Leader) stopAllSolving(r *run) {
+	for _, b := range r.branches {
+		l.stopSolving(b)
+	}
+}
+
+// declineTask declines a task that goes beyond its own brief, once the run's entry has the reason.
+func (l *Leader) declineTask(r *run, b *branch, objection *acceptance.Objection) {
+	instruction, entry := b.order, proto.CloneOf(r.answered)
+	entry.Declined = objection.Text
+	l.stopSolving(b)
+	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
+		_, err := l.Area.Store.Write(ctx, store.Change{If: []store.Condition{publish.Joined(r.id)}, Put: []store.Entry{acceptance.Entry(entry)}})
+		return func() {
+			r.answered = entry
+			l.Log.Warn("declined a run", "run", entry.Run, "scenario", entry.Scenario, "what_if", entry.WhatIf, "reason", objection.Text)
 			l.respond(b, instruction, &pb.Report{Body: &pb.Report_Decline{Decline: objection.Decline}})
 		}, err
 	})

@@ -21,6 +21,8 @@ type branch struct {
 	// order is the coordinator's latest, and reply the reply to it once there is one.
 	order *pb.Instruction
 	reply *pb.Report
+	// admitted is the last order for which the operator's acceptance was read.
+	admitted *pb.Instruction
 	// A withdrawn order is remembered only so that a late copy of it is not taken for a new one.
 	withdrawn bool
 	pooled    *pool.Branch

@@ -65,7 +65,7 @@ func (l *Leader) advance(r *run) {
 		case !b.unanswered() || b.order.Epoch != l.epoch || l.epoch != l.storedEpoch:
 		case !r.joined || r.inputsKey != publish.InputsKey(order.GetBrief()):
 			l.join(r, b)
-		case !proto.Equal(order.Brief, r.admitted):
+		case !proto.Equal(order.Brief, r.admitted), b.admitted != b.order && !acceptance.KeepsItsLimits(r.answered, l.Host.Now()):
 			l.admit(r, b)
 		case b.unrecorded != nil:
 			l.recordShortages(r, b)
@@ -180,6 +180,10 @@ func jobOf(result *records.Result) string { return fmt.Sprintf("%s/%d", result.J
 func (l *Leader) solve(r *run, b *branch) {
 	instruction, order := b.order, b.order.GetOrder()
 	if b.solving != nil && b.solving.Epoch == instruction.Epoch && b.solving.Round == order.Round {
+		return
+	}
+	if objection := acceptance.CheckTask(l.Name, order.Brief, order.GetTask()); objection != nil {
+		l.declineTask(r, b, objection)
 		return
 	}
 	wanted := &records.Result{

@@ -95,6 +95,14 @@ func (b *border) pass(duration time.Duration, meddle func(*pb.Instruction)) {
 	}
 }
 
+func (b *border) finishEffects() {
+	for len(b.effects) > 0 {
+		effect := b.effects[0]
+		b.effects = b.effects[1:]
+		effect(b.t.Context())()
+	}
+}
+
 // work answers a job without looking at it too closely, as a real worker survives any.
 func (b *border) work() {
 	var job *pb.Job

@@ -156,11 +156,7 @@ func TestOrdersCannotTakeAGatewaysMemoryOrKeepItFromInquiring(t *testing.T) {
 			must(t, store.Read(t.Context(), b.area.Store, store.Names("joined/", &runs)))
 			return runs
 		}
-		for len(b.effects) > 0 {
-			effect := b.effects[0]
-			b.effects = b.effects[1:]
-			effect(t.Context())()
-		}
+		b.finishEffects()
 		if kept := len(joined()); kept == 0 || kept > c.mostKept {
 			t.Errorf("%s: the gateway kept %d orders", name, kept)
 		}

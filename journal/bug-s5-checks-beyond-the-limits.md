@@ -1,0 +1,17 @@
+# S5: the lines were checked at any flows and margins
+
+**State:** fixed.
+
+**How it showed.** Checks at 1,000,000 MW, with a margin that was bisected, gave an internal line's exact limit.
+
+**Cause.** The gateway compared only the brief with what the operator had accepted, and a `CheckTask` names its own
+flows.
+
+**Fix.** The gateway declines a check whose flows are beyond the brief's limits and the tolerated overload, or whose
+margins are outside 0 to 1 MW, which is all that a true coordinator asks for. The run's entry in `tieline answered` has
+the reason. The other kinds of task name only targets: their answers come from a solve that has the ties' limits as
+constraints, or from a plan that the validator has checked against them.
+
+**Test.** `TestTheLinesAreCheckedOnlyWithinTheAcceptedLimits` in `internal/testonly/hostile`.
+
+**Cost.** None. Within the accepted limits a coordinator can still find how much room there is, as the guarantees say.
