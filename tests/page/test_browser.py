@@ -11,6 +11,7 @@ from tests.cluster.rig import BASIN, NORTH, PERIODS
 from tests.page.browser import IN_BROWSER, cells, number, press, region
 from tests.page.room import Room, ask, read
 from tests.privacy import nodes
+from tests.waiting import eventually
 
 pytestmark = IN_BROWSER
 
@@ -46,10 +47,13 @@ def nearest_to_arrowhead(page: Page, tie: str) -> str | None:
     return min(areas, key=lambda area: abs(middle(area) - head)).get_attribute("data-area")
 
 
-def test_an_area_sees_every_flow_and_its_own_prices(room: Room, page: Page) -> None:
+def test_an_area_sees_the_flows_and_prices_of_its_own_ties_only(room: Room, page: Page) -> None:
     area = room.outer_areas()[0]
     page.goto(room.links(area)[0])
-    expect(page.locator(".label .flow")).to_have_count(len(room.ties()))
+    expect(page.locator(".tie")).to_have_count(len(room.ties()))
+    expect(page.locator(".label .flow")).to_have_count(len(room.ties_of(area)))
+    rows = region(page, "Ties").locator("tr[data-tie]").all()
+    assert {row.get_attribute("data-tie") for row in rows} == room.ties_of(area)
     priced = page.locator(".label:has(.price)").all()
     assert {label.get_attribute("data-tie") for label in priced} == room.ties_of(area)
 
@@ -184,6 +188,27 @@ def test_an_ended_login_leaves_nothing_on_the_screen(room: Room, page: Page) -> 
     expect(page.locator(".area")).to_have_count(3)
     page.get_by_role("button", name="Log out").click()
     expect(page.locator("body")).to_contain_text("You are not logged in")
+
+
+def test_a_log_out_that_no_replica_has_taken_says_so(room: Room, page: Page) -> None:
+    def refuse_to_end(route: Route) -> None:
+        if route.request.method == "DELETE":
+            route.fulfill(status=503, body="{}")
+        else:
+            route.fallback()
+
+    link = room.links()[0]
+    page.goto(link)
+    expect(page.locator(".area")).to_have_count(3)
+    page.route("**/login", refuse_to_end)
+    page.get_by_role("button", name="Log out").click()
+    expect(page.locator("header.top")).to_contain_text("Log out failed")
+    assert ask(link, "/login")[0] == 200
+
+    page.unroute("**/login")
+    page.get_by_role("button", name="Log out").click()
+    expect(page.locator("body")).to_contain_text("You are not logged in")
+    eventually(lambda: ask(link, "/login")[0] == 401)
 
 
 def test_a_certificate_that_is_about_to_expire_is_shown(room: Room, page: Page) -> None:

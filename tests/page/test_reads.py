@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from tieline import Client
 from tieline.client import ControlRoom, Coordinator
 from tieline.operations.cluster import Cluster
 from tieline.operations.party.party import Party
@@ -44,6 +45,15 @@ def test_an_area_gets_the_prices_of_its_own_ties_only(room: Room) -> None:
     area = room.outer_areas()[0]
     with ControlRoom(room.keys(area).endpoint()) as api:
         assert {price.tie for price in api.detail().prices} == room.ties_of(area)
+
+
+def test_an_area_exports_its_own_ties_only(room: Room) -> None:
+    area, other = room.outer_areas()
+    schedule = Client(room.keys(area).folder).schedule()
+    assert set(schedule.flows) == set(schedule.ties) == room.ties_of(area)
+    assert list(schedule.net_exports) == [area]
+    assert schedule.to_csv() == schedule.of_area(area).to_csv()
+    tieline("export", "--dir", room.keys(area).folder, "--area", other).assert_bad_input("--area")
 
 
 def test_power_flows_to_the_dearer_end_and_the_past_keeps_its_prices(room: Room) -> None:

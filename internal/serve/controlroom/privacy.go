@@ -54,6 +54,9 @@ func redact(area string, response proto.Message) {
 			m.Redacted = true
 		case *pb.Run:
 			redactReason(area, m)
+			if _, narrowed := response.(*pb.GetRunResponse); !narrowed { // A run does not say whose its ties are: see KeepOwnFlows.
+				m.Flows = nil
+			}
 		case *pb.Slot:
 			if m.State == pb.Slot_STATE_REFUSED {
 				m.Reason = "" // Its run has what the area may know.
@@ -64,7 +67,13 @@ func redact(area string, response proto.Message) {
 				return !slices.ContainsFunc(own, func(tie *pb.Tie) bool { return tie.Name == name })
 			}
 			m.Prices = slices.DeleteFunc(m.Prices, func(price *pb.Price) bool { return isForeign(price.Tie) })
+			m.Flows = publish.FlowsOn(own, m.Flows)
 			m.PhysicalFlows = slices.DeleteFunc(m.PhysicalFlows, func(flow *pb.Flow) bool { return isForeign(flow.Tie) })
+		case *pb.Tie:
+			// grid.json is public, but a run sets these from the tie's earlier flows.
+			if isOther(m.FromArea) && isOther(m.ToArea) {
+				m.FlowT0Mw, m.RampMw = nil, nil
+			}
 		case *pb.GetHealthResponse_Area:
 			m.CertificateExpiring = m.CertificateExpiring && !isOther(m.Name)
 			m.StoreFilling = m.StoreFilling && !isOther(m.Name)
@@ -74,6 +83,18 @@ func redact(area string, response proto.Message) {
 			}
 		}
 	})
+}
+
+// KeepOwnFlows takes the flows on others' ties out of a run that an area has asked for. The area gets none for an old
+// what-if whose grid is no longer kept.
+func KeepOwnFlows(ctx context.Context, ledger publish.Ledger, run *pb.Run) error {
+	area := identity.FromContext(ctx).Area
+	if area == "" || len(run.GetFlows()) == 0 {
+		return nil
+	}
+	detail, err := ledger.RunDetail(ctx, run.Id)
+	run.Flows = publish.FlowsOn(publish.TiesOf(area, detail.GetGrid()), run.Flows)
+	return err
 }
 
 // redactReason keeps the refusals that say an area is out of order, which is public. It takes out who

@@ -160,7 +160,7 @@ func (s *Service) GetRun(ctx context.Context, request *pb.GetRunRequest) (*pb.Ge
 		last := waiting.Err() != nil
 		run, err := s.frontend.Ledger.Run(ctx, request.Run)
 		if err != nil || last || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED {
-			return &pb.GetRunResponse{Run: run}, err
+			return &pb.GetRunResponse{Run: run}, cmp.Or(err, controlroom.KeepOwnFlows(ctx, s.frontend.Ledger, run))
 		}
 		select {
 		case <-changed:

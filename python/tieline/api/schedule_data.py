@@ -30,10 +30,10 @@ class ScheduleData:
     period_minutes: float
     from_period: int  # the periods before this one were kept from the version before
     intraday: bool  # the timetable's day-ahead runs keep some periods too
-    areas: Sequence[str]
+    areas: Sequence[str]  # those of which the reader is shown every tie
     ties: Mapping[str, Tie]
     flows_mw: Mapping[str, Sequence[float]]
-    prices_per_mwh: Mapping[str, Sequence[float]]  # an area gets its own ties' only
+    prices_per_mwh: Mapping[str, Sequence[float]]
     gap_note: str | None = None  # says so if the gap is wide, or why it has no bound
     held: Sequence[str] = ()  # the areas that kept their plans and flows of the version before
 
@@ -42,6 +42,9 @@ class ScheduleData:
         run, grid = detail.run, detail.grid
         _check(detail)
         flows_mw = {flow.tie: list(flow.mw) for flow in detail.flows}
+        # An area is shown its own ties only, and so knows no net export that depends on others.
+        hidden = [tie for tie in grid.ties if tie.name not in flows_mw]
+        unknown = {area for tie in hidden for area in (tie.from_area, tie.to_area)}
         return cls(
             version=run.version or None,
             run=run.id,
@@ -54,8 +57,8 @@ class ScheduleData:
             period_minutes=grid.period_minutes,
             from_period=run.request.from_period,
             intraday=bool(run.request.from_period) and run.slot.kind != Slot.KIND_DAY_AHEAD,
-            areas=list(grid.areas),
-            ties={tie.name: tie for tie in grid.ties},
+            areas=[area for area in grid.areas if area not in unknown],
+            ties={tie.name: tie for tie in grid.ties if tie.name in flows_mw},
             flows_mw=flows_mw,
             prices_per_mwh={price.tie: list(price.per_mwh) for price in detail.prices},
         )

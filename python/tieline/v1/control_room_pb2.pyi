@@ -229,11 +229,11 @@ class GetDetailResponse(_message.Message):
         """
 
     @_builtins.property
-    def flows(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Flow]: ...
-    @_builtins.property
-    def prices(self) -> _containers.RepeatedCompositeFieldContainer[Global___Price]:
-        """An area gets those of its own ties only."""
+    def flows(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Flow]:
+        """An area gets the flows and the prices of its own ties only, and no other tie's ramps or initial flow."""
 
+    @_builtins.property
+    def prices(self) -> _containers.RepeatedCompositeFieldContainer[Global___Price]: ...
     @_builtins.property
     def physical_flows(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Flow]:
         """What the areas' dispatch would really drive through the ties that have a reactance, or NaN where

@@ -27,7 +27,7 @@ if _version_not_supported:
 
 class ControlRoomServiceStub:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
-    An area is not shown prices beyond its own ties, or who was short when there was no agreement.
+    An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
     A gateway serves GetHealth and CreateLogin too, for its area's own page.
     """
 
@@ -66,7 +66,7 @@ class ControlRoomServiceStub:
 
 class ControlRoomServiceServicer:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
-    An area is not shown prices beyond its own ties, or who was short when there was no agreement.
+    An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
     A gateway serves GetHealth and CreateLogin too, for its area's own page.
     """
 
@@ -143,7 +143,7 @@ def add_ControlRoomServiceServicer_to_server(servicer, server):
  # This class is part of an EXPERIMENTAL API.
 class ControlRoomService:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
-    An area is not shown prices beyond its own ties, or who was short when there was no agreement.
+    An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
     A gateway serves GetHealth and CreateLogin too, for its area's own page.
     """
 

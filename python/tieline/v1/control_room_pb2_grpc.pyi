@@ -30,7 +30,7 @@ GRPC_VERSION: str
 
 class ControlRoomServiceStub:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
-    An area is not shown prices beyond its own ties, or who was short when there was no agreement.
+    An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
     A gateway serves GetHealth and CreateLogin too, for its area's own page.
     """
 
@@ -52,7 +52,7 @@ class ControlRoomServiceStub:
 @_typing.type_check_only
 class ControlRoomServiceAsyncStub(ControlRoomServiceStub):
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
-    An area is not shown prices beyond its own ties, or who was short when there was no agreement.
+    An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
     A gateway serves GetHealth and CreateLogin too, for its area's own page.
     """
 
@@ -70,7 +70,7 @@ class ControlRoomServiceAsyncStub(ControlRoomServiceStub):
 
 class ControlRoomServiceServicer(metaclass=_abc_1.ABCMeta):
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
-    An area is not shown prices beyond its own ties, or who was short when there was no agreement.
+    An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
     A gateway serves GetHealth and CreateLogin too, for its area's own page.
     """
 

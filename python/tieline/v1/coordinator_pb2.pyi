@@ -517,7 +517,9 @@ class Run(_message.Message):
 
     @_builtins.property
     def flows(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Flow]:
-        """The agreed flows of a committed or evaluated run. ListRuns leaves them out."""
+        """The agreed flows of a committed or evaluated run. ListRuns leaves them out. An area gets those of
+        its own ties only.
+        """
 
     @_builtins.property
     def start(self) -> _timestamp_pb2.Timestamp:

@@ -550,9 +550,9 @@ type GetDetailResponse struct {
 	Run *Run `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// The rest is set for a committed or evaluated run. Only the last 200 what-ifs keep their grid
 	// and prices.
-	Grid  *Grid   `protobuf:"bytes,2,opt,name=grid,proto3" json:"grid,omitempty"`
-	Flows []*Flow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
-	// An area gets those of its own ties only.
+	Grid *Grid `protobuf:"bytes,2,opt,name=grid,proto3" json:"grid,omitempty"`
+	// An area gets the flows and the prices of its own ties only, and no other tie's ramps or initial flow.
+	Flows  []*Flow  `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
 	Prices []*Price `protobuf:"bytes,4,rep,name=prices,proto3" json:"prices,omitempty"`
 	// What the areas' dispatch would really drive through the ties that have a reactance, or NaN where
 	// that is not known. An area gets those of its own ties only.

@@ -838,7 +838,8 @@ type Run struct {
 	WideGap bool `protobuf:"varint,31,opt,name=wide_gap,json=wideGap,proto3" json:"wide_gap,omitempty"`
 	// The areas that kept their plans and flows of the version before. Empty unless the run has a schedule.
 	Held []string `protobuf:"bytes,32,rep,name=held,proto3" json:"held,omitempty"`
-	// The agreed flows of a committed or evaluated run. ListRuns leaves them out.
+	// The agreed flows of a committed or evaluated run. ListRuns leaves them out. An area gets those of
+	// its own ties only.
 	Flows []*Flow `protobuf:"bytes,14,rep,name=flows,proto3" json:"flows,omitempty"`
 	// When period 0 begins. Unset in a study without times.
 	Start         *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=start,proto3" json:"start,omitempty"`

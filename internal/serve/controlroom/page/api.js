@@ -50,13 +50,15 @@ export async function act(method, request) {
 
 export const describeLogin = () => ask("GET", "/login");
 
+/** Keeps the login unless the group has ended it, or nobody could try again. */
 export async function logOut() {
   try {
     await ask("DELETE", "/login");
-  } finally {
-    sessionStorage.removeItem("login");
-    location.reload();
+  } catch (error) {
+    if (!(error instanceof LoginEnded)) throw error;
   }
+  sessionStorage.removeItem("login");
+  location.reload();
 }
 
 async function ask(method, path, body) {

@@ -21,6 +21,8 @@ export function readDetail({ run, grid, flows = [], prices = [], physicalFlows =
     startMs: grid?.start ? Date.parse(grid.start) : null,
     ties: (grid?.ties ?? []).map((tie) => ({
       ...tie,
+      // An area is shown its own ties only.
+      hidden: Boolean(run) && !flowsByTie.has(tie.name),
       flowMw: flowsByTie.get(tie.name) ?? [],
       physicalMw: physicalByTie.get(tie.name) ?? [],
       price: pricesByTie.get(tie.name)?.perMwh.map(Number) ?? [],

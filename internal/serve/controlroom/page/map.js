@@ -77,7 +77,7 @@ function tieLine(each, { lines, dense }, widestMw) {
     ? arrow(along(signOf(each), points), width)
     : { shaft: path(points) };
   return svg`<g class="tie ${look(each)}" data-tie=${tie.name} @click=${choose({ tie: tie.name })}>
-    <title>${tie.name}: ${whole(Math.abs(each.flowMw))} MW ${routeOf(each)}</title>
+    <title>${tie.name}: ${tie.hidden ? "not one of your ties" : `${whole(Math.abs(each.flowMw))} MW ${routeOf(each)}`}</title>
     <path class="halo" d=${path(points)} />
     <path class="shaft" d=${shaft} stroke-width=${width} />
     <path class="head" d=${head ?? nothing} />
@@ -138,7 +138,7 @@ export function legend({ other }) {
     ${
       other
         ? html`<li class="changed">change in MW across the border</li><li class="idle">unchanged</li>`
-        : html`<li class="flowing">MW across the border</li><li class="congested">at its limit</li>`
+        : html`<li class="flowing">MW across ${own ? "your borders" : "the border"}</li><li class="congested">at its limit</li>`
     }
     <li class="out">out of service</li>
     ${other ? nothing : html`<li class="price">price per MWh${own} (sending → receiving end)</li>`}

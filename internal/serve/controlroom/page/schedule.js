@@ -69,7 +69,8 @@ function heading(scene) {
 function summary({ shown, other, horizon, period, ties }) {
   if (!other) {
     const congested = ties.filter((tie) => tie.congested).length;
-    return `${congested} of ${count(ties.length, "tie")} at their limit in this period`;
+    const known = ties.filter(({ tie }) => !tie.hidden).length;
+    return `${congested} of ${known < ties.length ? "your " : ""}${count(known, "tie")} at their limit in this period`;
   }
   const matching = matchingPeriod(shown, other, period);
   if (matching < 0 || matching >= other.periods) return "The other does not cover this period";

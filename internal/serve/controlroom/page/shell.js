@@ -35,6 +35,11 @@ export async function readHolder() {
   if (!state.holder) update({ holder: await describeLogin() });
 }
 
+function tryToLogOut() {
+  update({ logOutFailed: false });
+  logOut().catch(() => update({ logOutFailed: true }));
+}
+
 export function topBar(facts, { level, text }) {
   const { holder } = state;
   const readOnly = holder?.role === "dispatcher" && !holder.mayAct;
@@ -44,7 +49,8 @@ export function topBar(facts, { level, text }) {
     <span class="light ${level}" role="status">${text}</span>
     <span class="muted" title=${holder ? `This login ends ${moment(holder.expires, 0)} UTC` : nothing}>
       ${holder?.area || holder?.name}${readOnly ? " (read-only)" : ""} ·
-      <button class="link" @click=${logOut}>Log out</button></span>
+      <button class="link" @click=${tryToLogOut}>Log out</button></span>
+    ${state.logOutFailed ? html`<span class="light bad" role="alert">Log out failed, and this login may still be valid. Try again.</span>` : nothing}
     <time>${clock(now())} <span class="muted">UTC${beside(" · ", local(now()))}</span></time>
   </header>`;
 }

@@ -6,6 +6,7 @@ const STALE_MS = 5000;
 export const state = {
   /** The login's holder: undefined until known, and null once there is no login. */
   holder: undefined,
+  logOutFailed: false,
   overview: null,
   health: null,
   /** When each was last read, by this browser's clock. */

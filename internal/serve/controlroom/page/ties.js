@@ -12,13 +12,14 @@ function ranked({ ties, other }) {
   const size = ({ mw, loading }) => (other ? Math.abs(mw) : Math.round(100 * loading)) || 0;
   const own = ({ tie }) => touches(tie, state.holder?.area);
   return ties
-    .filter(({ tie }) => !state.area || touches(tie, state.area))
+    .filter(({ tie }) => !tie.hidden && (!state.area || touches(tie, state.area)))
     .sort(
       (a, b) => own(b) - own(a) || size(b) - size(a) || Math.abs(b.flowMw) - Math.abs(a.flowMw),
     );
 }
 
-const charted = (scene) => scene.ties.find(({ tie }) => tie.name === state.tie) ?? ranked(scene)[0];
+const charted = (scene) =>
+  scene.ties.find(({ tie }) => tie.name === state.tie && !tie.hidden) ?? ranked(scene)[0];
 
 export function tieTable(scene) {
   const physical = scene.shown.ties.some((tie) => tie.reactance);
@@ -75,7 +76,11 @@ const changeCells = (each, sign) => html`
 
 export function tieChart(scene) {
   const chosen = charted(scene);
-  if (!chosen) return html`<section class="card empty">${state.area} has no ties.</section>`;
+  if (!chosen) {
+    const hidden = scene.ties.some(({ tie }) => tie.hidden);
+    const text = hidden ? "You are shown only your own ties." : `${state.area} has no ties.`;
+    return html`<section class="card empty">${text}</section>`;
+  }
   const { tie, was } = chosen;
   return html`<section class="card chart" aria-label="One tie">
     <header>

@@ -1,0 +1,15 @@
+# S9: "Log out" reported a success that it did not have
+
+**State:** fixed.
+
+**How it showed.** Without a majority the page said "You are not logged in", but the login was still stored, and its
+link later started a run.
+
+**Cause.** The page forgot the login whether or not a replica had ended it.
+
+**Fix.** It forgets the login only once the group has ended it. Otherwise it says that logging out failed, and keeps the
+login so that the user can try again. Both pages share this code.
+
+**Test.** `test_a_log_out_that_no_replica_has_taken_says_so` in `tests/page/test_browser.py`.
+
+**Cost.** None.
