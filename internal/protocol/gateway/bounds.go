@@ -86,7 +86,9 @@ func memoryOf(order *pb.Order) int {
 	const tieBytes, nameBytes, periodBytes = 256, 16, 4
 	brief, task := order.GetBrief(), order.GetTask()
 	periods := len(task.GetFix().GetKeptPeriods()) + len(task.GetOffer().GetFreePeriods())
-	return proto.Size(order) + tieBytes*len(brief.GetTies()) + nameBytes*len(brief.GetHeld()) + periodBytes*periods
+	ties := len(brief.GetTies()) + len(brief.GetStartingFlows()) + len(order.GetPrepare().GetFlows())
+	names := len(brief.GetHeld()) + len(order.GetPrepare().GetKey().GetHeld())
+	return proto.Size(order) + tieBytes*ties + nameBytes*names + periodBytes*periods
 }
 
 // hasRoom reports whether a run, which is nil if it is new, may take more memory. What-ifs cannot crowd the others out.
