@@ -30,8 +30,8 @@ Compaction stays a second behind, since a manifest can be checked only while its
 The danger of such a check is that it condemns good disks, since that could stop a whole group. In the
 trials below and in `TestNoAcknowledgedWriteIsLostUnderFaults`, it condemned none.
 
-What remains: records after the last manifest, if the very last are lost; and the second in which a member
-that is catching up has compacted past its manifest.
+What remains: records after the last manifest, if the very last are lost. A member that was catching up could also
+compact past its manifest, until [L12](bug-l12-compaction-past-the-manifest.md) was fixed.
 
 ### 2. A second restore could void a version that an area was serving (fixed in 72ff2ad)
 

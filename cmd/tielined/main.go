@@ -32,8 +32,8 @@ func main() {
 func serve(command *cobra.Command, node *config.Node, _ []string) error {
 	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("node", node.Name)
-	err := daemon.Serve(ctx, node, coordinator.ADMM, log, replica.RestartInPlace)
+	log := slog.New(slog.NewJSONHandler(daemon.Unblocked(os.Stderr), nil)).With("node", node.Name)
+	err := daemon.Serve(ctx, node, coordinator.ADMM, log, replica.RestartInPlace, replica.ExitOnceStopping(ctx))
 	if errors.As(err, new(*machine.Stuck)) && ctx.Err() == nil {
 		log.Error("the replica must start again", "cause", err)
 		_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1) // This shows where it is stuck.

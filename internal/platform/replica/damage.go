@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
+	"tieline/internal/host/machine"
 	"tieline/internal/platform/replica/disk"
 	"tieline/internal/platform/replica/rejoin"
 )
@@ -49,24 +51,40 @@ func (r *Replica) checkUndamaged() error {
 	return nil
 }
 
-// repair starts a damaged follower again, if that leaves a majority.
-func (r *Replica) repair(ctx context.Context, e *etcd) {
-	damage := r.Damage()
-	if damage == nil || e.leads() {
-		return
+// keepRepaired starts the replica again when that is how it, or its group, recovers, until ctx ends.
+func (r *Replica) keepRepaired(ctx context.Context, e *etcd) {
+	for machine.AwaitBeat(ctx, r.settings.upkeepInterval/flushesPerUpkeep) {
+		damage, hung := r.Damage(), r.Hung()
+		if hung == nil && (damage == nil || e.leads()) {
+			continue
+		}
+		voting, readable := r.countOthers(ctx)
+		majority := len(r.group.PeerURLs)/2 + 1
+		// Members that have restarted wait for a report and a copy, which this one cannot give. Once it has started again
+		// it reports a bad disk as blank. It loses nothing by that if no leader can be elected, and all are there to be asked.
+		awaited := voting+1 < majority && readable >= majority && !slices.ContainsFunc(r.peers.others(), func(name string) bool {
+			return r.Peer(name).Distance.IsCut()
+		})
+		if ctx.Err() == nil && (awaited || damage != nil && voting >= majority) {
+			r.fail(errors.Join(damage, hung))
+		}
 	}
+}
+
+// countOthers returns how many of the other members vote, and how many have a readable disk.
+func (r *Replica) countOthers(ctx context.Context) (voting, readable int) {
 	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
 	survey, _ := r.peers.survey(ctx, reportPath, r.peers.others(), nil)
-	voters := 0
 	for _, report := range survey {
 		if report.State == rejoin.Voting || report.State == rejoin.Leading {
-			voters++
+			voting++
+		}
+		if report.State != rejoin.Blank {
+			readable++
 		}
 	}
-	if voters > len(r.group.PeerURLs)/2 {
-		r.fail(damage)
-	}
+	return voting, readable
 }
 
 // complain tells a member that the state which it sent was damaged, if that is what err means.
@@ -79,12 +97,34 @@ func (p peers) complain(ctx context.Context, source string, err error) {
 	}
 }
 
-// serveDamaged ignores a complaint until etcd runs: a waiting replica inspects its disk again anyway.
+// serveDamaged does not believe a complaint, since it may be the other member's disk that spoils each copy. It
+// ignores one until etcd runs: a waiting replica inspects its disk again anyway.
 func (r *Replica) serveDamaged(http.ResponseWriter, *http.Request) error {
 	if r.etcd.Load() != nil {
-		r.noteDamage(errors.New("another member found damage in a copy of its database"))
+		r.suspected.Store(true)
 	}
 	return nil
+}
+
+// answerSuspicions checks the whole database when it is suspected, until ctx ends. However many complaints
+// come, that takes at most a tenth of the time.
+func (r *Replica) answerSuspicions(ctx context.Context, e *etcd) {
+	for machine.AwaitBeat(ctx, r.settings.upkeepInterval/flushesPerUpkeep) && r.Damage() == nil {
+		if !r.suspected.Swap(false) {
+			continue
+		}
+		began := time.Now()
+		_, database, err := r.snapshot(e)
+		if err == nil {
+			err = errors.Join(r.dir.CheckOwn(database), database.Close())
+		}
+		if errors.Is(err, disk.ErrUnusable) {
+			r.noteDamage(err)
+			return
+		}
+		r.log.Warn("a copy of this replica's database arrived damaged or not at all, but it has found no damage here", "error", err)
+		sleep(ctx, max(r.settings.upkeepInterval/2, 9*time.Since(began)))
+	}
 }
 
 // serveSnapshot passes a leader's database on to etcd only if it is sound.

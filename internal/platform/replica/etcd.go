@@ -43,6 +43,7 @@ func (r *Replica) startEtcd(databaseBytes int64) (*etcd, error) {
 		return nil, err
 	}
 	disk.Guard(server, r.fail)
+	disk.TimeLog(server, r.delays.begin)
 	routeEtcd(server, r.node)
 	server.Start()
 	client := v3client.New(server)

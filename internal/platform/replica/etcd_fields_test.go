@@ -34,9 +34,14 @@ func TestEtcdsPrivateFields(t *testing.T) {
 		{"routeEtcd", server, "r.transport", "rafthttp.Transporter"},
 		{"routeEtcd", transport, "pipelineRt", "http.RoundTripper"},
 		{"routeEtcd", transport, "streamRt", "http.RoundTripper"},
+		{"disk.TimeLog", server, "r.storage", "storage.Storage"},
 		{"disk.Guard", server, "kv", "mvcc.WatchableKV"},
 		{"disk.Guard", server, "uberApply", "apply.UberApplier"},
 		{"disk.Guard", server, "beHooks.indexer", "cindex.ConsistentIndexer"},
+		{"disk.Guard", server, "be", "backend.Backend"},
+		{"disk.Guard", server, "bemu", "sync.RWMutex"},
+		{"disk.Guard", server, "authStore", "auth.AuthStore"},
+		{"disk.Guard", storeType(t), "b", "backend.Backend"},
 		{"disk.Guard", storeType(t), "fifoSched", "schedule.Scheduler"},
 	} {
 		if got := typeAt(c.owner, c.path); got != c.wantType {

@@ -2,10 +2,16 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tieline/internal/platform/config"
 	"tieline/internal/platform/identity"
+	"tieline/internal/platform/replica/disk"
 )
 
 // Cramped shrinks the store and hurries its upkeep.
@@ -45,3 +51,62 @@ func SnapshotEvery(entries uint64) Option { return func(s *settings) { s.snapsho
 
 // AppliedIndex returns the index of the last entry that was applied.
 func (r *Replica) AppliedIndex() uint64 { return r.etcd.Load().server.AppliedIndex() }
+
+// AbortWith replaces the restart of a replica that has failed.
+func AbortWith(abort func(cause error)) Option { return func(s *settings) { s.abort = abort } }
+
+// Abort does what a replica with these options does when it fails.
+func Abort(options ...Option) {
+	var s settings
+	for _, option := range options {
+		option(&s)
+	}
+	s.abort(errors.New("no space left on device"))
+}
+
+// Complain tells a member that a copy of its state has arrived damaged.
+func Complain(ctx context.Context, from *config.Node, member string) {
+	newPeers(from).complain(ctx, member, disk.ErrUnusable)
+}
+
+// ReadStorageVersionAfter reads it as etcd does, in a goroutine of its own, from a database that nothing else uses.
+func (r *Replica) ReadStorageVersionAfter(damage func() error) error {
+	server := r.etcd.Load().server
+	server.Backend().ForceCommit() // which empties its cache of buckets
+	server.Backend().BatchTx().LockOutsideApply()
+	err := damage()
+	go server.StorageVersion()
+	return err
+}
+
+// WithoutUpkeep keeps a replica from flushing by itself.
+func WithoutUpkeep(s *settings) { s.upkeepInterval = time.Hour }
+
+// CompactAll returns once all history has left the database file.
+func (r *Replica) CompactAll(ctx context.Context) error {
+	e := r.etcd.Load()
+	_, err := e.client.Compact(ctx, e.server.KV().Rev(), clientv3.WithCompactPhysical())
+	return err
+}
+
+// OpenAfter installs a stopped member's own state, calls a function, and returns what the guard then finds.
+func OpenAfter(node *config.Node, meanwhile func()) (found error) {
+	dir, err := disk.Open(node.DataDir, groupOf(node))
+	if err != nil {
+		panic(err)
+	}
+	defer dir.Close()
+	image, err := dir.Inspect()
+	if err != nil || dir.Install(image) != nil {
+		panic("the state is not sound")
+	}
+	meanwhile()
+	r := &Replica{node: node, group: groupOf(node), log: slog.New(slog.DiscardHandler)}
+	r.settings = settings{quotaBytes: 1 << 30, abort: func(cause error) { found = cause }}
+	e, err := r.startEtcd(0)
+	if err != nil {
+		panic(err)
+	}
+	e.stop()
+	return found
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -21,6 +22,20 @@ const failedVariable = "TIELINED_RESTARTED"
 func RestartInPlace(s *settings) {
 	_, s.failedBefore = os.LookupEnv(failedVariable)
 	s.abort = Restart
+}
+
+// ExitOnceStopping follows RestartInPlace. Once ctx has ended, a failure ends the process, since its
+// successor would know nothing of the request to stop.
+func ExitOnceStopping(ctx context.Context) Option {
+	return func(s *settings) {
+		restart := s.abort
+		s.abort = func(cause error) {
+			if ctx.Err() != nil {
+				os.Exit(1)
+			}
+			restart(cause)
+		}
+	}
 }
 
 // Restart runs this program again in place of the process. It does not return.

@@ -14,6 +14,7 @@ import (
 
 	"tieline/internal/host/machine"
 	"tieline/internal/platform/probe"
+	"tieline/internal/platform/replica/disk"
 	"tieline/internal/protocol/placement"
 )
 
@@ -69,7 +70,7 @@ func (r *Replica) Position() (own placement.Position) {
 	for _, name := range r.Others() {
 		others = append(others, r.Peer(name).Distance)
 	}
-	own.Majority = placement.ToMajority(others)
+	own.Majority, own.DiskDelay = placement.ToMajority(others), r.delays.longest()
 	r.candidacy.mu.Lock()
 	locate := r.candidacy.locate
 	own.Handicap = r.candidacy.succession.Handicap()
@@ -88,9 +89,10 @@ func (r *Replica) Peer(name string) probe.Result[placement.Position] {
 	return r.candidacy.peers.Result(name)
 }
 
-// LeaderName returns the member that this one believes to lead, or "" if it knows of none.
+// LeaderName returns the member that this one believes to lead, or "" if it knows of none. One whose
+// disk hangs may not hear of an election, and so knows of none.
 func (r *Replica) LeaderName() string {
-	if e := r.etcd.Load(); e != nil {
+	if e := r.etcd.Load(); e != nil && r.outpaced() == nil {
 		return r.group.NameOf(e.server.Lead())
 	}
 	return ""
@@ -143,7 +145,9 @@ func (r *Replica) keepPlacement(ctx context.Context) {
 		r.candidacy.mu.Lock()
 		successor := r.candidacy.succession.Successor(time.Now(), own, others)
 		r.candidacy.mu.Unlock()
-		if successor != "" && e.leads() {
+		// While the log hangs no heartbeat leaves, so the others elect a leader. A transfer would reach them too late.
+		_, silent := r.delays.waiting(disk.WritingLog)
+		if successor != "" && e.leads() && silent < electionTimeout {
 			r.log.Warn("handing over", "successor", successor, "position", own, "successor_position", others[successor])
 			r.handOver(ctx, e, lasting, successor, own)
 		}

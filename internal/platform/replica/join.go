@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"tieline/internal/platform/release"
@@ -69,7 +70,7 @@ func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*et
 	}
 	r.log.Info("joining the group", "state_from", plan.Source,
 		"had_entry", own.Log.Last().Index, "has_entry", image.Log.Last().Index, "override", evidence.Override)
-	return r.installAndStart(image)
+	return r.installAndStart(ctx, plan.Source, image)
 }
 
 // mismatchAmong says who must upgrade, if members gave no report because they have another protocol.
@@ -102,6 +103,7 @@ func (r *Replica) survey(ctx context.Context, evidence rejoin.Evidence) (rejoin.
 
 func (r *Replica) inspectDisk() error {
 	dir, err := disk.Open(r.node.DataDir, r.group)
+	r.unopened.Store(isFaultOfDisk(err))
 	if err != nil {
 		return err
 	}
@@ -117,6 +119,12 @@ func (r *Replica) inspectDisk() error {
 	r.dir, r.inspected = dir, time.Now()
 	r.held.Store(&image)
 	return nil
+}
+
+// isFaultOfDisk tells a disk that is as good as lost from a good one that this process cannot use just now.
+func isFaultOfDisk(err error) bool {
+	return err != nil && !slices.ContainsFunc([]error{disk.ErrInUse, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM},
+		func(passing error) bool { return errors.Is(err, passing) })
 }
 
 // inspectAgain keeps a long wait from ending with a database that was damaged meanwhile. The replica
@@ -152,17 +160,22 @@ func (r *Replica) obtain(ctx context.Context, plan rejoin.Plan, image disk.Image
 	return image, nil
 }
 
-func (r *Replica) installAndStart(image disk.Image) (*etcd, error) {
+// installAndStart leaves the held state alone, for others to copy, until its replacement is ready.
+func (r *Replica) installAndStart(ctx context.Context, source string, image disk.Image) (*etcd, error) {
+	database, err := os.Stat(image.Database)
+	if err == nil {
+		err = r.dir.Prepare(image)
+	}
+	if errors.Is(err, disk.ErrUnusable) && source == r.node.Name {
+		r.fail(err) // as in inspectAgain
+	} else if err != nil {
+		r.peers.complain(ctx, source, err)
+		return nil, r.wait(fmt.Errorf("writing to the data directory: %w", err))
+	}
 	r.files.Lock()
 	defer r.files.Unlock()
-	database, err := os.Stat(image.Database)
-	if err != nil {
-		return nil, r.wait(err)
-	}
-	if err := r.dir.Install(image); errors.Is(err, disk.ErrInterrupted) {
+	if err := r.dir.Switch(); err != nil {
 		r.fail(err)
-	} else if err != nil {
-		return nil, r.wait(fmt.Errorf("writing to the data directory: %w", err))
 	}
 	// From here etcd may change the disk at any time, so the held image would be a false report. The replica
 	// gives no reports until etcd is running.

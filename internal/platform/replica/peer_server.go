@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -123,6 +125,11 @@ func (r *Replica) serveReport(w http.ResponseWriter, request *http.Request) erro
 	if held := r.held.Load(); held != nil {
 		return json.NewEncoder(w).Encode(r.reportHeld(*held))
 	}
+	if r.unopened.Load() {
+		report := r.report(rejoin.Blank, disk.Log{})
+		report.Life += "-unopened" // A waiting member's report stays the same for a life, and the disk may come back.
+		return json.NewEncoder(w).Encode(report)
+	}
 	e := r.etcd.Load()
 	if e == nil {
 		return errStarting
@@ -185,7 +192,11 @@ func (r *Replica) serveTransfer(w http.ResponseWriter, _ *http.Request) error {
 			return err
 		}
 		defer database.Close()
-		return disk.Send(w, log, database)
+		err = disk.Send(w, log, database)
+		if _, unreadable := errors.AsType[*fs.PathError](err); unreadable || errors.Is(err, io.EOF) {
+			r.suspected.Store(true) // The caller cannot tell this from a broken connection.
+		}
+		return err
 	}
 	held := r.held.Load()
 	if held == nil || held.Database == "" {

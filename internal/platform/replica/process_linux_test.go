@@ -34,9 +34,10 @@ import (
 // replica with a key-value API over plain HTTP.
 
 const (
-	configVariable = "REPLICA_TEST_CONFIG"
-	hurryVariable  = "REPLICA_TEST_HURRY"
-	tmpfsVariable  = "REPLICA_TEST_TMPFS"
+	configVariable   = "REPLICA_TEST_CONFIG"
+	hurryVariable    = "REPLICA_TEST_HURRY"
+	tmpfsVariable    = "REPLICA_TEST_TMPFS"
+	readOnlyVariable = "REPLICA_TEST_READ_ONLY"
 )
 
 func TestMain(m *testing.M) {
@@ -54,6 +55,12 @@ func serve(file string) error {
 	if size := os.Getenv(tmpfsVariable); size != "" {
 		mounted := syscall.Mount("tmpfs", node.DataDir, "tmpfs", 0, "size="+size)
 		if err := errors.Join(mounted, replica.Found(node), os.Unsetenv(tmpfsVariable)); err != nil {
+			return err
+		}
+	}
+	if os.Getenv(readOnlyVariable) != "" {
+		bound := syscall.Mount(node.DataDir, node.DataDir, "", syscall.MS_BIND, "")
+		if err := errors.Join(bound, syscall.Mount("", node.DataDir, "", syscall.MS_REMOUNT|syscall.MS_BIND|syscall.MS_RDONLY, "")); err != nil {
 			return err
 		}
 	}
@@ -106,6 +113,9 @@ func serve(file string) error {
 		var names []string
 		err := store.Read(ctx, r, store.Names(prefix, &names))
 		return []byte(strings.Join(names, " ")), err
+	})
+	handle("/damage-root-and-read-storage-version", func(context.Context, string, []byte) ([]byte, error) {
+		return nil, r.ReadStorageVersionAfter(func() error { return flipRootPageNumber(node.DataDir) })
 	})
 	handle("/leader", func(context.Context, string, []byte) ([]byte, error) {
 		leader, _ := r.Leader()

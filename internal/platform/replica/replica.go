@@ -47,6 +47,10 @@ type Replica struct {
 	identity     atomic.Pointer[[]byte] // see storedIdentity
 	usage        atomic.Pointer[store.Usage]
 	damage       atomic.Pointer[error]
+	suspected    atomic.Bool // another member has had trouble with a copy of the database
+	unopened     atomic.Bool // the data directory cannot be opened, through a fault of the disk
+	delays       delays
+	abandoned    atomic.Int64 // the calls that have been given up, and still wait for the disk
 	adoptedTrust atomic.Int64 // the revision of the stored trust file that a read last took up
 	calls        sync.RWMutex // keeps etcd from stopping under a read or write
 
@@ -118,6 +122,11 @@ func (r *Replica) run(ctx context.Context) {
 	if e == nil {
 		return
 	}
+	background.Go(func() { r.keepTime(ctx) })
+	background.Go(func() { r.watchDatabase(ctx, e) })
+	background.Go(func() { r.watchForHangs(ctx) })
+	background.Go(func() { r.answerSuspicions(ctx, e) })
+	background.Go(func() { r.keepRepaired(ctx, e) })
 	_ = r.wait(errors.New("catching up, which needs a majority of the group"))
 	select {
 	case <-e.server.ReadyNotify(): // a write of its own has been committed, and applied here
@@ -144,17 +153,25 @@ func (r *Replica) wait(reason error, details ...any) error {
 }
 
 // Ready returns nil once the replica has caught up with its group, and until
-// then a store.ErrUnavailable that says what it is waiting for.
+// then a store.ErrUnavailable that says what it is waiting for. So it does again while it counts
+// itself as down because its disk hangs.
 func (r *Replica) Ready() error {
 	if r.closed.Err() != nil {
 		return fmt.Errorf("%w: %s is stopping", store.ErrUnavailable, r.node.Name)
+	}
+	if err := r.outpaced(); err != nil {
+		return r.errWaiting(err)
 	}
 	select {
 	case <-r.caughtUp:
 		return nil
 	default:
-		return fmt.Errorf("%w: %s is waiting: %v", store.ErrUnavailable, r.node.Name, *r.waitingFor.Load())
+		return r.errWaiting(*r.waitingFor.Load())
 	}
+}
+
+func (r *Replica) errWaiting(reason error) error {
+	return fmt.Errorf("%w: %s is waiting: %v", store.ErrUnavailable, r.node.Name, reason)
 }
 
 // awaitEtcd returns etcd once it has caught up, or nil if ctx ends first.

@@ -14,10 +14,14 @@ import (
 
 	"tieline/internal/host/store"
 	"tieline/internal/platform/replica/disk"
+	"tieline/internal/protocol/placement"
 )
 
 // callTimeout outlasts an election, and leaves a caller time to try elsewhere.
 const callTimeout = 5 * time.Second
+
+// mostAbandoned bounds the memory of the calls that pile up behind a disk that hangs.
+const mostAbandoned = 10_000
 
 // Read implements store.Store.
 func (r *Replica) Read(ctx context.Context, spans []store.Span) ([][]store.Entry, error) {
@@ -32,6 +36,7 @@ func (r *Replica) Read(ctx context.Context, spans []store.Span) ([][]store.Entry
 		if err != nil {
 			return err
 		}
+		defer r.delays.begin(disk.Reading)()
 		snapshot := e.server.KV().Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
 		defer snapshot.End()
 		if err := r.adoptStoredTrust(ctx, snapshot); err != nil {
@@ -151,15 +156,13 @@ func operations(change store.Change) []clientv3.Op {
 
 // call uses etcd only once it has caught up, and translates its errors.
 func (r *Replica) call(ctx context.Context, use func(context.Context, *etcd) error) error {
-	r.calls.RLock()
-	defer r.calls.RUnlock()
 	if err := r.Ready(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	defer context.AfterFunc(r.closed, cancel)()
-	switch err := use(ctx, r.etcd.Load()); {
+	switch err := r.await(ctx, use); {
 	case errors.Is(err, rpctypes.ErrNoSpace):
 		return r.errFull()
 	case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
@@ -168,8 +171,41 @@ func (r *Replica) call(ctx context.Context, use func(context.Context, *etcd) err
 		return err
 	default:
 		// Not wrapped: a time-out in here is not the caller's own.
+		if what, waited := r.delays.waiting(); waited >= placement.DiskPatience/2 {
+			return r.errWaiting(errHung(what))
+		}
 		return fmt.Errorf("%w: %s has no answer from a majority of its group: %v", store.ErrUnavailable, r.node.Name, err)
 	}
+}
+
+// await returns when ctx ends even if use does not. etcd holds its locks while it waits for the disk, and
+// they know of no time limit. What use writes to may be read only if await returns nil.
+func (r *Replica) await(ctx context.Context, use func(context.Context, *etcd) error) error {
+	if r.abandoned.Load() >= mostAbandoned {
+		return errors.New("too many earlier calls have not ended")
+	}
+	result := make(chan error, 1)
+	go func() {
+		defer disk.Survive(r.fail)()
+		r.calls.RLock()
+		defer r.calls.RUnlock()
+		if err := r.closed.Err(); err != nil {
+			result <- err
+			return
+		}
+		result <- use(ctx, r.etcd.Load())
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	r.abandoned.Add(1)
+	go func() {
+		<-result
+		r.abandoned.Add(-1)
+	}()
+	return ctx.Err()
 }
 
 // Watch signals after writes under a prefix, until ctx ends. Signals merge and

@@ -21,6 +21,7 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 	ticker := time.NewTicker(r.settings.upkeepInterval / flushesPerUpkeep)
 	defer ticker.Stop()
 	var flushed int64
+	var probed time.Time
 	var scrubber disk.Scrubber
 	for tick := 1; ; tick++ {
 		select {
@@ -35,13 +36,15 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 		earlier := flushed // which every member's manifest has reached by now
 		if e.server.KV().Rev() != flushed {
 			flushed, err = disk.Flush(ctx, e.server)
+		} else if time.Since(probed) > probeInterval*9/10 {
+			probed = time.Now()
+			r.probeDisk()
 		}
 		if tick%flushesPerUpkeep == 0 {
 			err = errors.Join(err, compact(ctx, e, earlier), r.defragment(e), r.liftAlarms(ctx, e), r.recordGrowth(ctx, e))
 			r.noteDamage(scrubber.Scrub(e.server.Backend(), flushed, scrubBytes))
 		}
 		r.measure(ctx, e)
-		r.repair(ctx, e)
 		if err != nil && ctx.Err() == nil {
 			r.log.Warn("upkeep failed", "cause", err)
 		}

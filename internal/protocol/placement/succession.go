@@ -29,6 +29,18 @@ type Position struct {
 	Workers     Distance `json:"workers"`
 	// Handicap is how much slower it expects to be if it leads: see Succession.Handicap.
 	Handicap time.Duration `json:"handicap_ns,omitempty"`
+	// DiskDelay is the longest that its disk has lately kept it waiting.
+	DiskDelay time.Duration `json:"disk_delay_ns,omitempty"`
+}
+
+// DiskPatience is how long a replica waits for its disk before it looks for one that outpaces it.
+const DiskPatience = 4 * time.Second
+
+// Outpaces reports whether this replica would do better than one whose disk has kept it waiting for so long. Replicas
+// that share a slow disk see delays within a small factor of each other, and none of them gives way.
+func (p Position) Outpaces(waited time.Duration) bool {
+	const factor = 5
+	return p.Unfit == "" && waited >= max(DiskPatience, factor*p.DiskDelay)
 }
 
 func (p Position) distances() [3]Distance { return [3]Distance{p.Majority, p.Coordinator, p.Workers} }

@@ -3,8 +3,10 @@ package controlroom
 import (
 	"bytes"
 	"context"
+	"log/slog"
 	"maps"
 	"net/http"
+	"runtime/debug"
 	"sync"
 
 	"golang.org/x/time/rate"
@@ -49,6 +51,7 @@ func (b *batches) ask(ctx context.Context, q question, read func(http.ResponseWr
 		b.queued[q.area]++
 		go func() {
 			defer close(a.ready)
+			defer a.survivePanic(q)
 			b.awaitTurn(q)
 			read(a)
 		}()
@@ -79,6 +82,15 @@ type answer struct {
 	header http.Header
 	status int
 	ready  chan struct{}
+}
+
+// survivePanic does what net/http does for a handler in its own goroutine: the call fails, and the process goes on.
+func (a *answer) survivePanic(q question) {
+	if cause := recover(); cause != nil {
+		slog.Error("answering a page failed", "procedure", q.procedure, "cause", cause, "stack", string(debug.Stack()))
+		a.Reset()
+		a.header, a.status = http.Header{}, http.StatusInternalServerError
+	}
 }
 
 func (a *answer) Header() http.Header    { return a.header }

@@ -64,3 +64,14 @@ func TestOneOrganisationCannotFillTheQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestAHandlerThatPanicsFailsOnlyItsOwnCall(t *testing.T) {
+	b := newBatches(rate.NewLimiter(readsPerSecond, readBurst))
+	a, err := b.ask(t.Context(), question{}, func(w http.ResponseWriter) {
+		fmt.Fprint(w, "half an answer")
+		panic("a defect")
+	})
+	if err != nil || a.status != http.StatusInternalServerError || a.Len() > 0 {
+		t.Errorf("the answer is %+v: %v", a, err)
+	}
+}

@@ -18,7 +18,9 @@ type Replica struct {
 	Node  *config.Node
 	Store store.Store
 	// Ready returns nil once the replica has caught up with its group.
-	Ready       func() error
+	Ready func() error
+	// Hung returns an error while the replica's disk hangs.
+	Hung        func() error
 	Clock       *clock.Watch
 	StoreHealth func() *pb.StoreHealth
 	// Attendance returns the replica's epoch if it leads and, at the coordinator, what it can see of each area.

@@ -128,6 +128,9 @@ func (g *Group) ownView() *pb.GetHealthResponse {
 	} else if g.Ready() != nil {
 		self.State = pb.GetHealthResponse_Replica_STATE_JOINING
 	}
+	if err := g.Hung(); err != nil {
+		self.Trouble = err.Error()
+	}
 	if err := g.Clock.Disputed(); err != nil {
 		self.State, self.Trouble = pb.GetHealthResponse_Replica_STATE_CLOCK_DISPUTED, err.Error()
 	}

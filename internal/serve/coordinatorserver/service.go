@@ -104,7 +104,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 	r.RequireToLead(s.clock.Unconfirmed)
 	s.room = &controlroom.Service{Ledger: ledger, Frontend: s.frontend}
 	s.room.Group = controlroom.NewGroup(controlroom.Replica{
-		Node: node, Store: ledger.Store, Ready: r.Ready, Clock: s.clock, Attendance: s.border.attendance,
+		Node: node, Store: ledger.Store, Ready: r.Ready, Hung: r.Hung, Clock: s.clock, Attendance: s.border.attendance,
 		StoreHealth: func() *pb.StoreHealth { return presence.StoreHealth(r, s.border.keeper) },
 	})
 	return s

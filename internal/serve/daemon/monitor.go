@@ -46,5 +46,6 @@ func (w withUpkeep) Gauges(gauge monitor.Gauge) {
 	gauge("store_growth_bytes_per_day", "The store's usual growth in the last week, or 0 if none is known.", usage.BytesPerDay)
 	gauge("store_filling", "Whether the store has used 70% of its quota, or will reach it within 120 days.", monitor.Flag(usage.Filling()))
 	gauge("store_full", "Whether the store refuses new runs.", monitor.Flag(usage.Full()))
+	gauge("disk_hung", "Whether the replica's disk hangs.", monitor.Flag(w.replica.Hung() != nil))
 	gauge("store_damaged", "Whether the replica knows of damage in its files that it has yet to repair.", monitor.Flag(w.replica.Damage() != nil))
 }

@@ -14,7 +14,7 @@ import (
 
 func (s *Service) newRoom(log *slog.Logger) *controlroom.Group {
 	return controlroom.NewGroup(controlroom.Replica{
-		Node: s.node, Store: s.area.Store, Ready: s.replica.Ready, Clock: clock.NewWatch(s.replica.Clocks(), log),
+		Node: s.node, Store: s.area.Store, Ready: s.replica.Ready, Hung: s.replica.Hung, Clock: clock.NewWatch(s.replica.Clocks(), log),
 		StoreHealth: func() *pb.StoreHealth { return presence.StoreHealth(s.replica, s.leadership.keeper) },
 		Attendance: func() (uint64, []*pb.GetHealthResponse_Area) {
 			current := s.leadership.current.Load()

@@ -43,6 +43,9 @@ func (p *Register) Update(names []string) {
 // Status returns who leads a replica's group, and who is in touch with that leader. `reconciled` is
 // the replica's store as clients see it.
 func Status(ctx context.Context, r *replica.Replica, reconciled store.Store) (replica.Claim, []string, error) {
+	if err := r.Hung(); err != nil {
+		return replica.Claim{}, nil, err
+	}
 	var presence *records.Presence
 	if err := store.Read(ctx, reconciled, store.One(key, &presence)); err != nil {
 		return replica.Claim{}, nil, err

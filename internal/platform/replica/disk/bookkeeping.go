@@ -45,11 +45,7 @@ type sealingIndexer struct{ cindex.ConsistentIndexer }
 
 func (s sealingIndexer) UnsafeSave(tx backend.UnsafeReadWriter) {
 	s.ConsistentIndexer.UnsafeSave(tx)
-	var stored []byte
-	if _, values := tx.UnsafeRange(schema.Meta, manifestKey, nil, 0); len(values) > 0 {
-		stored = values[0]
-	}
-	c, _, err := decodeManifest(stored)
+	c, err := storedManifest(tx)
 	if err != nil {
 		return // It stays damaged until the next manifest replaces it.
 	}

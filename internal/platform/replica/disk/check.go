@@ -5,13 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"os"
-	"os/exec"
-	"runtime"
-	"runtime/debug"
-	"time"
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -23,67 +17,13 @@ import (
 	"tieline/internal/platform/replica/rejoin"
 )
 
-// bbolt trusts its file. On a damaged one it faults, panics in goroutines of its
-// own, or follows a cycle of pages until memory runs out, and no process survives
-// those. So a database is first read by a child: this same program, which the
-// variable below diverts before main.
-const (
-	checkVariable     = "TIELINED_CHECK_DATABASE"
-	checkerHeapBytes  = 512 << 20
-	checkerStackBytes = 16 << 20
-)
-
-func init() {
-	path := os.Getenv(checkVariable)
-	if path == "" {
-		return
-	}
-	debug.SetMaxStack(checkerStackBytes)
-	go panicOverHeap(checkerHeapBytes)
-	applied, err := readDatabase(path)
-	if err == nil {
-		err = json.NewEncoder(os.Stdout).Encode(applied)
-	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		if errors.As(err, &otherRelease{}) {
-			os.Exit(otherReleaseStatus)
-		}
-		os.Exit(1)
-	}
-	os.Exit(0)
-}
-
-func panicOverHeap(limitBytes uint64) {
-	var memory runtime.MemStats
-	for range time.Tick(10 * time.Millisecond) {
-		if runtime.ReadMemStats(&memory); memory.HeapAlloc > limitBytes {
-			panic("the pages never end")
-		}
-	}
-}
-
 // checkDatabase reads the whole of a database that is not in use, and returns
 // the last entry applied to it.
 func checkDatabase(path string) (applied rejoin.Position, err error) {
-	program, err := os.Executable()
-	if err != nil {
-		return applied, err
+	output, err := runChecker(path)
+	if err == nil {
+		err = json.Unmarshal(output, &applied)
 	}
-	checker := exec.Command(program)
-	checker.Env = append(os.Environ(), checkVariable+"="+path)
-	output, err := checker.Output()
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {
-		cause, _, _ := bytes.Cut(exit.Stderr, []byte("\n"))
-		if exit.ExitCode() == otherReleaseStatus {
-			return applied, fmt.Errorf("%w: %s", ErrOtherRelease, cause)
-		}
-		return applied, fmt.Errorf("%w: its database is damaged: %s", ErrUnusable, cause)
-	}
-	if err != nil { // it was killed, or never started, which says nothing of the disk
-		return applied, fmt.Errorf("checking the database: %w", err)
-	}
-	err = json.Unmarshal(output, &applied)
 	return applied, err
 }
 
@@ -99,19 +39,34 @@ func readDatabase(path string) (applied rejoin.Position, err error) {
 		if err := tx.ForEach(checkBucket); err != nil {
 			return err
 		}
-		meta := tx.Bucket(schema.Meta.Name())
-		applied.Term = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
-		applied.Index = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
+		applied = appliedIn(tx)
 		return cmp.Or(<-tx.Check(), checkBookkeeping(tx), checkManifest(tx, applied.Index))
 	})
 	return applied, err
 }
 
+func appliedIn(tx *bolt.Tx) rejoin.Position {
+	meta := tx.Bucket(schema.Meta.Name())
+	return rejoin.Position{
+		Term:  binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName)),
+		Index: binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName)),
+	}
+}
+
 func checkBucket(name []byte, bucket *bolt.Bucket) error {
+	if bucket == nil {
+		return fmt.Errorf("%q is not marked as a bucket", name)
+	}
 	var previous []byte
 	return bucket.ForEach(func(key, value []byte) error {
 		if bytes.Compare(previous, key) >= 0 {
 			return fmt.Errorf("the keys of bucket %q are out of order", name)
+		}
+		if value == nil { // Nothing here has buckets inside it, and a look-up would take this entry to be absent.
+			return fmt.Errorf("an entry of bucket %q is marked as a bucket", name)
+		}
+		if !bytes.Equal(bucket.Get(key), value) {
+			return fmt.Errorf("the branches of bucket %q do not lead to all of its keys", name)
 		}
 		previous = key
 		switch string(name) {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"tieline/internal/platform/durable"
@@ -23,9 +24,11 @@ const (
 	draft    = "draft"    // the next "member", being written
 	next     = "next"     // the next "member", complete
 
+	probeFile    = "member/probe"
 	logDir       = "wal"
 	snapshotDir  = "snap"
 	databaseFile = "snap/db"
+	unchecked    = "unchecked" // begins the names of copies that are being checked
 )
 
 // ErrUnusable means that a state is missing or damaged.
@@ -34,6 +37,9 @@ var ErrUnusable = errors.New("no usable state")
 // ErrGap means that entries are missing between a database and its log. Builds up to protocol 3 can send such a
 // pair from a sound disk.
 var ErrGap = fmt.Errorf("%w", ErrUnusable)
+
+// ErrInUse means that another process has a directory open.
+var ErrInUse = errors.New("in use by another process")
 
 // ErrInterrupted means that a directory must be opened and inspected again.
 var ErrInterrupted = errors.New("replacing the state was interrupted")
@@ -50,7 +56,8 @@ type Dir struct {
 	group  Group
 }
 
-// Open locks a data directory, and completes an Install that a crash cut short.
+// Open locks a data directory, and completes an Install that a crash cut short. Otherwise it needs to
+// write nothing, so that a disk which takes no writes can still be read.
 func Open(path string, group Group) (*Dir, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
@@ -61,13 +68,14 @@ func Open(path string, group Group) (*Dir, error) {
 	}
 	d := &Dir{folder: folder, group: group}
 	if err = syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		err = fmt.Errorf("%s is in use by another process: %w", path, err)
+		err = fmt.Errorf("%s is %w: %w", path, ErrInUse, err)
 	} else {
-		err = cmp.Or(durable.SyncFolder(filepath.Dir(path)), d.finishInstall())
+		err = d.finishInstall()
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
+	d.dropLeftovers()
 	return d, nil
 }
 
@@ -91,7 +99,7 @@ func (d *Dir) Inspect() (Image, error) {
 		return Image{}, fmt.Errorf("%w: its log is damaged: %w", ErrUnusable, err)
 	}
 	// A crash can come between logging a leader's snapshot and moving it into place.
-	database := d.path(live, snapshotDir, fmt.Sprintf("%016x.snap.db", log.Base.Index))
+	database := d.path(live, snapshotDir, receivedSnapshot(log))
 	if !exists(database) {
 		database = d.path(live, databaseFile)
 	}
@@ -114,26 +122,51 @@ func (d *Dir) ReadLog() (Log, error) { return readLog(d.path(live, logDir)) }
 // or the new: were it ever neither, one power cut could blank a majority of good
 // disks. Any error but ErrInterrupted leaves the old.
 func (d *Dir) Install(image Image) error {
-	err := updateDatabase(image.Database, func(tx *bolt.Tx) error {
-		return cmp.Or(checkMembers(tx, d.group), putMembers(tx, d.group), dropCompaction(tx), raiseProtocol(tx))
-	})
-	if err == nil {
-		err = d.writeDraft(image)
+	if err := d.Prepare(image); err != nil {
+		return err
 	}
-	if err != nil {
+	return d.Switch()
+}
+
+// Prepare is the first half of Install. It leaves the member's state untouched, and writes the new one beside it.
+func (d *Dir) Prepare(image Image) error {
+	if err := d.writeDraft(image); err != nil {
 		return errors.Join(err, d.finishInstall())
 	}
+	return nil
+}
+
+// Switch is the second half of Install.
+func (d *Dir) Switch() error {
 	if err := cmp.Or(d.rename(draft, next), d.finishInstall()); err != nil {
 		return fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}
 	return nil
 }
 
-func (d *Dir) writeDraft(image Image) error {
-	if err := os.MkdirAll(d.path(draft, snapshotDir), 0o700); err != nil {
+// writeDatabase inspects the database last, in the form in which it will be opened.
+func (d *Dir) writeDatabase(path string, image Image) error {
+	if err := rebuild(image.Database, path); err != nil {
 		return err
 	}
-	if err := os.Link(image.Database, d.path(draft, databaseFile)); err != nil {
+	err := updateDatabase(path, func(tx *bolt.Tx) error {
+		return cmp.Or(checkMembers(tx, d.group), putMembers(tx, d.group), dropCompaction(tx), raiseProtocol(tx))
+	})
+	if err != nil {
+		return err
+	}
+	applied, err := checkDatabase(path)
+	if err == nil && applied != image.Log.Base {
+		err = fmt.Errorf("%w: its database has changed since it was inspected", ErrUnusable)
+	}
+	return err
+}
+
+func (d *Dir) writeDraft(image Image) error {
+	if err := cmp.Or(os.RemoveAll(d.path(draft)), os.MkdirAll(d.path(draft, snapshotDir), 0o700)); err != nil {
+		return err
+	}
+	if err := d.writeDatabase(d.path(draft, databaseFile), image); err != nil {
 		return err
 	}
 	if err := writeLog(d.path(draft, logDir), image.Log, d.group); err != nil {
@@ -143,6 +176,7 @@ func (d *Dir) writeDraft(image Image) error {
 		durable.SyncFolder(d.path(draft, snapshotDir)),
 		durable.SyncFolder(d.path(draft, logDir)),
 		durable.SyncFolder(d.path(draft)),
+		durable.SyncFolder(filepath.Dir(d.path())),
 	)
 }
 
@@ -156,8 +190,27 @@ func (d *Dir) finishInstall() error {
 			return err
 		}
 	}
-	return errors.Join(os.RemoveAll(d.path(draft)), os.RemoveAll(d.path(incoming)))
+	// These do no harm if they stay, and the next Install says why it cannot write.
+	_, _ = os.RemoveAll(d.path(draft)), os.RemoveAll(d.path(incoming))
+	return nil
 }
+
+// dropLeftovers frees the space of the copies that a killed member was making of a database. It needs that to rejoin.
+func (d *Dir) dropLeftovers() {
+	log, unreadable := d.ReadLog()
+	files, _ := os.ReadDir(d.path(live, snapshotDir))
+	for _, file := range files {
+		name := file.Name()
+		partial := strings.HasPrefix(name, unchecked) || strings.HasPrefix(name, "tmp") || strings.HasPrefix(name, "db.tmp")
+		unused := unreadable == nil && strings.HasSuffix(name, ".snap.db") && name != receivedSnapshot(log)
+		if partial || unused {
+			_ = os.RemoveAll(d.path(live, snapshotDir, name))
+		}
+	}
+}
+
+// receivedSnapshot is etcd's name for the leader's database that a log continues, until it has moved that into place.
+func receivedSnapshot(log Log) string { return fmt.Sprintf("%016x.snap.db", log.Base.Index) }
 
 func (d *Dir) rename(from, to string) error {
 	if err := os.Rename(d.path(from), d.path(to)); err != nil {

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
@@ -23,7 +24,14 @@ import (
 // replica, fails if a release of etcd changes what this relies on.
 func Guard(server *etcdserver.EtcdServer, fail func(error)) {
 	fields := reflect.ValueOf(server).Elem()
-	settable(fields, "kv").Set(reflect.ValueOf(guardedStore{server.KV(), fail}))
+	defer Survive(fail)()
+	if err := checkLoaded(server.KV(), server.Backend()); err != nil {
+		fail(err)
+	}
+	guardBackend(server, fail)
+	settable(reflect.ValueOf(server.KV()).Elem(), "b").Set(reflect.ValueOf(server.Backend()))
+	settable(fields, "authStore").Set(reflect.ValueOf(afterSnapshot{server.AuthStore(), func() { guardBackend(server, fail) }}))
+	settable(fields, "kv").Set(reflect.ValueOf(guardedStore{server.KV(), server, fail}))
 	settable(fields, "uberApply").Set(reflect.ValueOf(server.NewUberApplier())) // which keeps a copy of "kv"
 	indexer := settable(fields.FieldByName("beHooks").Elem(), "indexer")
 	indexer.Set(reflect.ValueOf(sealingIndexer{indexer.Interface().(cindex.ConsistentIndexer)}))
@@ -36,7 +44,18 @@ func settable(fields reflect.Value, name string) reflect.Value {
 
 type guardedStore struct {
 	mvcc.WatchableKV
-	fail func(error)
+	server *etcdserver.EtcdServer
+	fail   func(error)
+}
+
+// Restore loads a leader's database, which CheckSnapshot has rebuilt.
+func (s guardedStore) Restore(database backend.Backend) error {
+	defer Survive(s.fail)()
+	database = guardedBackend{database, s.fail}
+	if err := s.WatchableKV.Restore(database); err != nil {
+		return err
+	}
+	return checkLoaded(s.WatchableKV, database)
 }
 
 func (s guardedStore) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.TxnRead {
@@ -52,6 +71,12 @@ func (s guardedStore) Write(trace *traceutil.Trace) mvcc.TxnWrite {
 
 func (s guardedStore) Compact(trace *traceutil.Trace, revision int64) (<-chan struct{}, error) {
 	debug.SetPanicOnFault(true)
+	// A member that is catching up has not flushed yet. Its manifest can be checked only while its history is kept.
+	if stored, err := readManifest(s.server.Backend()); err != nil || stored.Revision < revision {
+		if _, err := Flush(context.Background(), s.server); err != nil {
+			return nil, err
+		}
+	}
 	compactor := settable(reflect.ValueOf(s.WatchableKV).Elem(), "fifoSched").Interface().(schedule.Scheduler)
 	compactor.Schedule(schedule.NewJob("survive faults", func(context.Context) { debug.SetPanicOnFault(true) }))
 	return s.WatchableKV.Compact(trace, revision)

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
@@ -34,26 +35,69 @@ func fingerprint(record *mvccpb.KeyValue) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// Flush writes what a running member has applied to its database file, together with a manifest,
-// and returns the revision of that. It reads only etcd's index of keys, which is in memory.
-func Flush(ctx context.Context, server *etcdserver.EtcdServer) (revision int64, err error) {
-	database, c := server.Backend(), manifest{Applied: server.AppliedIndex()}
-	snapshot := server.KV().Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
+// manifestOf reads only etcd's index of keys, which is in memory.
+func manifestOf(ctx context.Context, store mvcc.KV, applied uint64) (manifest, error) {
+	snapshot := store.Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
 	all, err := snapshot.Range(ctx, []byte{0}, []byte{}, mvcc.RangeOptions{FastKeysOnly: true})
 	snapshot.End()
 	if err != nil {
-		return 0, err
+		return manifest{}, err
 	}
-	c.Revision = all.Rev
+	c := manifest{Revision: all.Rev, Applied: applied}
 	for _, record := range all.KVs {
 		c.Digest += fingerprint(record)
 	}
+	return c, nil
+}
+
+// Flush writes what a running member has applied to its database file, together with a manifest,
+// and returns the revision of that.
+func Flush(ctx context.Context, server *etcdserver.EtcdServer) (revision int64, err error) {
+	database := server.Backend()
+	c, err := manifestOf(ctx, server.KV(), server.AppliedIndex())
+	if err != nil {
+		return 0, err
+	}
 	tx := database.BatchTx()
 	tx.LockOutsideApply()
-	tx.UnsafePut(schema.Meta, manifestKey, c.encode())
+	// A compaction may have flushed meanwhile, and dropped the history that this manifest is of.
+	if stored, err := storedManifest(tx); err != nil || stored.Revision <= c.Revision {
+		tx.UnsafePut(schema.Meta, manifestKey, c.encode())
+	}
 	tx.Unlock()
 	database.ForceCommit()
 	return c.Revision, nil
+}
+
+func storedManifest(tx backend.UnsafeReader) (manifest, error) {
+	var sealed []byte
+	if _, values := tx.UnsafeRange(schema.Meta, manifestKey, nil, 0); len(values) > 0 {
+		sealed = values[0]
+	}
+	c, _, err := decodeManifest(sealed)
+	return c, err
+}
+
+func readManifest(database backend.Backend) (manifest, error) {
+	tx := database.ReadTx()
+	tx.RLock()
+	defer tx.RUnlock()
+	return storedManifest(tx)
+}
+
+// checkLoaded compares the keys that etcd has loaded from a rebuilt database with its manifest. Every later read is
+// compared with those keys, so this leaves no moment after the inspection at which damage would go unnoticed.
+func checkLoaded(store mvcc.KV, database backend.Backend) error {
+	want, err := readManifest(database)
+	if err != nil {
+		return err
+	}
+	applied, _ := schema.ReadConsistentIndex(database.ReadTx())
+	got, err := manifestOf(context.Background(), store, applied)
+	if err == nil && got != want {
+		err = errors.New("its database was damaged between being inspected and being opened")
+	}
+	return err
 }
 
 // encode may be given a checksum of the rest of the database: see checksumOfRest.
@@ -78,21 +122,34 @@ func decodeManifest(sealed []byte) (c manifest, checksum []byte, err error) {
 // checkManifest checks that no record is missing or too many, in a database that has applied the log
 // up to an index. Up to the manifest its digest shows that. Later revisions must follow without a gap.
 func checkManifest(tx *bolt.Tx, applied uint64) error {
+	_, err := extendManifest(tx, applied)
+	return err
+}
+
+// extendManifest makes that check, and returns a manifest of all the records.
+func extendManifest(tx *bolt.Tx, applied uint64) (manifest, error) {
 	meta := tx.Bucket(schema.Meta.Name())
 	c, _, err := decodeManifest(meta.Get(manifestKey))
 	if err != nil {
-		return err
+		return c, err
 	}
 	if compacted := meta.Get(schema.ScheduledCompactKeyName); compacted != nil && mvcc.BytesToRev(compacted).Main > c.Revision {
-		return nil // The member was catching up, and has dropped the history that the manifest is of.
+		return c, errors.New("it has dropped the history that its manifest is of, so lost records would not show")
 	}
 	existing, last := map[string]uint64{}, mvcc.Revision{Main: c.Revision}
+	var digestThen, digestNow uint64
 	err = forEachRecord(tx, func(key []byte, record *mvccpb.KeyValue) error {
-		switch at := mvcc.BytesToRev(key); {
-		case at.Main <= c.Revision && mvcc.IsTombstone(key):
+		at := mvcc.BytesToRev(key)
+		digestNow -= existing[string(record.Key)]
+		if mvcc.IsTombstone(key) {
 			delete(existing, string(record.Key))
-		case at.Main <= c.Revision:
+		} else {
 			existing[string(record.Key)] = fingerprint(record)
+		}
+		digestNow += existing[string(record.Key)]
+		switch {
+		case at.Main <= c.Revision:
+			digestThen = digestNow
 		case at == mvcc.Revision{Main: last.Main + 1}, at == mvcc.Revision{Main: last.Main, Sub: last.Sub + 1}:
 			last = at
 		default:
@@ -101,19 +158,15 @@ func checkManifest(tx *bolt.Tx, applied uint64) error {
 		return nil
 	})
 	if err != nil {
-		return err
+		return c, err
 	}
-	var digest uint64
-	for _, part := range existing {
-		digest += part
-	}
-	if digest != c.Digest {
-		return fmt.Errorf("the records up to revision %d do not match their manifest", c.Revision)
+	if digestThen != c.Digest {
+		return c, fmt.Errorf("the records up to revision %d do not match their manifest", c.Revision)
 	}
 	if later := uint64(last.Main - c.Revision); later > 0 && c.Applied+later > applied {
-		return errors.New("it has more revisions than entries to have made them")
+		return c, errors.New("it has more revisions than entries to have made them")
 	}
-	return nil
+	return manifest{Revision: last.Main, Applied: applied, Digest: digestNow}, nil
 }
 
 func forEachRecord(tx *bolt.Tx, visit func(key []byte, record *mvccpb.KeyValue) error) error {

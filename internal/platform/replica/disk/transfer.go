@@ -45,7 +45,7 @@ func readTransfer(r io.Reader, database io.Writer) (Log, error) {
 
 // CheckTransfer reads a transfer, and checks it as Receive would, in a temporary file in a folder.
 func CheckTransfer(r io.Reader, folder string) error {
-	file, err := os.CreateTemp(folder, "unchecked")
+	file, err := os.CreateTemp(folder, unchecked)
 	if err != nil {
 		return err
 	}

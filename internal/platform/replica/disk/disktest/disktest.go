@@ -148,3 +148,28 @@ func flipEach(path string, pattern []byte, offset int) error {
 	}
 	return errors.Join(err, file.Close())
 }
+
+// Drop removes every record of a key from a database that is not in use, as damage to a page's count of entries can.
+func Drop(dataDir, key string) error {
+	db, err := bolt.Open(database(dataDir), 0o600, &bolt.Options{NoFreelistSync: true})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return db.Update(func(tx *bolt.Tx) error {
+		bucket := tx.Bucket(schema.Key.Name())
+		var filings [][]byte
+		err := bucket.ForEach(func(filing, encoded []byte) error {
+			var record mvccpb.KeyValue
+			err := proto.Unmarshal(encoded, &record)
+			if string(record.Key) == key {
+				filings = append(filings, bytes.Clone(filing))
+			}
+			return err
+		})
+		for _, filing := range filings {
+			err = errors.Join(err, bucket.Delete(filing))
+		}
+		return err
+	})
+}

@@ -1,0 +1,29 @@
+# H3: one hung disk stopped a group
+
+**State:** fixed.
+
+**How it showed.** With the disk of a leader hung, every run was refused (a, b) or no slot opened (c), while `status` exited 0.
+A read waited for as long as the disk did (d).
+
+**Cause.** Nothing looked at how long the disk took. A leader that hung in its log never heard of the election that replaced it, and
+kept its workers. One that hung in a flush went on sending heartbeats. A read waited for etcd's lock, which knows no time limit.
+
+**Fix.** There is one rule, in `replica/hang.go`. Each replica times its writes to the log, its snapshots, its reads, the wait for
+its database's lock, and a test write each second while it is idle. It tells its peers its longest delay of the last 8 s. It counts
+itself as down while it has waited at least 4 s, and five times as long as some peer that is fit to lead. It then ends its term, hands
+over, names no leader, and fails each call at once with the reason. A group of one has no such peer, and replicas on one slow disk see like
+delays. Delays are counted in the process's own heartbeats, so a pause or a starved process is not put down to the disk.
+
+Each call on the store runs in a goroutine that its caller can leave. The log of `tielined` is written by a goroutine too, because it may
+be on the same disk, and the hand-over itself logs.
+
+**Tests.** `TestALeaderWhoseDiskHangsGivesWay` and `TestACallEndsOnTimeThoughTheDiskHangs` fail without the fix.
+`TestNobodyGivesWayOnADiskThatIsSlowForEverybody`, `TestTimeInWhichTheProcessDidNotRunIsNotPutDownToTheDisk` and
+`TestALogThatHangsHoldsNobodyUp` cover the rest. They hold etcd's locks. The review's scripts hold the system calls themselves.
+
+**Cost.** An idle replica syncs one byte a second, and each call on the store takes a goroutine. A position has a new field. A peer of an
+earlier build does not send it, and is taken to have a prompt disk. A follower that takes over 4 s to defragment counts as hung meanwhile.
+
+**What remains.** The database is mapped into memory. If a page of it cannot be read in, Go's next garbage collection stops the whole
+process. The group then treats it as paused and goes on, but that replica cannot even refuse a call. This is from reading, and was not tried.
+A replica whose database alone hangs still logs new entries, and keeps them in memory until it can apply them.

@@ -1,0 +1,18 @@
+# L3: a backup that succeeded could not be restored
+
+**State:** fixed.
+
+**How it showed.** About one backup in 80 under heavy writes was refused by `restore`, after it had replaced the last good one.
+
+**Cause.** The sender took a snapshot of the database, and then read the log from raft's newest snapshot. If etcd took one in
+between, the log began after the database ended. The backup's check looked at the database alone.
+
+**Fix.** The sender reads the log first. etcd commits its database before it moves the log's beginning, so a later database always
+reaches that far, and one that has passed the log's end stands for it. A follower that is taking over its leader's database is the
+one exception, and declines to send. The backup's check is now the one that a restore makes. A gap is not held against the
+sender's disk, since earlier builds can send one from a sound disk.
+
+**Tests.** `TestEveryBackupOfABusyGroupCanBeRestored` has etcd take a snapshot after every four entries, and
+`TestATransferWhoseLogBeginsAfterItsDatabaseIsNoBackup` covers the check. Both fail without the fix.
+
+**Cost.** None. Until the leader has upgraded, a backup can fail with a clear error where it was silently bad.
