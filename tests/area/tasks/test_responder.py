@@ -228,3 +228,22 @@ def test_an_area_that_can_do_nothing_does_not_raise_the_offered_price(offered: f
     task = Task(typical_price=10, price=PriceTask(terms=terms(0)))
     task.price.terms.multipliers[:] = [offered] * PERIODS
     assert max(map(abs, area.answer(Job(task=task)).answer.multipliers)) <= abs(offered)
+
+
+@pytest.mark.parametrize(
+    ("field", "value"),
+    [
+        ("tie_weights", float("nan")),
+        ("tie_weights", -1),
+        ("net_weights", float("nan")),
+        ("net_weights", float("inf")),
+        ("multipliers", float("inf")),
+        ("targets_mw", float("nan")),
+    ],
+)
+def test_terms_that_no_solver_could_finish_are_not_tried(field: str, value: float) -> None:
+    bad = terms(50)
+    getattr(bad, field)[0] = value
+    reply = ask(price=PriceTask(terms=bad))
+    assert reply.answer.status == Answer.STATUS_SOLVER_FAILED
+    assert f"the coordinator sent a task whose price.terms.{field} has" in reply.failure

@@ -16,6 +16,7 @@ from tieline.area.engines.solver_choice import BIDS_ONLY, BIDS_ONLY_MILP
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.tasks.answers import Tasks
 from tieline.area.tasks.meshed import MeshedTasks, check_bids_suffice
+from tieline.area.tasks.numbers import check_numbers
 from tieline.area.tasks.plans_only import PlansOnlyTasks
 from tieline.common.engine_error import EngineError
 from tieline.solvers.problem import InfeasibleAreaError
@@ -58,6 +59,7 @@ class Responder:
     def answer(self, job: Job) -> FinishJobRequest:
         """Do the job. An error becomes a bare status; its text goes only to the gateway."""
         try:
+            check_numbers(job.task)
             reply = self._do_or_repeat(job)
         except InputError as error:
             reply = _failure(Answer.STATUS_BAD_INPUT, str(error))
