@@ -31,6 +31,7 @@ var withoutTicket = map[string]string{
 	"CancelRun":     "a run has one outcome, and its id is never used again",
 	"CreateLogin":   "a secret makes one login",
 	"ExchangeTrust": "only a file with a higher serial is taken",
+	"ForgetEpoch":   "it names the one epoch that it removes",
 	"Attend":        "orders and answers are fenced by epochs",
 	"Relay":         "as Attend",
 	"Locate":        "it stores nothing",
