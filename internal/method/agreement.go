@@ -106,10 +106,7 @@ func (r *Run) publishable() *Agreement {
 	for i, name := range r.Names {
 		result.States[name] = r.Best.States[i]
 	}
-	// A multiplier is what an area pays to export, so a price is its negative.
-	e := r.Equilibrium
-	middles := e.Prices.Map(func(k, t int) float64 { return -e.Prices[k][t] })
-	spreads := e.Market.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Curve.Multipliers[i][t] })
+	middles, spreads := r.Equilibrium.publishedPrices()
 	for k, tie := range r.Coupling.RealTies() {
 		result.Flows = append(result.Flows, &pb.Flow{Tie: tie.Name, Mw: slices.Concat(r.PastMW[k], r.Best.FlowsMW[k])})
 		result.Prices[tie.Name] = TiePrices{Middle: middles[k], Spread: spreads[k]}

@@ -108,6 +108,8 @@ func (c *confirming) task(b *branch, a *area) *pb.Task {
 	multipliers, premiums := c.offer(b, a)
 	if a.StandIn {
 		c.PinnedCalls[a.Index]++
+	}
+	if a.Pinned { // A quick engine is one of the others, whose time to follow a pinned area must run out.
 		c.Pump.HeldUntil = b.StageRounds + b.run.Settings.SlowAreas.HeldRounds
 	}
 	try := b.StageRounds / s.RoundsPerTry
@@ -166,5 +168,6 @@ func (c *confirming) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
 	if b.Market.record(a, answer); b.Market.steers(a) {
 		c.Pump.Rerouting.learnCuts(b.Market, a, multipliers, c.Pump.Misses)
 	}
+	b.run.Equilibrium.notePlansPrices(a)
 	a.Latest.Multipliers, a.Confirmed = multipliers, answer.GetStatus() == pb.Answer_STATUS_SOLVED
 }

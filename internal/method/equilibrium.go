@@ -17,6 +17,8 @@ type equilibrium struct {
 	SlowGap float64
 	// Converged is false for an inherited market that has passed no stopping test on today's data.
 	Converged bool
+	// Quoted then has, by area, the multipliers of its answers to today's data: see prices.go.
+	Quoted map[int]table.Table
 }
 
 func newEquilibrium(m *market, prices table.Table) *equilibrium {

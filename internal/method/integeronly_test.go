@@ -156,3 +156,18 @@ func TestARunWithAnEngineCanBeRestoredAfterItsAgreement(t *testing.T) {
 	m.run.Reopen()
 	m.agree(200, 100, nearMW)
 }
+
+func TestTheFlowsLeaveASlowAreasPlanThatAQuickEngineCannotMeet(t *testing.T) {
+	m := engineTrial(t, 0, "east")
+	m.traders["hub"].takes = each(slowCall)
+	east := m.traders["east"]
+	east.stubborn = true
+	m.watch = func() {
+		if m.in(confirmStage) {
+			east.committedMW = 180
+		}
+	}
+	if m.agree(180, 100, nearMW); east.calls("confirm") > 20 {
+		t.Errorf("east was asked to confirm %d times", east.calls("confirm"))
+	}
+}

@@ -126,7 +126,8 @@ func (k *keeping) ask(b *branch, chosen func(*area) bool) {
 		}
 		k.Asked[a.Index] = true
 		task := &pb.KeepTask{TargetsMw: b.run.Coupling.Exports(a.Index, b.run.Base.FlowsMW).Flatten(), Multipliers: a.BoundMultipliers.Flatten()}
-		if !pricesHaveConverged(b) && b.StageRounds == 0 { // So this is also the first round of pricing.
+		// So this is also the first round of pricing. A slow area is spared that, unless its price is its own.
+		if !pricesHaveConverged(b) && (b.StageRounds == 0 || b.Market.hasFullTie(a)) {
 			task.Terms = a.terms()
 		}
 		return &pb.Task{Kind: &pb.Task_Keep{Keep: task}}
@@ -144,6 +145,7 @@ func (k *keeping) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	if terms != nil {
 		m.record(a, &pb.Answer{ExportsMw: answer.GetRelaxedExportsMw(), Multipliers: answer.GetMultipliers()})
 		a.Curve = m.asked(a, terms).toward(a.Latest, m.settings.Price.Step)
+		b.run.Equilibrium.noteQuote(a, a.Latest.Multipliers)
 	}
 }
 
@@ -222,13 +224,13 @@ func negotiate(b *branch) stage {
 	return next
 }
 
-// standingFlows returns the base's flows over the open periods, or nil if they break today's limits.
+// standingFlows returns the base's flows over the open periods, or nil if they break today's limits or ramps.
 func (r *Run) standingFlows(base []*pb.Flow) table.Table {
 	const noiseMW = 1e-6
 	var flowsMW table.Table
 	for _, tie := range r.Coupling.RealTies() {
 		whole := tie.FlowIn(base)
-		if len(whole) != r.FromPeriod+r.Coupling.Periods {
+		if len(whole) != r.FromPeriod+r.Coupling.Periods || !tie.KeepsRamps(whole[r.FromPeriod:]) {
 			return nil
 		}
 		for t, mw := range whole[r.FromPeriod:] {

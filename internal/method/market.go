@@ -19,7 +19,9 @@ type market struct {
 	// TypicalPrice sets the money scale. It is zero until the first answers are in.
 	TypicalPrice float64
 	FlowsMW      table.Table
-	Areas        []*area
+	// RampRents are those of the latest clearing.
+	RampRents table.Table
+	Areas     []*area
 }
 
 // An area is all that a market knows of one. Its tables are signed as its exports.
@@ -120,7 +122,8 @@ func (m *market) clear() {
 	for i, a := range m.Areas {
 		curves[i] = m.curve(a)
 	}
-	m.setFlows(m.coupling.Clear(curves, m.FlowsMW))
+	m.FlowsMW, m.RampRents = m.coupling.ClearAgain(curves, m.FlowsMW, m.RampRents)
+	m.setFlows(m.FlowsMW)
 	for i, a := range m.Areas {
 		a.Terms.Multipliers = curves[i].MultipliersAt(a.Terms.ExportsMW)
 	}

@@ -54,7 +54,7 @@ type Agreement struct {
 
 // TiePrices are what a MW for one period was worth on a tie when pricing ended, from FromPeriod on.
 type TiePrices struct {
-	// Middle is the price at which both areas proved their bounds.
+	// Middle is halfway between the prices at the tie's two ends.
 	Middle []float64
 	// Spread is the price in the tie's to_area less that in its from_area.
 	Spread []float64

@@ -37,6 +37,8 @@ type trader struct {
 	price, slope float64
 	// The most that it can export on a tie: when relaxed, and with the units that it has committed.
 	relaxedMW, committedMW float64
+	// leastMW is the least that it can export on a tie. A test raises it where it narrows the ties.
+	leastMW float64
 	// takes says how long its next call lasts.
 	takes func(task *pb.Task) time.Duration
 	// forgetsAt is the call, counted from 1, at which it finds its state lost.
@@ -80,7 +82,7 @@ type trader struct {
 }
 
 func newTrader(price float64) *trader {
-	return &trader{price: price, slope: price / 400, relaxedMW: trialLimitMW, committedMW: trialLimitMW, takes: each(2 * time.Second), lucky: map[uint64]bool{}, memories: map[uint64]memory{}}
+	return &trader{price: price, slope: price / 400, relaxedMW: trialLimitMW, committedMW: trialLimitMW, leastMW: -trialLimitMW, takes: each(2 * time.Second), lucky: map[uint64]bool{}, memories: map[uint64]memory{}}
 }
 
 func each(took time.Duration) func(*pb.Task) time.Duration {
@@ -251,6 +253,11 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 		}
 		a.meet(task.GetConfirm(), answer)
 		answer.Residual = a.residual() + lumpLoss
+		for n, mw := range a.exportsMW {
+			if task.GetConfirm().GetFromBase() {
+				answer.Multipliers[n] = -(a.price + a.slope*mw)
+			}
+		}
 		if a.needsBase && !a.lucky[answer.State] {
 			answer.Status = pb.Answer_STATUS_NOT_CONFIRMED
 		}
@@ -305,8 +312,11 @@ func (a *trader) trade(task *pb.Terms, mostMW float64, answer *pb.Answer) {
 		for n := range size {
 			i, t := n/trialPeriods, n%trialPeriods
 			asked := multipliers[i][t] + slope(i, t)
-			x[i][t] = table.Clamp(x[i][t]-(a.price+a.slope*x[i][t]+asked)/(a.slope+weights.Net[t]+weights.Split[t]), -trialLimitMW, mostMW)
+			x[i][t] = table.Clamp(x[i][t]-(a.price+a.slope*x[i][t]+asked)/(a.slope+weights.Net[t]+weights.Split[t]), a.leastMW, mostMW)
 			a.exportsMW[n], answer.Multipliers[n] = x[i][t], multipliers[i][t]+slope(i, t)+a.quoteError*math.Cos(math.Pi*float64(len(a.tasks)))
+			if a.leastMW > -trialLimitMW { // Its limits are then those of full ties, whose rent is no part of its price.
+				answer.Multipliers[n] = -(a.price + a.slope*x[i][t])
+			}
 		}
 	}
 }
@@ -326,7 +336,7 @@ func (a *trader) residual() float64 {
 	sum := a.planLoss
 	for n, multiplier := range a.prices {
 		value := func(mw float64) float64 { return (a.price + multiplier + a.slope*mw/2) * mw }
-		sum += value(a.exportsMW[n]) - value(table.Clamp(-(a.price+multiplier)/a.slope, -trialLimitMW, a.relaxedMW))
+		sum += value(a.exportsMW[n]) - value(table.Clamp(-(a.price+multiplier)/a.slope, a.leastMW, a.relaxedMW))
 	}
 	return max(sum, 0)
 }

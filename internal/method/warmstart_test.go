@@ -192,3 +192,12 @@ func TestACommitmentThatHasBecomeDearIsMendedAtTheSameFlows(t *testing.T) {
 		t.Errorf("flows %v became %v, in %d rounds", base.Flows, again.Flows, m.run.Round)
 	}
 }
+
+func TestFlowsThatBreakTodaysRampsDoNotStand(t *testing.T) {
+	m := newTrial(t, 1).withStandingPlans()
+	base := m.version()
+	m.grid.Ties[0].RampMw, m.grid.Ties[0].FlowT0Mw = []float64{50, 50}, new(base.Flows[0].Mw[0]-50.1)
+	if mw := m.follow(base).version().Flows[0].Mw[0] - m.grid.Ties[0].GetFlowT0Mw(); mw > 50.001 {
+		t.Errorf("the flow rises by %g MW", mw)
+	}
+}

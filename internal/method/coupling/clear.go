@@ -40,13 +40,20 @@ func (c Curve) MultipliersAt(exportsMW table.Table) table.Table {
 // −λ·(z−x) + ½(z−x)ᵀW(z−x) within the ties' limits and ramps. The search begins at startMW, which
 // must be within the limits.
 func (c *Coupling) Clear(curves []Curve, startMW table.Table) table.Table {
-	flowsMW := c.clearPeriods(curves, startMW, func(*periodProblem, int) {})
+	flowsMW, _ := c.ClearAgain(curves, startMW, nil)
+	return flowsMW
+}
+
+// ClearAgain is Clear as one step of an iteration. It also returns the rents of the ties' ramps, by tie and
+// period, from which the next clearing begins. They are nil if no ramp binds.
+func (c *Coupling) ClearAgain(curves []Curve, startMW, startRents table.Table) (flowsMW, rents table.Table) {
+	flowsMW = c.clearPeriods(curves, startMW, func(*periodProblem, int) {})
 	for k, tie := range c.Ties {
 		if tie.breaksRamps(flowsMW[k]) {
-			return c.clearOverRamps(curves, startMW)
+			return c.clearOverRamps(curves, startMW, startRents)
 		}
 	}
-	return flowsMW
+	return flowsMW, nil
 }
 
 // clearPeriods clears each period by itself, once the caller has adjusted its problem.

@@ -21,7 +21,7 @@ const overRelaxation = 1.6
 // clearOverRamps clears all periods together. It is ADMM between two problems that are easy: each period
 // by itself, and each tie with a ramp by itself. The first sees those ties without limits, but drawn
 // toward flows that the second allows.
-func (c *Coupling) clearOverRamps(curves []Curve, startMW table.Table) table.Table {
+func (c *Coupling) clearOverRamps(curves []Curve, startMW, startRents table.Table) (flowsMW, rents table.Table) {
 	var ramped []int
 	for k, tie := range c.Ties {
 		if !math.IsInf(slices.Min(tie.RampMW), 1) {
@@ -29,7 +29,7 @@ func (c *Coupling) clearOverRamps(curves []Curve, startMW table.Table) table.Tab
 		}
 	}
 	allowedMW := c.Project(startMW)
-	var weights, pullsMW table.Table
+	weights, pullsMW := c.startPulls(curves, startRents)
 	draw := func(p *periodProblem, k, t int) {
 		p.linear[k] += weights[k][t] * (pullsMW[k][t] - allowedMW[k][t])
 		p.split[k] += weights[k][t]
@@ -39,13 +39,13 @@ func (c *Coupling) clearOverRamps(curves []Curve, startMW table.Table) table.Tab
 		for _, k := range ramped {
 			if c.Ties[k].Reactance == 0 {
 				p.low[k], p.high[k] = allowedMW[k][t], allowedMW[k][t]
-			} else if weights != nil {
+			} else {
 				draw(p, k, t)
 			}
 		}
 	}
-	flowsMW := c.clearPeriods(curves, allowedMW, pin)
-	weights, pullsMW = c.startPulls(curves, flowsMW)
+	flowsMW = c.clearPeriods(curves, allowedMW, pin)
+	c.addDifferencesInPrice(curves, flowsMW, weights, pullsMW)
 	for step, firstMW := 0, 0.0; step < mostRampSteps; step++ {
 		sizeMW := 0.0
 		for _, k := range ramped {
@@ -71,23 +71,34 @@ func (c *Coupling) clearOverRamps(curves []Curve, startMW table.Table) table.Tab
 	for _, k := range ramped {
 		flowsMW[k] = allowedMW[k]
 	}
-	return c.clearPeriods(curves, flowsMW, pin)
+	return c.clearPeriods(curves, flowsMW, pin), pullsMW.Map(func(k, t int) float64 { return weights[k][t] * pullsMW[k][t] })
 }
 
-// startPulls returns ADMM's weights, and its multipliers divided by them. Those are the differences in
-// price across the ties, so flows that are already the best stay where they are. A weight is the geometric
-// mean of the tie's slope when other ties make up for it and when none does.
-func (c *Coupling) startPulls(curves []Curve, flowsMW table.Table) (weights, pullsMW table.Table) {
-	weights = flowsMW.Map(func(k, t int) float64 {
+// startPulls returns ADMM's weights, and its multipliers divided by them. A weight is the geometric mean of the
+// tie's slope when other ties make up for it and when none does.
+//
+// The difference in price across a tie with a reactance is mostly that of the loop law, so it goes on from its
+// rents of the last clearing. To begin from nothing each time would leave every clearing with the same error.
+func (c *Coupling) startPulls(curves []Curve, rents table.Table) (weights, pullsMW table.Table) {
+	weights = table.Of(len(c.Ties), c.Periods, func(k, t int) float64 {
 		from, to := curves[c.Ties[k].Sides[0].Area], curves[c.Ties[k].Sides[1].Area]
 		split := from.Split[t] + to.Split[t]
 		return math.Sqrt(split * (split + from.Net[t] + to.Net[t]))
 	})
-	pullsMW = table.Zeros(len(c.Ties), c.Periods)
+	return weights, weights.Map(func(k, t int) float64 {
+		if rents == nil || c.Ties[k].Reactance == 0 {
+			return 0
+		}
+		return rents[k][t] / weights[k][t]
+	})
+}
+
+// addDifferencesInPrice makes those the multipliers of the other ties, so flows that are already the best stay where they are.
+func (c *Coupling) addDifferencesInPrice(curves []Curve, flowsMW, weights, pullsMW table.Table) {
 	for area, curve := range curves {
 		for i, multipliers := range curve.MultipliersAt(c.Exports(area, flowsMW)) {
 			end := c.Ends[area][i]
-			if c.Ties[end.Tie].Reactance != 0 { // Its difference in price is mostly that of the loop law.
+			if c.Ties[end.Tie].Reactance != 0 {
 				continue
 			}
 			for t, multiplier := range multipliers {
@@ -95,5 +106,4 @@ func (c *Coupling) startPulls(curves []Curve, flowsMW table.Table) (weights, pul
 			}
 		}
 	}
-	return weights, pullsMW
 }

@@ -78,3 +78,31 @@ func TestTheFirstRampStartsFromTheFlowBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedClearingsEndAtTheBestFlowsOnARampWithAReactance(t *testing.T) {
+	limitsMW := []float64{1000, 1000, 1000, 1000}
+	grid := &pb.Grid{Periods: 4, Areas: []string{"a", "b"}}
+	for _, name := range []string{"ramped", "parallel"} {
+		grid.Ties = append(grid.Ties, &pb.Tie{Name: name, FromArea: "a", ToArea: "b", LimitMw: limitsMW, ReverseLimitMw: limitsMW, Reactance: new(0.1)})
+	}
+	grid.Ties[0].RampMw, grid.Ties[0].FlowT0Mw = []float64{100, 100, 100, 100}, new(0.0)
+	c := New(grid, 0)
+	var curves []Curve
+	for area, price := range []float64{20, 80} {
+		rows := table.Zeros(len(c.Ends[area]), 4)
+		curves = append(curves, Curve{
+			ExportsMW: rows, Multipliers: rows.Map(func(i, _ int) float64 { return -price * float64(1-i/2) }), MarketFlows: 2,
+			Own: rows.Map(func(i, _ int) float64 { return []float64{0.003, 1e4}[i/2] }),
+			Net: []float64{0.01, 0.01, 0.01, 0.01}, Split: []float64{0.003, 0.003, 0.003, 0.003},
+		})
+	}
+	flowsMW, rents := table.Zeros(len(c.Ties), 4), table.Table(nil)
+	for range 5 {
+		flowsMW, rents = c.ClearAgain(curves, flowsMW, rents)
+	}
+	for period, mw := range flowsMW[0] {
+		if math.Abs(mw-100*float64(period+1)) > 1e-3 {
+			t.Fatalf("the flows are %v", flowsMW[0])
+		}
+	}
+}

@@ -28,9 +28,16 @@ func (tie Tie) dropUnreachableRamps() {
 // breaksRamps allows for a solver's tolerance, since the flows may be an area's own.
 func (tie Tie) breaksRamps(flowsMW []float64) bool {
 	const noiseMW = 1e-5
+	return tie.passesRamps(flowsMW, noiseMW)
+}
+
+// KeepsRamps reports whether flows are within every ramp, but for rounding.
+func (tie Tie) KeepsRamps(flowsMW []float64) bool { return !tie.passesRamps(flowsMW, RoundingMW) }
+
+func (tie Tie) passesRamps(flowsMW []float64, byMW float64) bool {
 	beforeMW := tie.InitialMW
 	for t, mw := range flowsMW {
-		if math.Abs(mw-beforeMW) > tie.RampMW[t]+noiseMW {
+		if math.Abs(mw-beforeMW) > tie.RampMW[t]+byMW {
 			return true
 		}
 		beforeMW = mw
