@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -45,6 +46,7 @@ var errCompressed = machine.InputErrorf("a request to another party must not be 
 type budget struct {
 	work, reads, refusals *rate.Limiter
 	callWork              int
+	messages              *semaphore.Weighted
 	open                  atomic.Int64
 }
 
@@ -95,6 +97,7 @@ func newBudget(caller identity.Identity) *budget {
 	b := &budget{
 		work: rate.NewLimiter(workPerSecond, workPerSecond), reads: rate.NewLimiter(readsPerSecond, readsPerSecond),
 		refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond), callWork: personCallWork,
+		messages: semaphore.NewWeighted(partnerMessageBytes),
 	}
 	if caller.IsNode() {
 		b.callWork = nodeCallWork
@@ -131,7 +134,7 @@ func (p *partnerConnection) serve(w http.ResponseWriter, r *http.Request, next h
 		return errCompressed
 	}
 	if lane := p.streams[r.URL.Path]; lane != nil {
-		r.Body = pacedBody{r.Body, r.Context(), p.reads}
+		r.Body = &reservingBody{ReadCloser: pacedBody{r.Body, r.Context(), p.reads}, ctx: r.Context(), room: p.messages}
 		return serveInTurn(lane, p.callWork, w, r, next)
 	}
 	r.Body = http.MaxBytesReader(w, r.Body, mostCallBytes)

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"encoding/binary"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -93,6 +94,49 @@ func TestMessagesOnAStreamArePaced(t *testing.T) {
 		if took := time.Since(began).Round(100 * time.Millisecond); took != 2*time.Second {
 			t.Errorf("three seconds' reads took %v", took)
 		}
+	})
+}
+
+func TestAPartnersUnfinishedMessagesShareOneBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		north, begun := newBudget(northGateway), make(chan uint32, 100)
+		// send announces a message, and ends its call when it is told to.
+		send := func(bytes uint32) (hangUp func()) {
+			ctx, hangUp := context.WithCancel(north.connect(t))
+			go post(ctx, attend, string(binary.BigEndian.AppendUint32([]byte{0}, bytes))+"x", func(_ http.ResponseWriter, r *http.Request) {
+				if _, err := io.ReadFull(r.Body, make([]byte, 6)); err == nil {
+					begun <- bytes
+				}
+				<-ctx.Done()
+			})
+			synctest.Wait()
+			return hangUp
+		}
+		first := send(16 << 20)
+		for range 31 {
+			send(16 << 20)
+		}
+		if len(begun) != 2 {
+			t.Errorf("%d large messages are being read", len(begun))
+		}
+		if send(mostCallBytes); len(begun) != 3 {
+			t.Error("a small message waits")
+		}
+		first()
+		if synctest.Wait(); len(begun) != 4 {
+			t.Error("a call that has ended keeps its room")
+		}
+	})
+}
+
+func TestAStreamMayCarryAnyNumberOfLargeMessages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		message := string(binary.BigEndian.AppendUint32([]byte{0}, 4<<20)) + strings.Repeat("x", 4<<20)
+		post(newBudget(northGateway).connect(t), attend, strings.Repeat(message, 10), func(_ http.ResponseWriter, r *http.Request) {
+			if read, err := io.Copy(io.Discard, r.Body); err != nil || read != 10*int64(len(message)) {
+				t.Errorf("%d bytes were read (%v)", read, err)
+			}
+		})
 	})
 }
 

@@ -1,0 +1,17 @@
+# S12: one area could pin 512 MB in each replica
+
+**State:** fixed.
+
+**How it showed.** By reading, and then in the test below: an area may have 32 streams at a replica of the coordinator,
+and each would read a message of 16 MB that never ends.
+
+**Cause.** Each stream had a limit, but the party had none.
+
+**Fix.** A message of over 64 kB is read only once its party's budget of 32 MB has room for the length that it
+announces. The room comes back when the next message begins or the call ends. Small messages never wait, so a lost
+connection cannot hold up the area's others. The buffers that hold a message can be up to twice its size.
+
+**Tests.** `TestAPartnersUnfinishedMessagesShareOneBudget` and `TestAStreamMayCarryAnyNumberOfLargeMessages` in
+`internal/serve/rpc`.
+
+**Cost.** None for an honest area, whose messages are far smaller.
