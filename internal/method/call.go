@@ -68,10 +68,12 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 			break
 		}
 		a.State = answer.GetState()
+		r.noteRise(a, open.Task.task, answer)
 		a.noteResidual(open.Task.task, answer)
 		b.noteKind(a, open.Task.task, answer)
 		b.Stage.learn(b, a, open.Task.task, answer)
 	case pb.Answer_STATUS_PLANS_ONLY:
+		r.noteRise(a, open.Task.task, &pb.Answer{TypicalPrice: answer.GetTypicalPrice()}) // Nothing else in it has been checked.
 		if b.noteKind(a, open.Task.task, answer) {
 			r.startOver()
 		}
@@ -80,7 +82,8 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 	case pb.Answer_STATUS_BAD_INPUT:
 		r.Failure = &Failure{pb.Run_REFUSAL_BAD_INPUT, "the files of " + name.Area + " are unusable", []string{name.Area}}
 	case pb.Answer_STATUS_INFEASIBLE:
-		r.Failure = &Failure{pb.Run_REFUSAL_NO_AGREEMENT, "no agreement exists: " + name.Area + " has no schedule at any flows", []string{name.Area}}
+		reason := "no agreement exists: " + name.Area + " has no schedule at any flows"
+		r.Failure = r.blame(a, open.Task.task, &Failure{pb.Run_REFUSAL_NO_AGREEMENT, reason, []string{name.Area}})
 	default:
 		b.retry(a, open)
 	}
@@ -106,7 +109,7 @@ func (b *branch) retry(a *area, failed *call) {
 			endRun(b)
 			return
 		}
-		b.run.Failure = &Failure{pb.Run_REFUSAL_AREA_FAILED, "the solver of " + name + " keeps failing", []string{name}}
+		b.run.Failure = b.run.blame(a, failed.Task.task, &Failure{pb.Run_REFUSAL_AREA_FAILED, "the solver of " + name + " keeps failing", []string{name}})
 		return
 	}
 	b.beginRound(failed.Task.task)

@@ -41,6 +41,8 @@ type shared struct {
 	NoOffer            []bool
 	FeasibilityChecked bool
 	Surveyed           bool
+	// Rises says, by area, how much its answers have raised the prices: see blame.go.
+	Rises []float64
 
 	// Branches are those that are under way, the main one first. The run is over when there are none.
 	Branches []*branch

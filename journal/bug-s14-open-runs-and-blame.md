@@ -1,0 +1,18 @@
+# S14: an open run kept withdrawn limits, and huge multipliers got an honest area blamed
+
+**State:** fixed.
+
+**Withdrawn limits.** A run kept the limits that it began with for as long as the coordinator left it open, so a
+dishonest coordinator could go on probing a tie that the operator had narrowed or removed. A run now keeps them only
+until it is 15 minutes old. From then on the gateway compares each order with what is accepted at that moment. Declining
+at once would have broken the documented rule that narrowing a tie does not disturb a run that is under way.
+`TestARunThatIsKeptOpenLosesTheLimitsThatWereWithdrawn` in `internal/testonly/hostile` shows it. It costs one read for
+each order of a run that is over 15 minutes old, and such a run is declined if its limits are withdrawn.
+
+**Blame.** One area's multipliers become the others' terms. At prices of 1e16, the built-in solver in a generated area
+of about ten units answered with a residual of 5e18, which the coordinator rejects, so the refusal named the honest
+area. The run now keeps, for each area, the product of the factors by which its answers outbid its tasks. If an area
+fails on a task with prices of 1e10 or more, and another has raised the prices a thousand times more than it has, the
+refusal names that other one. `TestHugeMultipliersAreBlamedOnTheAreaThatSentThem` in the same package shows it. A
+checkpoint has one more field, which older builds ignore. An operator's own solver that fails at prices below 1e10 is
+still taken to be at fault.
