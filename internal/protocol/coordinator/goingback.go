@@ -15,7 +15,17 @@ import (
 // does, on the files in force, but takes its horizon, its past and its units' state from that one.
 
 // pastOf returns the version that a run continues.
-func (l *Leader) pastOf(r *run) publish.Base { return continued(r.backTo, l.latest) }
+func (l *Leader) pastOf(r *run) publish.Base {
+	if l.staysBehind(r) {
+		return r.past
+	}
+	return continued(r.backTo, l.latest)
+}
+
+// staysBehind reports whether the horizon has rolled past a what-if that is under way.
+func (l *Leader) staysBehind(r *run) bool {
+	return r.past.Version != nil && rolledPast(r.Run, r.submittedGrid, continued(r.backTo, l.latest))
+}
 
 func continued(backTo, latest publish.Base) publish.Base {
 	if backTo.Version != nil {

@@ -56,7 +56,7 @@ func (l *Leader) order(r *run, area string, want *pb.Order) {
 	want.DeadlineUnixMs = r.rankedDeadline().UnixMilli()
 	ties := publish.TiesOf(area, r.grid)
 	want.Brief = &pb.Brief{
-		Run: r.Id, Scenario: r.Request.Scenario, WhatIf: r.Request.WhatIf, BaseVersion: r.base, BackToVersion: r.Request.BackToVersion,
+		Run: r.Id, Scenario: r.Request.Scenario, WhatIf: r.Request.WhatIf, BaseVersion: r.base, BackToVersion: r.backTo.Version.GetNumber(),
 		Periods: r.grid.Periods, FromPeriod: r.Request.FromPeriod, Ties: ties, StartingFlows: publish.FlowsOn(ties, r.startingFlows),
 		StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(), Held: r.held,
 	}

@@ -121,9 +121,9 @@ func (l *Leader) awaitsGrid(r *run) bool {
 }
 
 func (l *Leader) readGridAgain(r *run) {
-	latest := l.latest
+	latest, now := l.latest, l.timeOfDay()
 	r.readingGrid.Start(l.Host, 0, l.guarded(r, func(ctx context.Context) func() {
-		work, err := Frontend{Ledger: l.Ledger}.updateGrid(ctx, r.Id, latest)
+		work, err := Frontend{Ledger: l.Ledger}.updateGrid(ctx, r.Id, latest, now)
 		return func() {
 			switch {
 			case r.phase == refusing || r.busy:
@@ -134,6 +134,7 @@ func (l *Leader) readGridAgain(r *run) {
 			case work != nil: // Otherwise it has been decided, and the next refresh drops it.
 				r.filesRevised = r.filesRevised || !proto.Equal(work.Grid, r.submittedGrid)
 				r.submittedGrid, r.gridReadAfter, r.GridRevision = work.Grid, work.GridReadAfter, work.Run.GridRevision
+				r.Request, r.Start, r.Deadline, r.Warnings = work.Run.Request, work.Run.Start, work.Run.Deadline, work.Run.Warnings
 				l.guard(r, func() { l.advance(r) })
 			}
 		}
@@ -141,7 +142,7 @@ func (l *Leader) readGridAgain(r *run) {
 }
 
 // updateGrid returns an undecided run once its stored grid is new enough to follow a version.
-func (d Frontend) updateGrid(ctx context.Context, id string, latest publish.Base) (*publish.Work, error) {
+func (d Frontend) updateGrid(ctx context.Context, id string, latest publish.Base, now time.Time) (*publish.Work, error) {
 	for {
 		works, err := d.Ledger.Resume(ctx, id)
 		if err != nil || len(works) == 0 {
@@ -153,6 +154,7 @@ func (d Frontend) updateGrid(ctx context.Context, id string, latest publish.Base
 		}
 		grid, revision, err := d.gridFor(ctx, work.Run.Request)
 		if err == nil {
+			work.Run = caughtUp(work.Run, grid, latest, now)
 			grid, err = overHorizonOf(work.Run, grid, latest)
 		}
 		if err == nil {

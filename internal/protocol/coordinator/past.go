@@ -23,12 +23,11 @@ func begun(h publish.Horizon, version publish.Base, by time.Time) int {
 
 // keepWhatHasBegun completes a new publishing run in a study with times. Unless its request says which
 // periods to keep, it keeps those that have begun, and must be done before its first open period ends.
-func keepWhatHasBegun(run *pb.Run, grid *pb.Grid, latest publish.Base) error {
+func keepWhatHasBegun(run *pb.Run, grid *pb.Grid, latest publish.Base, now time.Time) error {
 	h, request := publish.HorizonOf(grid, grid.Start), run.Request
 	if request.WhatIf || !h.Timed() {
 		return nil
 	}
-	now := run.Submitted.AsTime()
 	if from := int(request.FromPeriod); from > 0 || request.RewritePast {
 		if passed := begun(h, latest, now.Add(-h.Period)); from < passed {
 			warn(run, "the run plans periods %d to %d anew, although they have passed", from, passed-1)
@@ -57,17 +56,51 @@ func keepWhatHasBegun(run *pb.Run, grid *pb.Grid, latest publish.Base) error {
 // checkKeepsWhatHasBegun checks a run that did not choose its own past against a version that may have
 // overtaken it. One that began with too little past to keep must not plan anew the periods that this
 // version has planned, and that have begun.
-func checkKeepsWhatHasBegun(r *run, latest publish.Base, now time.Time) error {
-	h, kept := r.horizon(), 0
-	if r.Slot != nil {
-		kept = begun(h, latest, r.Slot.Closes.AsTime())
-	} else if r.FromPeriodChosen {
-		kept = max(begun(h, latest, r.Submitted.AsTime()), begun(h, latest, now.Add(-h.Period)))
+func checkKeepsWhatHasBegun(run *pb.Run, h publish.Horizon, latest publish.Base, now time.Time) error {
+	kept := 0
+	if run.Slot != nil {
+		kept = begun(h, latest, run.Slot.Closes.AsTime())
+	} else if run.FromPeriodChosen {
+		kept = max(begun(h, latest, run.Submitted.AsTime()), begun(h, latest, now.Add(-h.Period)))
 	}
-	if int(r.Request.FromPeriod) < kept {
+	if int(run.Request.FromPeriod) < kept {
 		return fmt.Errorf("%w: version %d has meanwhile planned periods that have begun", errHorizonMoved, latest.Version.Number)
 	}
 	return nil
+}
+
+// leavesItsPastOpen reports whether it was the coordinator that chose which periods a run keeps.
+func leavesItsPastOpen(run *pb.Run) bool {
+	return (run.Slot != nil || run.FromPeriodChosen) && run.Request.BackToVersion == 0
+}
+
+// caughtUp chooses the horizon and the past of such a run again, if a version that overtook it has outdated
+// them. A run that cannot follow that version in any way is returned as it is, to be refused.
+func caughtUp(run *pb.Run, grid *pb.Grid, latest publish.Base, now time.Time) *pb.Run {
+	h := publish.HorizonOf(grid, run.Start)
+	shift, _ := latest.Shift(h)
+	askedForItsStart := run.Slot == nil && run.Request.Start != nil
+	if !leavesItsPastOpen(run) || shift < 0 && askedForItsStart || shift >= 0 && checkKeepsWhatHasBegun(run, h, latest, now) == nil {
+		return run
+	}
+	moved := proto.CloneOf(run)
+	if shift < 0 {
+		moved.Start = publish.StartOf(latest.Version.Key)
+	}
+	grid, err := overHorizonOf(moved, grid, latest)
+	if err == nil && run.Slot != nil {
+		from := begun(publish.HorizonOf(grid, moved.Start), latest, run.Slot.Closes.AsTime())
+		moved.Request.Start, moved.Request.FromPeriod = moved.Start, uint32(from)
+	} else if err == nil {
+		moved.Request.FromPeriod = 0
+		err = keepWhatHasBegun(moved, grid, latest, now)
+	}
+	if err != nil || moved.Request.FromPeriod >= grid.Periods {
+		return run
+	}
+	warn(moved, "version %d was committed first, so the run now begins at %s and keeps %d periods",
+		latest.Version.Number, moved.Start.AsTime().Format(time.RFC3339), moved.Request.FromPeriod)
+	return moved
 }
 
 // warnOfDroppedScenario notes that a run would undo a scenario, which may stand for a real event.

@@ -29,7 +29,7 @@ const (
 
 // run is an undecided run in the leader's memory.
 type run struct {
-	// Run is the record as it was read. It never changes, so effects may read it.
+	// Run is the record as it was read. Effects may read its id, but the rest can change: see caughtUp.
 	*pb.Run
 	phase phase
 	// busy is set while an effect has the run: one that steps its negotiation, or records its outcome.
@@ -37,7 +37,8 @@ type run struct {
 
 	// submittedGrid is the scenario's grid, and grid the one being negotiated: see gridAfter.
 	submittedGrid, grid *pb.Grid
-	// startingFlows are those of the base version, which a what-if keeps when another is committed.
+	// past is the version that the negotiation continues, which for a what-if may no longer be the latest.
+	past          publish.Base
 	startingFlows []*pb.Flow
 	// backTo is zero unless the run goes back to an earlier version: see pastOf.
 	backTo publish.Base
@@ -165,7 +166,8 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 	}
 	r.negotiation, r.base, r.earlier = negotiation, checkpoint.BaseVersion, checkpoint.Earlier
 	r.held = checkpoint.Held
-	r.startingFlows = l.pastOf(r).StartingFlows(r.grid.Ties, r.horizon(), int(r.Request.FromPeriod))
+	r.past = l.pastOf(r)
+	r.startingFlows = r.past.StartingFlows(r.grid.Ties, r.horizon(), int(r.Request.FromPeriod))
 	return true
 }
 
@@ -177,9 +179,13 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 		err = errJoinedMeanwhile
 	}
 	if err == nil {
-		err = checkKeepsWhatHasBegun(r, past, l.timeOfDay())
+		err = checkKeepsWhatHasBegun(r.Run, r.horizon(), past, l.timeOfDay())
 	}
-	if errors.Is(err, errHorizonMoved) {
+	if errors.Is(err, errHorizonMoved) && l.awaitsGrid(r) && leavesItsPastOpen(r.Run) {
+		// It catches up when its grid is read again, and until then this negotiation gives no order.
+		r.negotiation, r.filesRevised = l.Method.New(method.Problem{Grid: r.submittedGrid}), true
+		return
+	} else if errors.Is(err, errHorizonMoved) {
 		r.refuse(pb.Run_REFUSAL_HORIZON_MOVED, err.Error())
 		return
 	} else if err != nil {
@@ -187,11 +193,11 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 		return
 	}
 	r.earlier = &pb.Progress{Round: max(r.progress.GetRound(), r.nextRound), Solves: r.progress.GetSolves()}
-	if r.base != l.latest.Version.Number {
-		r.holding = holding{}
+	if r.base != l.latest.Version.Number && !l.staysBehind(r) {
+		r.base, r.holding = l.latest.Version.Number, holding{}
 	}
-	r.grid, r.base, r.unsaved = grid, l.latest.Version.Number, true
-	r.startingFlows = past.StartingFlows(grid.Ties, r.horizon(), from)
+	r.grid, r.unsaved = grid, true
+	r.past, r.startingFlows = past, past.StartingFlows(grid.Ties, r.horizon(), from)
 	clear(r.orders)
 	flows := past.FlowsIn(r.horizon())
 	r.negotiation = l.Method.New(method.Problem{

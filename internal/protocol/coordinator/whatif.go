@@ -5,6 +5,9 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/publish"
 )
 
 // What-ifs go through the same phases as publishing runs, but get only the leader's spare time. They are
@@ -23,6 +26,13 @@ const (
 )
 
 func isWhatIf(r *run) bool { return r.Request.WhatIf }
+
+// rolledPast reports whether a version begins later than a what-if. The what-if then stays with the version that
+// it was continuing, or goes back to the latest when it was submitted. It publishes nothing, so that undoes nothing.
+func rolledPast(run *pb.Run, grid *pb.Grid, version publish.Base) bool {
+	shift, _ := version.Shift(publish.HorizonOf(grid, run.Start))
+	return run.Request.WhatIf && shift < 0
+}
 
 // byTurn orders the agenda, and with it the what-ifs in every area's pool.
 func byTurn(a, b *run) int {
@@ -52,13 +62,22 @@ func (l *Leader) admit() {
 	if next == nil || running >= l.Limits.OrDefaults().RunningWhatIfs {
 		return
 	}
+	latest := l.latest
 	l.admitting.Start(l.Host, 0, l.guarded(next, func(ctx context.Context) func() {
 		works, err := l.Ledger.Resume(ctx, next.Id)
+		outdated := func(by publish.Base) bool {
+			return len(works) > 0 && rolledPast(works[0].Run, works[0].Grid, continued(works[0].BackTo, by))
+		}
+		if err == nil && outdated(latest) {
+			works[0].BackTo, err = l.Ledger.Continuable(ctx, works[0].GridReadAfter)
+		}
 		return func() {
 			switch {
 			case err != nil:
 				l.Log.Warn("cannot read a what-if", "run", next.Id, "error", err)
 			case len(works) == 0 || next.phase != queued: // The next refresh drops it.
+			case outdated(l.latest) && l.latest.Version != latest.Version:
+				l.admit()
 			default:
 				l.takeUp(next, works[0])
 				l.admit()

@@ -229,16 +229,25 @@ func (l Ledger) UpdateGrid(ctx context.Context, work *Work, grid *pb.Grid, revis
 }
 
 // Save stores where a run stands, with the next page of its trace if one is due, unless it has been decided.
+// The saves are counted, so that one which timed out cannot land after a later one and undo it.
 func (l Ledger) Save(ctx context.Context, id string, checkpoint *records.Checkpoint, progress *pb.Progress, page []*pb.Progress_Sample) error {
-	change := store.Change{
-		If:  []store.Condition{store.Exists(OpenKey(id))},
-		Put: []store.Entry{store.Record(checkpointKey(id), checkpoint), store.Record(progressKey(id), progress)},
+	for savesKey := workPrefix(id) + "saves"; ; {
+		var open bool
+		var saves uint64
+		if err := store.Read(ctx, l.Store, store.Has(OpenKey(id), &open), store.Count(savesKey, &saves)); err != nil || !open {
+			return err
+		}
+		change := store.Change{
+			If:  []store.Condition{store.Exists(OpenKey(id)), store.CounterAt(savesKey, saves)},
+			Put: []store.Entry{store.Record(checkpointKey(id), checkpoint), store.Record(progressKey(id), progress), store.Counter(savesKey, saves+1)},
+		}
+		if len(page) > 0 {
+			change.Put = append(change.Put, pageEntry(id, page))
+		}
+		if saved, err := l.Store.Write(ctx, change); saved || err != nil {
+			return err
+		}
 	}
-	if len(page) > 0 {
-		change.Put = append(change.Put, pageEntry(id, page))
-	}
-	_, err := l.Store.Write(ctx, change)
-	return err
 }
 
 // Prune forgets all but the last `keep` of the runs that ended without a version. A run that

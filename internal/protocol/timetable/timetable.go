@@ -134,10 +134,11 @@ func (t Timetable) Plan(s *pb.Slot, latest publish.Horizon) (start time.Time, fr
 		first.Before(rolled.Add(2*t.day)) {
 		start = rolled
 	}
+	start = t.withThePresent(start, s, first, latest)
 	if !latest.Timed() || end.Before(start) {
 		return start, 0 // There is no past to keep.
 	}
-	if start.Before(latest.Start) || first.Before(end) && !t.rolls(s) {
+	if start.Before(latest.Start) || first.Before(end) && !t.rolls(s, latest) {
 		start = latest.Start
 	}
 	if end.Before(first) {
@@ -146,9 +147,28 @@ func (t Timetable) Plan(s *pb.Slot, latest publish.Horizon) (start time.Time, fr
 	return start, max(0, int(first.Sub(start)/latest.Period))
 }
 
+// withThePresent moves a horizon's start back if it is after the slot opens, since the latest version must have
+// the present period. It goes back to the midnight before, if the horizon then still has what the slot is for.
+func (t Timetable) withThePresent(start time.Time, s *pb.Slot, first time.Time, h publish.Horizon) time.Time {
+	opens, length := s.Opens.AsTime(), time.Duration(h.Periods)*h.Period
+	// No later slot would bring in the day after such a gate.
+	aloneAcrossMidnight := t.intradayEvery == 0 && s.Closes.AsTime().After(start)
+	switch today, now := floor(opens, t.day), floor(opens, h.Period); {
+	case !start.After(opens):
+		return start
+	case first.Before(today.Add(length)) && !aloneAcrossMidnight:
+		return today
+	case first.Before(now.Add(length)):
+		return now
+	}
+	return start
+}
+
 // rolls reports whether a slot moves the horizon on even if the present one has periods left.
-func (t Timetable) rolls(s *pb.Slot) bool {
-	return s.Kind == pb.Slot_KIND_DAY_AHEAD || s.Opens.AsTime().UnixNano()/int64(t.intradayEvery)%retryEvery == retryEvery-1
+func (t Timetable) rolls(s *pb.Slot, latest publish.Horizon) bool {
+	opens := s.Opens.AsTime()
+	backToMidnight := floor(opens, t.day).Equal(opens) && !floor(latest.Start, t.day).Equal(latest.Start)
+	return s.Kind == pb.Slot_KIND_DAY_AHEAD || backToMidnight || opens.UnixNano()/int64(t.intradayEvery)%retryEvery == retryEvery-1
 }
 
 // floor rounds down to a multiple of a length, counted from a midnight.

@@ -73,6 +73,37 @@ func TestWhatEachSlotPlans(t *testing.T) {
 	}
 }
 
+// Every run commits, at some time in its slot.
+func TestTheLatestVersionAlwaysHasThePresentPeriod(t *testing.T) {
+	const quarter = 15 * time.Minute
+	for name, c := range map[string]struct {
+		closes, takes, every time.Duration
+		periods              int
+		atMidnight           bool
+	}{
+		"a gate at noon":                 {12 * time.Hour, quarter, quarter, 48, true},
+		"a gate at midnight":             {0, quarter, quarter, 48, true},
+		"a gate just after":              {5 * time.Minute, quarter, quarter, 48, true},
+		"a gate just before":             {23*time.Hour + 50*time.Minute, quarter, quarter, 48, true},
+		"only a gate at midnight":        {0, quarter, 0, 48, true},
+		"only a gate just after":         {5 * time.Minute, quarter, 0, 48, false},
+		"no gate":                        {0, 0, quarter, 48, true},
+		"no gate, and one day's horizon": {0, 0, quarter, 24, false},
+		"the same, every six hours":      {0, 0, 6 * time.Hour, 24, false},
+	} {
+		table, latest := usual, publish.Horizon{Period: time.Hour, Periods: c.periods}
+		table.dayAheadCloses, table.dayAheadTakes, table.intradayEvery = c.closes, c.takes, c.every
+		for s := table.Next(at("Sun 23:00")); s.Opens.AsTime().Before(at("Thu 12:00")); s = table.Next(s.Opens.AsTime()) {
+			start, from := table.Plan(s, latest)
+			latest.Start = start
+			replaced, end := table.Next(s.Opens.AsTime()).Closes.AsTime(), start.Add(time.Duration(c.periods)*time.Hour)
+			if start.After(s.Opens.AsTime()) || end.Before(replaced) || from >= c.periods || c.atMidnight && start.Hour() != 0 {
+				t.Errorf("%s: the slot of %v plans from period %d of %v", name, s.Opens.AsTime(), from, start)
+			}
+		}
+	}
+}
+
 func TestAnErrorNamesItsField(t *testing.T) {
 	for field, change := range map[string]func(*Timetable, *publish.Horizon){
 		"day:":              func(_ *Timetable, h *publish.Horizon) { h.Period = 7 * time.Hour },

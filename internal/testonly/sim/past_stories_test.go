@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/coordinator"
 )
 
 // plain says nothing of the past. Its horizon of three hours began so many hours before dawn.
@@ -61,14 +62,61 @@ func TestARunIsTurnedAwayWhenEveryHourHasBegun(t *testing.T) {
 	}
 }
 
-func TestARunWithNoPastIsRefusedWhenAnotherGivesItOne(t *testing.T) {
+func TestARunWithNoPastKeepsTheOneThatAnotherGivesIt(t *testing.T) {
+	for name, then := range map[string]func(*story){
+		"under one leader":   func(*story) {},
+		"through a failover": func(s *story) { s.until(afterDecision, s.usurpFor(time.Second)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, 3)
+			s.slowDown()
+			quick := s.submit(plain(time.Minute, 1))
+			s.until(ordersRound(2), carryOn)
+			overtaken := s.submit(plain(time.Minute, 1))
+			then(s)
+			first, second := s.wantCommitted(quick, 1), s.wantCommitted(overtaken, 2)
+			s.wantWarning(second, "keeps 2 periods")
+			if second.Request.FromPeriod != 2 || !slices.Equal(first.Flows[0].Mw[:2], second.Flows[0].Mw[:2]) {
+				t.Errorf("%v does not keep two hours of %v", second, first)
+			}
+		})
+	}
+}
+
+func TestARunThatNamesNoHorizonFollowsARoll(t *testing.T) {
 	s := newStory(t, 3)
 	s.slowDown()
-	quick := s.submit(plain(time.Minute, 1))
+	s.wantCommitted(s.submit(startingAt(dawn.Add(time.Hour))), 1)
+	rolling := s.submit(startingAt(dawn.Add(2 * time.Hour)))
 	s.until(ordersRound(2), carryOn)
-	overtaken := s.submit(plain(time.Minute, 1))
-	s.wantCommitted(quick, 1)
-	s.wantRefused(overtaken, pb.Run_REFUSAL_HORIZON_MOVED, 1)
+	open, named := s.submit(&pb.SubmitRunRequest{Deadline: durationpb.New(time.Minute)}), s.submit(plain(time.Minute, -1))
+	rolled := s.wantCommitted(rolling, 2)
+	if run := s.wantCommitted(open, 3); !run.Start.AsTime().Equal(rolled.Start.AsTime()) {
+		t.Errorf("the run begins at %v", run.Start)
+	}
+	if run := s.await(named); run.GetRefusal() != pb.Run_REFUSAL_HORIZON_MOVED {
+		t.Errorf("a run for the old horizon gave %v", run)
+	}
+}
+
+func TestWhatIfsOutliveARollAndAFailover(t *testing.T) {
+	s := newStory(t, 3)
+	s.limit(coordinator.Limits{RunningWhatIfs: 1})
+	s.slowDown()
+	first := s.wantCommitted(s.submit(startingAt(dawn)), 1)
+	rolling := s.submit(startingAt(dawn.Add(time.Hour)))
+	s.until(ordersRound(1), carryOn)
+	request := intraday(time.Minute)
+	request.WhatIf = true
+	running, queued := s.submit(request), s.submit(whatIf(time.Minute))
+	s.until(afterDecision, s.usurpFor(time.Second))
+	s.wantCommitted(rolling, 2)
+	for _, submitted := range []*submission{running, queued} {
+		run := s.await(submitted)
+		if from := run.Request.FromPeriod; run.Outcome != pb.Run_OUTCOME_EVALUATED || !slices.Equal(run.Flows[0].Mw[:from], first.Flows[0].Mw[:from]) {
+			t.Errorf("%v does not continue %v", run, first)
+		}
+	}
 }
 
 func TestARunThatDropsAScenarioSaysSo(t *testing.T) {

@@ -291,8 +291,8 @@ func TestARunIsRefusedWhenTheHorizonRollsPastIt(t *testing.T) {
 	}
 }
 
-// The slot opens with no past to keep. Were it to go on, it would plan anew what version 1 has begun.
-func TestAFirstSlotIsRefusedWhenAnotherRunGivesItAPast(t *testing.T) {
+// The slot opens with no past to keep. It must not plan anew what version 1 has begun.
+func TestAFirstSlotKeepsThePastThatAnotherRunGivesIt(t *testing.T) {
 	s := newStory(t, 3)
 	s.startTimetable()
 	// The run by hand is accepted well before the slot opens, and is too slow to be done by then.
@@ -302,12 +302,21 @@ func TestAFirstSlotIsRefusedWhenAnotherRunGivesItAPast(t *testing.T) {
 	byHand.Start = timestamppb.New(dawn)
 	s.wantCommitted(s.submit(byHand), 1)
 	s.runTo(2*period + storm)
-	if refused := s.wantSlots("RC")[0]; !strings.Contains(refused.Reason, "periods that have begun") {
-		t.Errorf("the slot was refused for another reason: %v", refused)
-	}
+	s.wantFirstSlotToKeep(2)
 }
 
-// Either may win. The slot commits only if it does.
+// wantFirstSlotToKeep checks that two slots have committed. The audit compares the periods that a run keeps.
+func (s *story) wantFirstSlotToKeep(periods uint32) {
+	s.t.Helper()
+	slot := s.wantSlots("CC")[0]
+	s.do(func() {
+		if run, err := s.ledger().Run(ctx, slot.Run); err != nil || run.Request.FromPeriod != periods {
+			s.t.Errorf("want %d periods kept, got %v, %v", periods, run, err)
+		}
+	})
+}
+
+// Either may win. The slot keeps a past only if it loses.
 func TestAFirstSlotRacesARunByHand(t *testing.T) {
 	for lead := -100 * ms; lead <= 100*ms; lead += 20 * ms {
 		t.Run(lead.String(), func(t *testing.T) {
@@ -318,7 +327,7 @@ func TestAFirstSlotRacesARunByHand(t *testing.T) {
 			byHand.Start = timestamppb.New(dawn)
 			version := s.await(s.submit(byHand)).GetVersion()
 			s.runTo(2*period + storm)
-			s.wantSlots(map[uint64]string{1: "RC", 2: "CC"}[version])
+			s.wantFirstSlotToKeep(map[uint64]uint32{1: 2, 2: 0}[version])
 		})
 	}
 }
