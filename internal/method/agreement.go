@@ -77,7 +77,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 // enough to that. An end may keep only the ramp from its own past, which may differ from the published one.
 func (m *market) keepRamps(meansMW table.Table) bool {
 	for k, tie := range m.coupling.RealTies() {
-		if tie.StartsWithinRamp(meansMW[k]) {
+		if tie.KeepsRamps(meansMW[k]) {
 			continue
 		}
 		for _, side := range tie.Sides {

@@ -10,7 +10,7 @@ from tieline.reference.audit import audit
 from tieline.study import load_study
 from tieline.study.documents import write_json
 
-from bench.rehearsal import Setting, rehearse
+from bench.rehearsal import Rehearsal, Setting, rehearse
 from tests.catalogue.handmade import unit_document
 
 # Each has the least cost of its open periods, in which the flow goes from 100 MW by 50 MW a period.
@@ -18,6 +18,28 @@ SCENARIOS = {
     "short": ({"demand": [100, 100, 250, 300], "shedding_price": 1000}, 261_500),
     "spare": ({"demand": [100, 100, 0, 0]}, 46_000),
 }
+
+
+def day_ahead(tmp_path: Path, negotiator: Path, patch: object) -> Rehearsal:
+    """Area a exports all that it can spare, which is 100 MW. The patch is for its scenario."""
+    tie = {"from": "a", "to": "b", "limit_mw": 500, "ramp_mw": 50}
+    write_json(tmp_path / "grid.json", {"periods": 4, "areas": ["a", "b"], "ties": {"link": tie}})
+    for name, demand_mw, most_mw, cost in ("a", 100, 200, 10), ("b", 600, 1000, 50):
+        units = {"g": unit_document(0, most_mw, cost, must_run=1)}
+        file = {"time_periods": 4, "demand": demand_mw, "reserves": 0, "thermal_generators": units}
+        write_json(tmp_path / f"areas/{name}.json", file)
+    write_json(tmp_path / "scenarios/later/areas/a.json", patch)
+    return rehearse(load_study(tmp_path), Setting(negotiator, improve_for_s=0))
+
+
+def test_plans_that_miss_the_old_flows_do_not_beat_plans_that_agree(
+    tmp_path: Path, negotiator: Path
+) -> None:
+    base = day_ahead(tmp_path, negotiator, {"demand": [100, 100.1, 100, 100]})
+    study = load_study(tmp_path, "later")
+    run = rehearse(study, Setting(negotiator, base=base, from_period=1, improve_for_s=0))
+    assert run.result
+    assert audit(study, run.result, 1, base.result).mismatch_mw < 0.01
 
 
 @pytest.mark.parametrize("bids_only", [(), ("a",)])
@@ -31,14 +53,7 @@ def test_each_party_keeps_the_ramp_from_its_own_past_and_the_bound_is_true(
     bids_only: tuple[str, ...],
 ) -> None:
     patch, least_cost = SCENARIOS[scenario]
-    tie = {"from": "a", "to": "b", "limit_mw": 500, "ramp_mw": 50}
-    write_json(tmp_path / "grid.json", {"periods": 4, "areas": ["a", "b"], "ties": {"link": tie}})
-    for name, demand_mw, most_mw, cost in ("a", 100, 200, 10), ("b", 600, 1000, 50):
-        units = {"g": unit_document(0, most_mw, cost, must_run=1)}
-        file = {"time_periods": 4, "demand": demand_mw, "reserves": 0, "thermal_generators": units}
-        write_json(tmp_path / f"areas/{name}.json", file)
-    write_json(tmp_path / "scenarios/later/areas/a.json", patch)
-    base = rehearse(load_study(tmp_path), Setting(negotiator, improve_for_s=0))
+    base = day_ahead(tmp_path, negotiator, patch)
     assert base.result
     plans = {}
     for name, mw in zip("ab", ends_mw, strict=True):

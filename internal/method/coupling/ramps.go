@@ -45,11 +45,6 @@ func (tie Tie) passesRamps(flowsMW []float64, byMW float64) bool {
 	return false
 }
 
-// StartsWithinRamp reports whether the first of some flows is within a ramp of the flow before, but for rounding.
-func (tie Tie) StartsWithinRamp(flowsMW []float64) bool {
-	return math.Abs(flowsMW[0]-tie.InitialMW) <= tie.RampMW[0]+RoundingMW
-}
-
 // negligibleMW is more than the rounding of flows leaves, even beside a limit of a billion MW.
 const negligibleMW = 1e-4
 

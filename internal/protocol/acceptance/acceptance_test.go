@@ -105,6 +105,7 @@ func TestWhatARunMayChange(t *testing.T) {
 		"listed twice":      {malformed, func(b *pb.Brief, tie *pb.Tie) { b.Ties = append(b.Ties, tie) }},
 		"an empty range":    {malformed, limits(100, -28_000)},
 		"not a number":      {malformed, limits(math.NaN(), 50)},
+		"no starting flow":  {malformed, func(b *pb.Brief, tie *pb.Tie) { b.StartingFlows = []*pb.Flow{{Tie: tie.Name}} }},
 		"too few limits":    {malformed, func(_ *pb.Brief, tie *pb.Tie) { tie.LimitMw = nil }},
 		"after the horizon": {malformed, func(b *pb.Brief, _ *pb.Tie) { b.FromPeriod = 3 }},
 

@@ -75,15 +75,22 @@ func flowOn(tie *pb.Tie, carried []*records.Carried_Tie) float64 {
 // has no record of the period before its horizon. That is then found in the versions that it continued.
 func (l Ledger) Continuable(ctx context.Context, number uint64) (Base, error) {
 	base, err := l.Base(ctx, number)
-	if err != nil || base.Basis.GetCarried() != nil || StartOf(base.Version.Key) == nil {
+	if err != nil {
 		return base, err
+	}
+	return l.withCarried(ctx, base)
+}
+
+func (l Ledger) withCarried(ctx context.Context, base Base) (Base, error) {
+	if base.Basis.GetCarried() != nil || StartOf(base.Version.GetKey()) == nil || base.Basis.GetGrid().GetPeriodMinutes() <= 0 {
+		return base, nil
 	}
 	carried, err := l.findCarried(ctx, base)
 	if err != nil && len(base.Basis.GetCarriedFlows()) > 0 && l.isArchiving(ctx) {
 		carried, err = carriedByProtocol3(base.Basis), nil // No run should wait for the archive.
 	}
 	if err != nil {
-		return base, fmt.Errorf("the flows before the horizon of version %d: %w", number, err)
+		return base, fmt.Errorf("the flows before the horizon of version %d: %w", base.Version.Number, err)
 	}
 	base.Basis = proto.CloneOf(base.Basis)
 	base.Basis.Carried = carried
@@ -102,6 +109,7 @@ func (l Ledger) findCarried(ctx context.Context, base Base) (*records.Carried, e
 		if err != nil {
 			return nil, err
 		}
+		h.Periods = max(h.Periods, int(earlier.Basis.GetGrid().GetPeriods())) // A rebuilt version with no ties has none.
 		if shift, leadsIn := earlier.Shift(h); shift != 0 || !leadsIn || earlier.Basis.GetCarried() != nil {
 			return earlier.CarriedInto(h), nil
 		}

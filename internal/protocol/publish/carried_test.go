@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
-
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
@@ -30,6 +28,7 @@ func TestTheStartingFlowIsFoundInTheVersionsBefore(t *testing.T) {
 		"a gap":                            {[]version{{hour: 0}, {hour: 5}, {hour: 5}}, none},
 		"a tie that returns":               {[]version{{hour: 0, lacksTie: true}, {hour: 4}}, 0},
 		"a tie that was left out since":    {[]version{{hour: 0}, {hour: 4, lacksTie: true}, {hour: 4}}, 13},
+		"a version without ties":           {[]version{{hour: 0}, {hour: 4, lacksTie: true}}, 13},
 		"a void version":                   {[]version{{hour: 0}, {void: true}, {hour: 4}}, 13},
 		"going back":                       {[]version{{hour: 0}, {hour: 0}, {hour: 4}, {hour: 2, backTo: 1}}, 11},
 		"going back in an earlier build":   {[]version{{hour: 0}, {hour: 0}, {hour: 4}, {hour: 2, recordedBackTo: 1}}, 11},
@@ -43,7 +42,9 @@ func TestTheStartingFlowIsFoundInTheVersionsBefore(t *testing.T) {
 			base := Base{Version: &pb.Version{Number: number, Key: key}, Basis: &records.Basis{Grid: grid}}
 			if mw := 10 * float64(number); v.void {
 				base = void(number)
-			} else if !v.lacksTie {
+			} else if v.lacksTie {
+				grid.Periods = 0 // as when it is rebuilt
+			} else {
 				grid.Ties, base.Version.Flows = []*pb.Tie{tie}, []*pb.Flow{{Tie: "link", Mw: []float64{mw, mw + 1, mw + 2, mw + 3}}}
 			}
 			change, run := appending(base), &pb.Run{Request: &pb.SubmitRunRequest{BackToVersion: v.recordedBackTo}}
@@ -51,7 +52,7 @@ func TestTheStartingFlowIsFoundInTheVersionsBefore(t *testing.T) {
 			if err := ledger.append(t.Context(), change); err != nil {
 				t.Fatal(err)
 			}
-			h = HorizonOf(grid, timestamppb.New(start))
+			h = Horizon{Start: start, Period: time.Hour, Periods: 4}
 		}
 		latest, err := ledger.Continuable(t.Context(), uint64(len(c.versions)))
 		swapped, moved := &pb.Tie{Name: "link", FromArea: "b", ToArea: "a"}, &pb.Tie{Name: "link", FromArea: "a", ToArea: "c"}

@@ -206,6 +206,9 @@ func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, e
 		if f.Grid != nil {
 			f.Run = f.record.Run
 			f.Run.Progress = cmp.Or(f.progress, f.Run.Progress)
+			if f.BackTo, err = l.withCarried(ctx, f.BackTo); err != nil { // An earlier build may have made the copy.
+				return nil, err
+			}
 			undecided = append(undecided, &f.Work)
 		}
 	}

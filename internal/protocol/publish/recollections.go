@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -87,6 +88,8 @@ func (t Recollections) version(number uint64, known Base, members []string) (Bas
 	case err != nil:
 		return Base{}, fmt.Errorf("%w: version %d: %w", ErrContradiction, number, err)
 	case whole:
+		// Only a flow tells the number of periods, and the version may have no ties.
+		base.Basis.Grid.Periods = cmp.Or(base.Basis.Grid.Periods, known.Basis.GetGrid().GetPeriods())
 		return base, nil
 	case unsure < 2:
 		return Base{}, fmt.Errorf("%w: the parts of version %d do not match its digest", ErrContradiction, number)
