@@ -15,5 +15,7 @@
 **Tests:** `TestARunWithNoPastKeepsTheOneThatAnotherGivesIt`, `TestARunThatNamesNoHorizonFollowsARoll`, `TestWhatIfsOutliveARollAndAFailover`,
 `TestAFirstSlotKeepsThePastThatAnotherRunGivesIt`, `TestACheckpointThatLandsLateUndoesNoProgress`. The first and the fourth replace tests that
 demanded the refusal, and `TestAFirstSlotRacesARunByHand` now wants the slot to commit whoever wins.
+The stand-in method of `TestARunThatUrgentOnesKeepOvertakingInheritsTheirDeadline` chose its pace at the first tick, and so changed a round's task if an
+answer came first. It now chooses at whichever comes first, as the real method does.
 
 **Cost.** A checkpoint takes one more read, for which no round waits. An open run's `start`, `from_period` and deadline can change.

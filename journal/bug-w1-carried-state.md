@@ -14,7 +14,7 @@ after bending it to that run's data, so a scenario rewrote the past.
 | Who | What it does | Where |
 |---|---|---|
 | The coordinator | Records with each version the flows before its horizon, with the ties' ends, even for ties that the version lacks. For a version without that record it looks in the versions before. It gives the starting flows to the method, to the rule for trips, and in the brief to both ends. | `publish/carried.go` |
-| An area | Keeps `initial` unbent, with the units that the version lacks. It uses its own figure for a flow if that is within 0.25 MW of the published one, and otherwise the published one. | `area/model/rolling.py` |
+| An area | Keeps `initial` unbent, with the units that the version lacks. It uses its own figure for a flow if that is within 0.25 MW of the published one, and otherwise the published one. If it has lost its plan, its file's initial conditions get the allowances of a roll. | `area/model/rolling.py` |
 | Both ends | Decide from the published flow whether a tie has tripped, so they decide alike. A flow that only rounding has stranded spreads that over its steps, by at most 0.005 MW each. | `area/model/ramp_start.py` |
 
 If an end's own flow differs from the published one, it plans within the ramp from both. The stopping test uses that same set, so

@@ -39,7 +39,8 @@ def test_plans_that_miss_the_old_flows_do_not_beat_plans_that_agree(
     study = load_study(tmp_path, "later")
     run = rehearse(study, Setting(negotiator, base=base, from_period=1, improve_for_s=0))
     assert run.result
-    assert audit(study, run.result, 1, base.result).mismatch_mw < 0.01
+    ours, theirs = (json.loads(plan)["flows"]["link"] for plan in run.result.plan_json.values())
+    assert ours == pytest.approx(theirs, abs=0.01)
 
 
 @pytest.mark.parametrize("bids_only", [(), ("a",)])

@@ -127,6 +127,12 @@ type hasty struct {
 	quick coordinator.Negotiation
 }
 
+// Receive can be the first to tell the time. After it the choice would come too late, and change a round's task.
+func (h *hasty) Receive(call method.CallName, answer *pb.Answer, left time.Duration) error {
+	h.Tick(left)
+	return h.Negotiation.Receive(call, answer, left)
+}
+
 func (h *hasty) Tick(left time.Duration) {
 	if h.quick != nil && left < 10*time.Second {
 		h.Negotiation = h.quick

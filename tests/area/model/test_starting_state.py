@@ -104,6 +104,22 @@ def test_a_ramp_holds_from_the_own_flow_and_from_the_published_one(
     assert first_flows_mw(told(timed(4, tie=RAMP | {"flow_t0_mw": 0}), 20, base)) == flows_mw
 
 
+@pytest.mark.parametrize(
+    "unit",
+    [
+        RUNNING | {"must_run": 1, "power_output_maximum": 0},
+        RUNNING | {"must_run": 1, "power_output_maximum": 30, "ramp_down_limit": 5},
+        {"must_run": 1, "time_down_minimum": 12},
+    ],
+)
+def test_an_area_that_has_lost_its_plan_gets_the_allowances_of_a_roll(unit: Any) -> None:
+    area = told(timed(4, unit, RAMP), 0, None)
+    output_mw = np.zeros(PERIODS)
+    for each in build_problem(area).units:
+        output_mw += each.must_be_on * each.maximum_mw
+    assert not rules(area, plan(output_mw.tolist()))
+
+
 def test_an_end_that_is_stranded_alone_follows_the_published_flow_down() -> None:
     tie = RAMP | {"limit_mw": [50] * 3 + [0] * 3}
     base = plan([0] * PERIODS, flow_mw=20.2)

@@ -48,14 +48,17 @@ class AreaInputs:
         """Bring a file and a base plan to the run's horizon, or raise InputError."""
         base = roll(base, brief) if base else None
         initial = base.initial if base else None
-        carried = initial is not None and initial.carried
+        # An area that has lost its plan in a restore learns of a roll from the brief.
+        rolled = bool(initial and initial.carried) or (
+            not brief.from_period and bool(brief.starting_flows)
+        )
         if isinstance(file, AreaFile):
-            file = place(name, file, brief, rolled=carried)
+            file = place(name, file, brief, rolled=rolled)
         if not brief.start_unix_ms:
             return cls(name, file, brief, base)
         record = initial_of(file, brief, initial)
-        if initial and (carried or brief.from_period > 0) and isinstance(file, AreaFile):
-            file = carry_units(file, initial)
+        if isinstance(file, AreaFile) and (rolled or brief.from_period > 0):
+            file = carry_units(file, record)
         return cls(name, file, carry_ties(brief, record), base, record)
 
     @classmethod
@@ -132,8 +135,9 @@ class AreaInputs:
 
     @property
     def follows_on(self) -> bool:
-        """Whether the run begins where an earlier plan left off, and not where its file says."""
-        return self.brief.from_period > 0 or (self.initial is not None and self.initial.carried)
+        """Whether the run continues an earlier version, which the files may now contradict."""
+        carried = self.initial is not None and self.initial.carried
+        return self.brief.from_period > 0 or carried or bool(self.brief.starting_flows)
 
     def flow_before_mw(self, tie: border_pb2.Tie) -> float | None:
         """The area's own flow on a tie in the period before the first open one, if it is known."""
