@@ -23,10 +23,25 @@ from pyomo.environ import Reals, Var, value
 GAP = 1e-3
 ONE_BUS = {"load_share": {"copperplate": 1}, "lines": {}, "generator_bus": {}, "tie_bus": {}}
 NO_STEP = {"mw": 0, "price": 0}
+TWIN = " until it trips"
 
 
 def series(values):
     return {"data_type": "time_series", "values": list(values)}
+
+
+def split_at_trips(file, network):
+    """Egret knows no trips. Until one, a twin that can stop at any output takes over."""
+    units = file["thermal_generators"]
+    for name, unit in list(units.items()):
+        if trip := unit["trips_at"]:
+            twin, later = name + TWIN, unit["fixed_on"][trip:]
+            units[twin] = unit | {"name": twin, "time_up_minimum": 1}
+            units[twin]["fixed_on"] = [1] * trip + [0] * len(later)
+            unit |= {"unit_on_t0": 0, "power_output_t0": 0, "time_up_t0": 0, "time_down_t0": 1}
+            unit["fixed_on"] = [0] * trip + later
+            if name in network["generator_bus"]:
+                network["generator_bus"][twin] = network["generator_bus"][name]
 
 
 def add_units(elements, file, network):
@@ -36,6 +51,8 @@ def add_units(elements, file, network):
         # In pglib-uc a unit's ramps also hold when it starts and stops.
         for limit, ramp in (("startup", "ramp_up_limit"), ("shutdown", "ramp_down_limit")):
             generator[f"{limit}_capacity"] = min(unit[f"ramp_{limit}_limit"], least_mw + unit[ramp])
+        if name.endswith(TWIN):
+            generator["shutdown_capacity"] = unit["power_output_maximum"]
     for name, generator in elements["generator"].items():
         generator["bus"] = network["generator_bus"].get(name[:-2], "copperplate")
 
@@ -77,8 +94,10 @@ def add_bids(elements, tie, bids, bus):
 
 def plan(request, folder):
     started, file, bids = time.monotonic(), request["file"], request["bids"]
+    network = file.get("network", ONE_BUS)
+    split_at_trips(file, network)
     (folder / "area.json").write_text(json.dumps(file))
-    data, network = create_model_data_dict(folder / "area.json"), file.get("network", ONE_BUS)
+    data = create_model_data_dict(folder / "area.json")
     elements, buses = data["elements"], dict.fromkeys(bids, "copperplate") | network["tie_bus"]
     data["system"]["reference_bus"] = next(iter(network["load_share"]))
     add_units(elements, file, network)
@@ -126,9 +145,14 @@ def answer(model, file, bids, steps):
 
     found, exports_mw = {}, {}
     for name in file["thermal_generators"]:
-        found[f"thermal/{name}/on"] = values(model.UnitOn, f"{name}_T")
-        found[f"thermal/{name}/mw"] = values(model.PowerGenerated, f"{name}_T")
-        found[f"thermal/{name}/reserve_mw"] = values(model.ReserveProvided, f"{name}_T")
+        for field, variable in (
+            ("on", model.UnitOn),
+            ("mw", model.PowerGenerated),
+            ("reserve_mw", model.ReserveProvided),
+        ):
+            key = f"thermal/{name.removesuffix(TWIN)}/{field}"
+            both = zip_longest(values(variable, f"{name}_T"), found.get(key, ()), fillvalue=0)
+            found[key] = [sum(pair) for pair in both]
     for name in file["renewable_generators"]:
         found[f"renewable/{name}"] = values(model.NondispatchablePowerUsed, f"{name}_R")
     for tie, names in steps.items():

@@ -2,16 +2,23 @@
 
 import shlex
 import sys
+from dataclasses import replace
 from importlib.util import find_spec
 from pathlib import Path
 
+import numpy as np
 import pytest
+from tieline.area.engines.own.planner import OwnPlanner
+from tieline.area.engines.planner import Bids
 from tieline.area.model.plan import Plan
+from tieline.area.validator import validate
+from tieline.external.program import ExternalProgram
 from tieline.generate import Networks, Settings, generate
 from tieline.reference.audit import audit
 from tieline.reference.central import solve_central
 from tieline.study import load_study, read_result
 
+from tests.area.model.test_trips import with_outage
 from tests.cluster.rig import NORTH, Rig
 from tests.docs.markdown import ROOT
 
@@ -37,3 +44,13 @@ def test_a_day_ahead_run_and_an_intraday_run_after_an_outage(tmp_path: Path) -> 
         rig.run("--out", out := rig.new_result(), "--from-period", 2).json()
         later = Plan.from_json(NORTH, 4, read_result(out).plan_json[NORTH])
         assert later.thermal[unit].on.tolist() == [True, True, False, False]
+
+
+@pytest.mark.skipif(not find_spec("egret"), reason="`make test` installs it")
+def test_a_unit_runs_until_its_outage_trips_it() -> None:
+    area = with_outage({"time_up_minimum": 20, "ramp_down_limit": 5}, kept=1)
+    planner = OwnPlanner(replace(area, program=ExternalProgram(command=shlex.split(COMMAND))))
+    no_bids = np.zeros((*planner.terms.shape, 2))
+    made = planner.plan(Bids(no_bids, no_bids[..., 1:], no_bids[..., 0]), 60).plan
+    assert made.thermal["g"].output_mw == pytest.approx([100, 100, 100, 100, 0, 100])
+    assert validate(area, made).valid

@@ -57,6 +57,9 @@ class Unit:
     # Must-run, minimum times left over from before period 0, and the shut-down limit then.
     must_be_on: Bools
     must_be_off: Bools
+    # A period, after 0, in which it stops whatever its shut-down limit and its ramp. The fields
+    # above keep it on until then and off for its minimum down time, and count the stop.
+    trips_at: int | None = None
 
 
 @dataclass(frozen=True)

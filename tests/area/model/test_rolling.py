@@ -146,7 +146,7 @@ SLOW = RUNNING | {"must_run": 1, "ramp_down_limit": 10, "time_down_minimum": 2}
         ({"from": 1}, [1, 0, 0, 0, 0, 0]),
         ({"from": 0, "until": 2}, [1, 0, 0, 1, 1, 1]),  # it rests for longer than the outage
         ({"from": 3, "until": 4}, [1, 1, 1, 0, 0, 1]),
-        ({"from": 2, "until": 5}, [1, 0, 0, 0, 0, 1]),  # too soon to ramp down for
+        ({"from": 2, "until": 5}, [1, 1, 0, 0, 0, 1]),  # too soon to ramp down for
         ({"from": "2030-01-01T03:59Z", "until": "2030-01-01T05:01Z"}, [1, 1, 1, 0, 0, 0]),
         ({"from": 0, "until": 1}, [1, 1, 1, 1, 1, 1]),
         ([{"from": 1}, {"from": 3, "until": 4}], [1, 0, 0, 0, 0, 0]),

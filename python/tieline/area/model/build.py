@@ -11,7 +11,7 @@ An intraday run keeps the past even where today's data contradict it:
 A run from period 0 has no such allowances if its files state their own initial conditions.
 
 In any run, a unit on outage in the first open period trips. One whose outage begins later shuts
-down in good order by then or, if its minimum time and ramps leave no way to, trips at once.
+down in good order by then or, if its minimum time and ramps leave no way to, trips then.
 A must-run unit runs between two outages if its minimum times allow it to.
 """
 

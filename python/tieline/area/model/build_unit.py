@@ -42,11 +42,16 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
             return None  # it tripped, which no minimum time or ramp can prevent
         state = _within_reach(generator, state)
     out, past_on = inputs.file.out(name)[from_period:], past.on[:from_period]
+    trips_at = None
     if out.any() and state.on:
-        state = _before_outage(generator, state, int(out.argmax()))
-        past_on = np.append(past_on, state.on)  # a trip is a stop, after which starts are hot
+        state, trips_at = _before_outage(generator, state, int(out.argmax()))
 
     must_be_on, must_be_off = _obligations(generator, state, periods)
+    if trips_at is not None:
+        must_be_on = np.arange(periods) < trips_at
+        must_be_off = ~must_be_on & (np.arange(periods) < trips_at + _rest_periods(generator))
+        # A trip is a stop, after which starts are hot.
+        past_on = np.append(past_on, must_be_on[: trips_at + 1])
     if out.any():
         must_be_off = must_be_off | out
         if generator.must_run:
@@ -57,7 +62,7 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
     if (must_be_on & must_be_off).any() or (must_be_on.any() and high < low):
         raise InfeasibleAreaError(f"unit {name} is obliged to run when it cannot")
     jump_mw = abs(_within_reach(generator, state).output_mw - state.output_mw)
-    if must_be_on[0] and jump_mw > 1e-7:
+    if jump_mw > 1e-7:  # (8) and (9) hold for a unit that stops, too
         raise InfeasibleAreaError(f"unit {name} cannot ramp from power_output_t0 into its range")
     if high < low:
         return None
@@ -73,7 +78,7 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
         startup_limit_mw=generator.ramp_startup_limit,
         shutdown_limit_mw=generator.ramp_shutdown_limit,
         min_up_periods=max(generator.time_up_minimum, 1),
-        min_down_periods=max(generator.time_down_minimum, 1),
+        min_down_periods=_rest_periods(generator),
         curve_mw=curve_mw,
         curve_cost=curve_cost,
         startups=_startups(generator, past_on, from_period + np.arange(periods)),
@@ -81,6 +86,7 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
         initial_mw=state.output_mw,
         must_be_on=must_be_on,
         must_be_off=must_be_off,
+        trips_at=trips_at or None,
     )
 
 
@@ -121,15 +127,27 @@ def _within_reach(generator: ThermalGenerator, state: _State) -> _State:
     return replace(state, output_mw=min(max(state.output_mw, lowest), highest))
 
 
-def _before_outage(generator: ThermalGenerator, state: _State, periods_left: int) -> _State:
-    """A running unit trips, unless it can shut down in the periods that are left."""
+def _rest_periods(generator: ThermalGenerator) -> int:
+    """A unit that stops is off for a period at least, or it would not have stopped."""
+    return max(generator.time_down_minimum, 1)
+
+
+def _before_outage(
+    generator: ThermalGenerator, state: _State, periods_left: int
+) -> tuple[_State, int | None]:
+    """Return a running unit's state, and the period in which it trips, if it does.
+
+    It trips as its outage begins, unless it can shut down in the periods that are left.
+    """
+    if periods_left == 0:
+        return _State(False, 0, 0.0, 0.0), 0
     low, ramp = generator.power_output_minimum, generator.ramp_down_limit
     last_mw = min(generator.ramp_shutdown_limit, low + ramp)
     highest_mw = last_mw + periods_left * ramp
-    too_soon = periods_left < max(generator.time_up_minimum - state.held_periods, 1)
+    too_soon = periods_left < generator.time_up_minimum - state.held_periods
     if too_soon or last_mw < low or state.output_mw > highest_mw + NOISE_MW:
-        return _State(False, 0, 0.0, 0.0)
-    return replace(state, output_mw=min(state.output_mw, highest_mw))
+        return state, periods_left
+    return replace(state, output_mw=min(state.output_mw, highest_mw)), None
 
 
 def _between_outages(generator: ThermalGenerator, state: _State, out: Bools) -> Bools:

@@ -40,7 +40,7 @@ def check_units(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
         _allow_for_events(fleet, start)
     tripped = _tripped_by_outage(fleet, start)
     _check_commitment(findings, fleet, start, tripped, follows_on=inputs.follows_on)
-    fleet.was_on[tripped, start], fleet.was_output_mw[tripped, start] = False, 0
+    fleet.was_on[tripped], fleet.was_output_mw[tripped] = False, 0
     _check_output(findings, fleet)
     _check_ramps(findings, fleet)
 
@@ -94,14 +94,16 @@ def _earlier_began(fleet: _Fleet) -> Floats:
 
 
 def _tripped_by_outage(fleet: _Fleet, start: int) -> Bools:
-    """The units that stop at once, and could not have shut down in good order for their outage."""
-    tripped = fleet.out.any(axis=1) & fleet.was_on[:, start] & ~fleet.on[:, start]
+    """Where a unit runs until its outage begins, and could not have shut down in good order."""
+    tripped = np.zeros_like(fleet.out)
     began = _earlier_began(fleet)[:, start]
-    for row in np.flatnonzero(tripped):
+    for row in np.flatnonzero(fleet.out.any(axis=1)):
         unit, deadline = fleet.generators[row], int(fleet.out[row].argmax())
+        if fleet.on[row, deadline] or not fleet.was_on[row, start : deadline + 1].all():
+            continue
         fallen_mw = fleet.was_output_mw[row, start] - (deadline - start) * unit.ramp_down_limit
         last_mw = max(fallen_mw, unit.power_output_minimum)
-        tripped[row] = (
+        tripped[row, deadline] = (
             deadline == start
             or deadline - began[row] < unit.time_up_minimum
             or last_mw > unit.ramp_shutdown_limit
@@ -117,7 +119,7 @@ def _check_commitment(
     period, earlier_began = np.arange(on.shape[1]), _earlier_began(fleet)
     rest = fleet.column(lambda g: g.time_down_minimum)
     warming = was_on & (period - earlier_began < fleet.column(lambda g: g.time_up_minimum))
-    warming[tripped, start] = False
+    warming[tripped] = False
     resting = ~was_on & (period - earlier_began < rest)
     findings.forbid("min_up", items, warming & ~on, "stops too soon after starting")  # (4), (13)
     findings.forbid("min_down", items, resting & on, "starts too soon after stopping")  # (5), (14)
@@ -128,7 +130,7 @@ def _check_commitment(
     for row in np.flatnonzero(fleet.out.any(axis=1)):
         # The first period in which its rest from before the run lets it start, or None if it runs.
         ready = None
-        if tripped[row]:
+        if tripped[row, start]:
             ready = start + int(rest[row, 0])
         elif not was_on[row, start]:
             ready = int(earlier_began[row, start] + rest[row, 0])

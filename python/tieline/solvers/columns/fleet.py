@@ -23,6 +23,7 @@ class Fleet(NamedTuple):
     shutdown_cap_mw: Floats
     min_up_periods: Ints
     min_down_periods: Ints
+    trips_at: Ints  # 0 if it does not
     initially_on: Bools
     initial_mw: Floats  # above the minimum
     curve: Floats  # [unit, knot, (MW, cost, slope to the right)], padded with knots at infinity
@@ -55,6 +56,7 @@ class Fleet(NamedTuple):
             shutdown_cap_mw=cap("shutdown_limit_mw"),
             min_up_periods=floats("min_up_periods").astype(np.int64),
             min_down_periods=floats("min_down_periods").astype(np.int64),
+            trips_at=np.array([unit.trips_at or 0 for unit in units], np.int64),
             initially_on=floats("initially_on").astype(np.bool_),
             initial_mw=floats("initial_mw") - minimum_mw,
             curve=_pack_curves(units),

@@ -56,6 +56,7 @@ class _Unit(NamedTuple):
     initial_mw: float
     min_up_periods: int
     min_down_periods: int
+    trips_at: int
 
 
 class _Scratch(NamedTuple):
@@ -117,6 +118,7 @@ def _schedule_fleet(
             fleet.initial_mw[u],
             fleet.min_up_periods[u],
             fleet.min_down_periods[u],
+            fleet.trips_at[u],
         )
         value, stop = _schedule_unit(fleet, u, unit, prices, masks, scratch, values[u])
         if value < values[u]:
@@ -251,9 +253,10 @@ def _run_spell(
             break
         stop = t + 1
         at_end = stop == periods
+        shuts_down = _shuts_down(unit, stop, periods)
         # The cap on output plus reserve, and the cap on output alone, if this period is the last.
-        cap_mw = _cap_mw(unit, t == start, not at_end)
-        top_mw = cap_mw if at_end else min(cap_mw, unit.ramp_down_mw)
+        cap_mw = _cap_mw(unit, t == start, shuts_down)
+        top_mw = min(cap_mw, unit.ramp_down_mw) if shuts_down else cap_mw
         may_stop = at_end or start == BEFORE or stop - start >= unit.min_up_periods
         least = value + scratch.rest_if_always_on[t] - scratch.rest_if_always_on[stop]
         may_pay = least < scratch.stop_value[stop] and least + scratch.rest_if_stopped[stop] < best
@@ -274,6 +277,12 @@ def _run_spell(
         knots = _produce(spread, count, unit, curve, energy[t], reserve[t], cap_mw, so_far)
         value = so_far[_lowest(so_far, knots), VALUE] if knots > 0 else np.inf
     return best
+
+
+@helper
+def _shuts_down(unit: _Unit, stop: int, periods: int) -> bool:
+    """Tell whether a spell ends in good order, and not with the horizon or in a trip."""
+    return stop < periods and stop != unit.trips_at
 
 
 @helper
@@ -361,7 +370,7 @@ def _trace_spell(
         is_last = t == stop - 1
         before_mw = scratch.last_mw[stop, 0] if is_last else scratch.best_before_mw[start, t]
         before_mw = min(max(before_mw, mw - unit.ramp_up_mw), mw + unit.ramp_down_mw)
-        cap_mw = _cap_mw(unit, t == start, is_last and stop < len(on))
+        cap_mw = _cap_mw(unit, t == start, is_last and _shuts_down(unit, stop, len(on)))
         on[t], output_mw[t] = True, unit.minimum_mw + mw
         reserve_mw[t] = max(0.0, min(cap_mw, before_mw + unit.ramp_up_mw) - mw)
         mw = before_mw

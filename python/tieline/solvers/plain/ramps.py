@@ -7,7 +7,7 @@ A polyhedral study of production ramping, 2016, doi:10.1007/s10107-015-0919-9.
 from tieline.solvers.builder import Builder
 from tieline.solvers.plain.capacity import Output
 from tieline.solvers.plain.headroom import headroom, initial_above_mw
-from tieline.solvers.plain.status import Status
+from tieline.solvers.plain.status import Status, trip
 from tieline.solvers.problem import Unit
 
 
@@ -33,8 +33,8 @@ def _add_ramp_up(builder: Builder, unit: Unit, status: Status, output: Output) -
 
 
 def _add_ramp_down(builder: Builder, unit: Unit, status: Status, output: Output) -> None:
-    """The fall is within the ramp, or within the shut-down limit at a stop."""
-    rows = builder.rows(len(status.on) - 1, upper=0)
+    """The fall is within the ramp, or within the shut-down limit at a stop, or is a trip."""
+    rows = builder.rows(len(status.on) - 1, upper=trip(unit)[1:] * headroom(unit).full_mw)
     builder.add(rows, output.segments[:, :-1])
     builder.add(rows, output.segments[:, 1:], -1)
     builder.add(rows, status.on[:-1], -unit.ramp_down_mw)

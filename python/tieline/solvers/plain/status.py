@@ -20,7 +20,7 @@ class Status:
 
     on: Ints
     start: Ints  # the first period on
-    stop: Ints  # the first period off
+    stop: Ints  # the first period off, unless by a trip, to which no limit of a stop applies
 
 
 def add_status(builder: Builder, unit: Unit, start_costs: Floats) -> Status:
@@ -44,12 +44,17 @@ def must_be_on(unit: Unit) -> Bools:
     lowest_mw = initial_above_mw(unit) - periods * unit.ramp_down_mw
     stoppable_mw = np.where(periods == 0, unit.ramp_down_mw, headroom(unit).last_output_mw)
     is_stuck = unit.must_be_on | (lowest_mw > stoppable_mw + ROUNDING_MW)
-    return unit.must_be_on | np.logical_and.accumulate(is_stuck)
+    return unit.must_be_on | np.logical_and.accumulate(is_stuck & ~trip(unit))
+
+
+def trip(unit: Unit) -> Bools:
+    """Mark the period in which the unit trips, if it does."""
+    return np.asarray(np.arange(len(unit.must_be_on)) == unit.trips_at)
 
 
 def _add_transitions(builder: Builder, unit: Unit, status: Status) -> None:
-    """(6), (12): on[t] - on[t-1] = start[t] - stop[t]."""
-    before = np.zeros(len(status.on))
+    """(6), (12): on[t] - on[t-1] = start[t] - stop[t] - trip[t]."""
+    before = np.where(trip(unit), -1.0, 0.0)
     before[0] = unit.initially_on
     rows = builder.rows(len(before), before, before)
     builder.add(rows, status.on)

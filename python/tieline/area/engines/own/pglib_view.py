@@ -115,6 +115,7 @@ class PglibView:
             "time_down_t0": held * (not on),
             "piecewise_production": [{"mw": mw, "cost": cost} for mw, cost in curve],
             "fixed_on": [1 if runs else 0 if rests else None for runs, rests in obliged],
+            "trips_at": unit.trips_at,
         }
 
     def _network(self, network: Network) -> dict[str, Any]:
