@@ -60,3 +60,21 @@ def test_an_own_solver_is_asked_with_its_ties_closed(
     # The lake covers six of eight hours, and gas the other two.
     assert valley(100).cost == pytest.approx(2 * (100 * 55 + 900))
     assert valley(300).finding == Finding.IMPOSSIBLE
+
+
+def test_a_series_capacitor_may_drive_more_round_a_loop_than_the_area_produces() -> None:
+    def line(reactance: float, limit_mw: float) -> dict[str, object]:
+        return {"from": "x", "to": "y", "reactance": reactance, "limit_mw": limit_mw}
+
+    def with_limit(limit_mw: float) -> Alone:
+        network = {
+            "load_share": {"x": 0, "y": 1},
+            "lines": {"plain": line(0.1, limit_mw), "compensated": line(-0.101, limit_mw)},
+            "generator_bus": {"g": "x"},
+            "tie_bus": {"ba": "y"},
+        }
+        unit = RUNNING | {"must_run": 1}
+        return go_alone(inputs(unit, demand=50, network=network))
+
+    assert with_limit(6000).cost == pytest.approx(6 * 500)
+    assert with_limit(1000).finding == Finding.IMPOSSIBLE

@@ -14,10 +14,10 @@ from tests.cluster.rig import BASIN, NORTH, Rig, write_json
 
 pytestmark = pytest.mark.xdist_group("outages")
 
-# The periods are whole days, of which two have begun. So a slow machine changes nothing, unless the
-# test runs across midnight, which it allows for.
+# The periods are whole days, of which two have begun. The second is only half over, so neither a
+# slow machine nor the time of day changes anything.
 DAYS, DAY = 8, timedelta(days=1)
-START = datetime.now(UTC).replace(hour=0, minute=0, second=0, microsecond=0) - DAY
+START = datetime.now(UTC).replace(minute=0, second=0, microsecond=0) - 1.5 * DAY
 
 
 def area(start: datetime, ties: list[str], **units: Any) -> dict[str, Any]:

@@ -155,7 +155,7 @@ def test_a_dead_replica_of_the_coordinator_is_replaced_with_no_help_from_the_are
         coordination.start(dead)
         coordination.await_ready()
         with ControlRoom(Access.open(service.basin.folder).endpoint()) as old_card:
-            assert old_card.overview().latest_version
+            eventually(lambda: old_card.overview().latest_version)
         # An area reaches this leader without a relay only if it has learnt the new address.
         endpoint = Access.open(coordination.folder).endpoint().only(dead)
         while (leader := service.leader(coordination)) != dead:

@@ -90,6 +90,15 @@ def test_the_edges_of_feasibility(tmp_path: Path, demand_mw: float, outcome: Out
     assert solve_central(study).outcome == outcome
 
 
+@pytest.mark.parametrize(
+    ("demand_mw", "outcome"), [(0, Outcome.SOLVED), (20, Outcome.INFEASIBLE_RELAXATION)]
+)
+def test_islands_without_any_generator_get_a_verdict(
+    tmp_path: Path, demand_mw: float, outcome: Outcome
+) -> None:
+    assert solve_central(two_areas(tmp_path, 2, area(0), area(demand_mw))).outcome == outcome
+
+
 def test_a_study_with_no_thermal_units_costs_nothing(tmp_path: Path) -> None:
     wind = {"wind": {"power_output_minimum": 0, "power_output_maximum": 50}}
     study = two_areas(tmp_path, 2, area(0, renewable_generators=wind), area(30), link=tie(80))

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -65,7 +66,7 @@ func inBubble(t *testing.T, test func(*testing.T, *network)) {
 
 type client struct {
 	net.Conn
-	dropped bool
+	dropped atomic.Bool
 }
 
 type from struct {
@@ -85,7 +86,7 @@ func (n *network) dial(t *testing.T, times int, host, says string) (clients []*c
 		c := &client{Conn: near}
 		n.arriving <- from{far, host}
 		go func() { _, _ = io.WriteString(near, says) }()
-		go func() { _, _ = near.Read([]byte{0}); c.dropped = true }()
+		go func() { _, _ = near.Read([]byte{0}); c.dropped.Store(true) }()
 		synctest.Wait()
 		clients = append(clients, c)
 	}
@@ -94,7 +95,7 @@ func (n *network) dial(t *testing.T, times int, host, says string) (clients []*c
 
 func alive(clients []*client) int {
 	synctest.Wait()
-	return len(slices.DeleteFunc(slices.Clone(clients), func(c *client) bool { return c.dropped }))
+	return len(slices.DeleteFunc(slices.Clone(clients), func(c *client) bool { return c.dropped.Load() }))
 }
 
 func TestIdleConnectionsKeepNobodyOutEvenAtTheirOwnAddress(t *testing.T) {

@@ -17,7 +17,7 @@ var (
 	//
 	// No release has protocol 2. Protocol 3 cannot work with 1, and a build of protocol 1 would have
 	// carried out the calls of its neighbour.
-	protocol = "3"
+	protocol = "4"
 )
 
 const (

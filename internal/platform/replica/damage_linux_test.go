@@ -8,9 +8,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"tieline/internal/platform/replica"
 	"tieline/internal/platform/replica/disk/disktest"
@@ -41,9 +43,46 @@ func damageable(t *testing.T, key string, env ...string) []*process {
 }
 
 // flip changes one bit of a record under the running process, once the record has reached its file.
+// The process does so itself, between commits. A commit copies the record to a new page, so one that
+// came between the search and the flip would leave the damage on a page that nothing reads.
 func (p *process) flip(key string, part disktest.Part) {
 	p.t.Helper()
-	eventually(p.t, func() error { return disktest.Flip(p.DataDir, key, part) })
+	eventually(p.t, func() error {
+		// A call that was given up might still flip the bit, and its repetition would then miss the record.
+		_, err := p.callWithin(time.Minute, "/flip/"+key, string(part))
+		return err
+	})
+}
+
+func TestAFlipReachesTheLiveRecordOfABusyMember(t *testing.T) {
+	t.Parallel()
+	p := processes(t, 1)[0]
+	p.env = []string{idleVariable + "=1"}
+	p.start()
+	stored := func(key string) (record string) {
+		eventually(t, func() (err error) { record, err = p.call("/stored/"+key, ""); return err })
+		return record
+	}
+	put := func(key, value string) {
+		eventually(t, func() error { _, err := p.call("/put/"+key, value); return err })
+	}
+	for i := range 8 { // A large file takes longer to search.
+		put(fmt.Sprint("ballast/", i), strings.Repeat("x", 1<<20))
+	}
+	defer repeat([]func(){func() {
+		_, _ = p.call("/rewrite/1", "")
+		_, _ = p.call("/commit", "")
+	}})()
+	for trial := range 25 {
+		key := fmt.Sprint("unread/", trial)
+		put(key, "1")
+		sound := stored(key)
+		p.flip(key, disktest.Value)
+		put(key+"/later", "1")
+		if stored(key + "/later"); stored(key) == sound {
+			t.Fatalf("the flip of %s was lost to a commit", key)
+		}
+	}
 }
 
 func (p *process) expect(key, want string) {

@@ -26,8 +26,28 @@ func Hurried(s *settings) {
 	s.upkeepInterval = time.Second
 }
 
+// Idle puts off the upkeep, and with it the search for damage, beyond the end of any test.
+func Idle(s *settings) {
+	s.upkeepInterval = 24 * time.Hour
+}
+
 // DatabaseBytes returns the size of the database, free pages included.
 func (r *Replica) DatabaseBytes() int64 { return r.etcd.Load().server.Backend().Size() }
+
+// Commit writes to the database's file what has been applied.
+func (r *Replica) Commit() { r.etcd.Load().server.Backend().ForceCommit() }
+
+// BetweenCommits calls a function while the database cannot move a record to another page.
+func (r *Replica) BetweenCommits(call func() error) error {
+	e := r.etcd.Load()
+	if e == nil {
+		return errors.New("etcd has not started")
+	}
+	batch := e.server.Backend().BatchTx()
+	batch.LockOutsideApply()
+	defer batch.Unlock()
+	return call()
+}
 
 // Leader returns the member believed to lead.
 func (r *Replica) Leader() (identity.Member, bool) {

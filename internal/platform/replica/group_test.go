@@ -204,6 +204,14 @@ func TestALeaderHandsOverBeforeItStops(t *testing.T) {
 	g := startGroup(t, 3)
 	g.put("version", "1")
 	leader, _, rest := g.roles()
+	eventually(t, func() error { // A leader that has not yet heard from the others rightly stops without one.
+		for _, m := range rest {
+			if leader.Peer(m.Name).Distance.IsCut() {
+				return fmt.Errorf("%s has not answered a probe", m.Name)
+			}
+		}
+		return nil
+	})
 	g.stop(leader)
 	// Without a handover both would follow the old leader until their election timers ran out.
 	first, _ := rest[0].Leader()

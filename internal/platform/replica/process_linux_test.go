@@ -27,6 +27,7 @@ import (
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/identity/identitytest"
 	"tieline/internal/platform/replica"
+	"tieline/internal/platform/replica/disk/disktest"
 	"tieline/internal/platform/replica/replicatest"
 )
 
@@ -38,6 +39,7 @@ const (
 	hurryVariable    = "REPLICA_TEST_HURRY"
 	tmpfsVariable    = "REPLICA_TEST_TMPFS"
 	readOnlyVariable = "REPLICA_TEST_READ_ONLY"
+	idleVariable     = "REPLICA_TEST_IDLE"
 )
 
 func TestMain(m *testing.M) {
@@ -68,6 +70,9 @@ func serve(file string) error {
 	if os.Getenv(hurryVariable) != "" {
 		options = append(options, replica.Hurried)
 	}
+	if os.Getenv(idleVariable) != "" {
+		options = append(options, replica.Idle)
+	}
 	r, err := replica.Start(node, slog.With("node", node.Name), options...)
 	if err != nil {
 		return err
@@ -90,6 +95,10 @@ func serve(file string) error {
 		change := put(key, string(value))
 		change.If = append(change.If, store.Absent(key))
 		_, err := r.Write(ctx, change)
+		return nil, err
+	})
+	handle("/put/{key...}", func(ctx context.Context, key string, value []byte) ([]byte, error) {
+		_, err := r.Write(ctx, put(key, string(value)))
 		return nil, err
 	})
 	handle("/put-if-one/{key...}", func(ctx context.Context, keys string, _ []byte) ([]byte, error) {
@@ -117,6 +126,20 @@ func serve(file string) error {
 	handle("/damage-root-and-read-storage-version", func(context.Context, string, []byte) ([]byte, error) {
 		return nil, r.ReadStorageVersionAfter(func() error { return flipRootPageNumber(node.DataDir) })
 	})
+	handle("/flip/{key...}", func(_ context.Context, key string, part []byte) ([]byte, error) {
+		return nil, r.BetweenCommits(func() error { return disktest.Flip(node.DataDir, key, disktest.Part(part)) })
+	})
+	handle("/stored/{key...}", func(_ context.Context, key string, _ []byte) (record []byte, err error) {
+		err = r.BetweenCommits(func() error {
+			records, err := disktest.Records(node.DataDir)
+			if record = fmt.Append(nil, records[key]); records[key].Key == "" {
+				return errors.Join(fmt.Errorf("the file has no record of %q", key), err)
+			}
+			return err
+		})
+		return record, err
+	})
+	handle("/commit", func(context.Context, string, []byte) ([]byte, error) { r.Commit(); return nil, nil })
 	handle("/leader", func(context.Context, string, []byte) ([]byte, error) {
 		leader, _ := r.Leader()
 		return []byte(leader.Name), nil
@@ -169,7 +192,11 @@ func (p *process) kill() {
 }
 
 func (p *process) call(path, value string) (string, error) {
-	client := http.Client{Timeout: 2 * time.Second}
+	return p.callWithin(2*time.Second, path, value)
+}
+
+func (p *process) callWithin(limit time.Duration, path, value string) (string, error) {
+	client := http.Client{Timeout: limit}
 	response, err := client.Post("http://"+p.Listen.API+path, "text/plain", strings.NewReader(value))
 	if err != nil {
 		return "", err

@@ -102,8 +102,13 @@ func seat(runs []*Branch, hosts []*worker) {
 	for _, w := range hosts {
 		seats += w.seats
 	}
+	seated := runs[:min(seats, len(runs))]
+	// Publishing runs that wait must leave the what-ifs a seat, without which they would have no share.
+	if first := slices.IndexFunc(runs, isWhatIf); first >= seats && seats > 0 {
+		seated = append(slices.Clone(seated[:seats-1]), runs[first])
+	}
 	var homeless []*Branch
-	for _, r := range runs[:min(seats, len(runs))] {
+	for _, r := range seated {
 		if slices.Contains(hosts, r.warm) && r.warm.hasRoom() {
 			r.warm.guests = append(r.warm.guests, r)
 		} else {

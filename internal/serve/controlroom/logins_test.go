@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,11 +21,11 @@ import (
 type flaky struct {
 	storetest.Memory
 	down  bool
-	reads int
+	reads atomic.Int64
 }
 
 func (f *flaky) Read(ctx context.Context, spans []store.Span) ([][]store.Entry, error) {
-	if f.reads++; f.down {
+	if f.reads.Add(1); f.down {
 		return nil, store.ErrUnavailable
 	}
 	return f.Memory.Read(ctx, spans)
@@ -172,13 +173,13 @@ func TestGuessesAreRationedAndLockNobodyOut(t *testing.T) {
 		g, began := newGroup(t), time.Now()
 		known, fresh := g.logIn(north, time.Hour), g.logIn(north, time.Hour)
 		g.expect(known, 0, nil)
-		g.reads = 0
+		g.reads.Store(0)
 		for range 10 * guessesPerSecond {
 			go g.other.check(t.Context(), "stranger", "guess")
 			synctest.Wait()
 		}
-		if g.reads > guessesPerSecond {
-			t.Errorf("guesses caused %d reads at one instant", g.reads)
+		if reads := g.reads.Load(); reads > guessesPerSecond {
+			t.Errorf("guesses caused %d reads at one instant", reads)
 		}
 		if g.expect(known, recheckInterval, nil); time.Since(began) > 0 {
 			t.Error("a known login waited")

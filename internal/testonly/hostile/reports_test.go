@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"math"
+	"strings"
 	"testing"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -9,7 +10,8 @@ import (
 )
 
 // FuzzReports has an area send any report at any turn of one run: as the reply to its order, and
-// then in the place of each order that the other areas get. A second run must commit all the same.
+// then in the place of each order that the other areas get. A second run must commit all the same,
+// unless the area says that it is ahead of the coordinator, by which it declines all its runs in its own name.
 func FuzzReports(f *testing.F) {
 	for turn := range uint8(5) {
 		for _, report := range []*pb.Report{
@@ -20,6 +22,7 @@ func FuzzReports(f *testing.F) {
 			{Body: &pb.Report_Answer{Answer: &pb.Answer{Status: pb.Answer_STATUS_BAD_INPUT}}},
 			{Body: &pb.Report_Answer{Answer: &pb.Answer{Status: pb.Answer_STATUS_SOLVED, Residual: math.NaN()}}},
 			{Body: &pb.Report_Receipt{Receipt: &pb.Receipt{OrdersInHand: []uint64{0, math.MaxUint64}}}},
+			{Body: &pb.Report_Receipt{Receipt: &pb.Receipt{Ahead: true}}},
 			{Body: &pb.Report_Recollection{Recollection: &pb.Recollection{InstalledVersion: 9, HighestEpoch: 9}}},
 		} {
 			f.Add(encode(f, report), turn)
@@ -50,8 +53,12 @@ func FuzzReports(f *testing.F) {
 		if b.outcome(attacked) == pb.Run_OUTCOME_COMMITTED {
 			t.Error("a run committed without the north's vote")
 		}
-		if outcome := b.outcome(bystander); outcome != pb.Run_OUTCOME_COMMITTED {
-			t.Errorf("the other run ended as %v", outcome)
+		other, err := b.Ledger.Run(t.Context(), bystander)
+		must(t, err)
+		declined := report.GetReceipt().GetAhead() && other.Refusal == pb.Run_REFUSAL_COORDINATOR_FAILED &&
+			strings.HasPrefix(other.Reason, "rogue remembers a later epoch or version")
+		if other.Outcome != pb.Run_OUTCOME_COMMITTED && !declined {
+			t.Errorf("the other run ended as %v: %s", other.Outcome, other.Reason)
 		}
 	})
 }

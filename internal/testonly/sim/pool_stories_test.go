@@ -144,7 +144,7 @@ func TestWhatIfsUseThePausesOfBackToBackRuns(t *testing.T) {
 }
 
 func TestWhatIfsGetAShareOfWorkersThatAreNeverIdle(t *testing.T) {
-	for _, c := range []struct{ workers, openRuns int }{{1, 1}, {1, 2}, {2, 3}} {
+	for _, c := range []struct{ workers, openRuns int }{{1, 1}, {1, 2}, {2, 3}, {1, 6}, {2, 12}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			s := newPools(t, 30, c.workers, 400*ms)
 			alone := took(s.wantCommitted(s.submit(dayAhead(time.Minute)), 1))

@@ -11,7 +11,7 @@ UNCHANGED_MW = 0.5
 
 @dataclass(frozen=True)
 class Change:
-    """One tie, from the first schedule to the second. Periods are numbered as in the second."""
+    """One tie, from the first schedule to the second. Periods and signs are as in the second."""
 
     tie: str
     periods_changed: int
@@ -38,6 +38,8 @@ def compare(first: Schedule, second: Schedule) -> Difference:
     changes = []
     for tie in sorted({*first.flows_mw, *second.flows_mw}):
         before = first.flows_mw.get(tie, [0.0] * first.periods)
+        if _ends_swapped(first, second, tie):
+            before = [-mw for mw in before]
         after = second.flows_mw.get(tie, [0.0] * second.periods)
         change_mw = [after[period] - before[period + shift] for period in periods]
         if changed := sum(abs(mw) > UNCHANGED_MW for mw in change_mw):
@@ -45,6 +47,11 @@ def compare(first: Schedule, second: Schedule) -> Difference:
             where, net_mwh = periods[change_mw.index(largest)], sum(change_mw) * second.period_hours
             changes.append(Change(tie, changed, largest, where, net_mwh, change_mw))
     return Difference(periods, sorted(changes, key=lambda change: -abs(change.largest_mw)))
+
+
+def _ends_swapped(first: Schedule, second: Schedule, tie: str) -> bool:
+    was, now = first.ties.get(tie), second.ties.get(tie)
+    return bool(was and now and (was.from_area == now.to_area or was.to_area == now.from_area))
 
 
 def _periods_between(first: Schedule, second: Schedule) -> int:

@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 import grpc
 
 # internal/platform/release/release.go has the same number, and the rule.
-PROTOCOL = 3
+PROTOCOL = 4
 HEADER = "tieline-protocol"
 
 # Every mismatch says this. A replica of protocol 1 has other words, which do not say who is behind.

@@ -77,6 +77,8 @@ class Program:
 
     def solve(self, time_limit_s: float = np.inf) -> Optimum:
         """Return an optimum, or raise InfeasibleError, TimeLimitError or SolverError."""
+        if self.highs.getNumCol() == 0:  # HiGHS gives no verdict on a programme without variables.
+            return self._optimum_of_nothing()
         # HiGHS compares the limit with a clock that runs on from one solve to the next.
         self.highs.setOptionValue("time_limit", self.highs.getRunTime() + max(time_limit_s, 0))
         verdicts = []
@@ -94,6 +96,13 @@ class Program:
                 raise InfeasibleError
             self.highs.clearSolver()
         raise SolverError(f"HiGHS ended with {', '.join(verdict.name for verdict in verdicts)}")
+
+    def _optimum_of_nothing(self) -> Optimum:
+        lp = self.highs.getLp()
+        lower, upper = np.array(lp.row_lower_), np.array(lp.row_upper_)
+        if (lower > 0).any() or (upper < 0).any():
+            raise InfeasibleError
+        return Optimum(0.0, np.zeros(0), np.zeros_like(lower))
 
     def _optimum(self) -> Optimum:
         solution = self.highs.getSolution()

@@ -5,6 +5,7 @@ import pandas as pd
 import pytest
 from tieline.api.difference import compare
 from tieline.client import BadRequestError
+from tieline.v1.border_pb2 import Tie
 
 from tests.api.exports.made import EAST, FAR, START, WEST, schedule
 
@@ -41,3 +42,10 @@ def test_versions_are_compared_at_like_times_when_the_horizon_has_rolled() -> No
     assert compare(second, first).periods == range(2, 4)
     with pytest.raises(BadRequestError, match="no period in common"):
         compare(first, schedule(start=first.time_of(4)))
+
+
+def test_a_tie_whose_ends_were_swapped_is_compared_in_one_direction() -> None:
+    first = schedule()
+    ties = {**first.ties, "cable": Tie(from_area=EAST, to_area=FAR)}
+    second = schedule(ties=ties, flows_mw={**first.flows_mw, "cable": [-1, -2, -3, 4]})
+    assert [change.change_mw for change in compare(first, second).changes] == [[0, 0, 0, 8]]

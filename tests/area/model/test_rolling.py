@@ -199,6 +199,14 @@ def test_a_must_run_unit_that_cannot_run_does_not_stop_a_roll(most_mw: int, on: 
     assert not rules(area, made)
 
 
+def test_a_quick_restart_after_a_roll_is_a_hot_start() -> None:
+    """pglib-uc's (7) would go by the long rest before the horizon, and not by the stop in it."""
+    unit = {"startup": [{"lag": 1, "cost": 5}, {"lag": 5, "cost": 1000}]}
+    base = version(timed(0, unit), plan([0] * PERIODS))
+    area = timed(PERIODS, unit, base=base, demand=[50, 0, 50, 50, 50, 50])
+    assert solve(area)[1] == pytest.approx(1000 + 5 + 10 * 250)
+
+
 def test_a_distant_outage_is_no_excuse_to_trip() -> None:
     base = version(timed(0, SLOW), plan([50] * PERIODS))
     area = timed(0, SLOW, kept=1, base=base, outages={"g": {"from": 5}})

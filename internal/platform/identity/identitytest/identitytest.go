@@ -102,7 +102,7 @@ func (a *Authorities) Issue(signer string, id identity.Identity) tls.Certificate
 	if id.Is(identity.Coordinator, identity.Gateway) {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{"localhost"}
-		template.IPAddresses = []net.IP{net.IPv4(127, 0, 0, 1)}
+		template.IPAddresses = []net.IP{net.IPv4(127, 0, 0, 1), OwnHost()}
 	}
 	return a.sign(template, a.byArea[signer])
 }
@@ -148,4 +148,10 @@ func (a *Authorities) check(err error) {
 	if err != nil {
 		a.t.Fatal(err)
 	}
+}
+
+// OwnHost returns a loopback address that no other process is given.
+func OwnHost() net.IP {
+	pid := os.Getpid()
+	return net.IPv4(127, byte(1+pid>>16), byte(pid>>8), byte(pid))
 }

@@ -64,12 +64,12 @@ func found(t testing.TB, authorities *identitytest.Authorities, node *config.Nod
 var portsTried atomic.Int64
 
 // FreeAddress returns a loopback address that can be bound again after a restart.
-// Its port is below those that the kernel hands to outgoing connections, and each
-// process starts from its own.
+// Its port is below those of local clusters and those that the kernel hands to outgoing
+// connections. Each process has a host of its own, so no other can take the port meanwhile.
 func FreeAddress(t testing.TB) string {
-	const first, count = 10_000, 10_000
+	const first, count = 10_000, 7_000
 	for range count {
-		address := fmt.Sprintf("127.0.0.1:%d", first+(int64(os.Getpid())*613+portsTried.Add(1))%count)
+		address := fmt.Sprintf("%v:%d", identitytest.OwnHost(), first+portsTried.Add(1)%count)
 		if listener, err := net.Listen("tcp", address); err == nil {
 			check(t, listener.Close())
 			return address

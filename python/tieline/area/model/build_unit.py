@@ -81,7 +81,7 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
         min_down_periods=_rest_periods(generator),
         curve_mw=curve_mw,
         curve_cost=curve_cost,
-        startups=_startups(generator, past_on, from_period + np.arange(periods)),
+        startups=_startups(generator, past_on, from_period + np.arange(periods), inputs.rolled),
         initially_on=state.on,
         initial_mw=state.output_mw,
         must_be_on=must_be_on,
@@ -183,16 +183,22 @@ def _obligations(generator: ThermalGenerator, state: _State, periods: int) -> tu
     return kept_on, never
 
 
-def _startups(generator: ThermalGenerator, past_on: Bools, period: Ints) -> tuple[Startup, ...]:
-    """(7) and (15) count time from the start of the horizon, whichever period a run starts at."""
+def _startups(
+    generator: ThermalGenerator, past_on: Bools, period: Ints, rolled: bool
+) -> tuple[Startup, ...]:
+    """(7) and (15) count time from the start of the horizon, whichever period a run starts at.
+
+    (7) ignores the stops in a horizon's first periods. After a roll they count as before it.
+    """
     was_on = np.append(generator.unit_on_t0, past_on)
     lags = period[:, None] - np.flatnonzero(was_on[:-1] & ~was_on[1:])  # since each past stop
     startups = []
     for category, colder in pairwise(generator.startup):
-        by_stop = period + 1 >= colder.lag
+        early = period + 1 < colder.lag
+        by_stop = ~early | rolled
         stopped = ((lags >= category.lag) & (lags < colder.lag)).any(axis=1)
         still_warm = period + 1 + generator.time_down_t0 <= colder.lag
-        always = np.where(by_stop, stopped, still_warm)
+        always = by_stop & stopped | early & still_warm
         startups.append(Startup(category.cost, category.lag, colder.lag, always, by_stop))
     coldest, always = generator.startup[-1], np.ones(len(period), dtype=bool)
     return (*startups, Startup(coldest.cost, coldest.lag, coldest.lag, always, ~always))

@@ -134,10 +134,14 @@ class AreaInputs:
         return own_network(self.own_solver(), self.brief) if has_reactance else None
 
     @property
+    def rolled(self) -> bool:
+        """Whether the initial conditions come from an earlier horizon."""
+        return self.initial is not None and self.initial.carried
+
+    @property
     def follows_on(self) -> bool:
         """Whether the run continues an earlier version, which the files may now contradict."""
-        carried = self.initial is not None and self.initial.carried
-        return self.brief.from_period > 0 or carried or bool(self.brief.starting_flows)
+        return self.brief.from_period > 0 or self.rolled or bool(self.brief.starting_flows)
 
     def flow_before_mw(self, tie: border_pb2.Tie) -> float | None:
         """The area's own flow on a tie in the period before the first open one, if it is known."""

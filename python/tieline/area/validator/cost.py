@@ -18,7 +18,7 @@ def plan_cost(inputs: AreaInputs, plan: Plan) -> float:
     start = inputs.brief.from_period
     return shortage_cost(inputs, plan) + math.fsum(
         _production(generator, plan.thermal[name], start)
-        + sum(_starts(generator, plan.thermal[name], start))
+        + sum(_starts(generator, plan.thermal[name], start, inputs.rolled))
         for name, generator in inputs.file.thermal_generators.items()
     )
 
@@ -60,7 +60,9 @@ def _envelope(points: tuple[tuple[float, float], ...]) -> tuple[Floats, Floats, 
     return corners, costs, last_slope
 
 
-def _starts(generator: ThermalGenerator, plan: UnitPlan, start: int) -> Iterator[float]:
+def _starts(
+    generator: ThermalGenerator, plan: UnitPlan, start: int, rolled: bool
+) -> Iterator[float]:
     stops: list[int] = []
     states = [generator.unit_on_t0, *plan.on.tolist()]
     if len(set(states)) == 1:  # Most units never switch.
@@ -69,15 +71,18 @@ def _starts(generator: ThermalGenerator, plan: UnitPlan, start: int) -> Iterator
         if was_on and not on:
             stops.append(period)
         elif on and not was_on and period >= start:
-            yield min(_open_categories(generator, period, stops))
+            yield min(_open_categories(generator, period, stops, rolled))
 
 
-def _open_categories(generator: ThermalGenerator, period: int, stops: list[int]) -> Iterator[float]:
+def _open_categories(
+    generator: ThermalGenerator, period: int, stops: list[int], rolled: bool
+) -> Iterator[float]:
     """The costs that a start in this period may choose from."""
     yield generator.startup[-1].cost
     for category, colder in pairwise(generator.startup):
-        if period < colder.lag - 1:  # (7) looks only at the time off before the horizon
-            if period + generator.time_down_t0 < colder.lag:
-                yield category.cost
-        elif any(category.lag <= period - stop < colder.lag for stop in stops):  # (15)
+        early = period < colder.lag - 1
+        if early and period + generator.time_down_t0 < colder.lag:  # (7)
+            yield category.cost
+        by_stop = rolled or not early  # (7) looks only at the time off before the first horizon
+        if by_stop and any(category.lag <= period - stop < colder.lag for stop in stops):  # (15)
             yield category.cost

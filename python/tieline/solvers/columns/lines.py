@@ -65,7 +65,9 @@ class WatchedLines:
             kinks_mw.insert(0, self.free_mw)
             slopes.insert(0, min(self.margin_price, slopes[0]))
         kinks = np.column_stack([*np.negative(kinks_mw[::-1]), *kinks_mw])
-        return Curves.table(kinks, [*np.negative(slopes[::-1]), 0, *slopes], -ample_mw, ample_mw, 0)
+        # Round a loop with a negative reactance, a MW can drive a flow of many.
+        most_mw = ample_mw * np.abs(self.factors).max(axis=1, initial=1)
+        return Curves.table(kinks, [*np.negative(slopes[::-1]), 0, *slopes], -most_mw, most_mw, 0)
 
     def shortfall_mw(self, flows_mw: Floats) -> Floats:
         """Return what the overloads of the watched flows count as, [period]."""
