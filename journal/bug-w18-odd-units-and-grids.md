@@ -12,4 +12,7 @@
 
 The second and third were found by solving a few hundred random studies with empty areas and with reactances that nearly cancel.
 
+**What failed.** The first form of the first fix also rejected a unit that is above its reach, such as one that is lost at its minimum, although that may stop.
+The random chains found it. `test_a_unit_that_is_lost_may_stop_from_its_minimum_however_slow_its_ramp` now covers it.
+
 **The cost.** None.

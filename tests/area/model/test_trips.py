@@ -1,5 +1,6 @@
 """A unit that cannot shut down in time for its outage runs until then, and trips."""
 
+from dataclasses import replace
 from itertools import product
 from typing import Any
 
@@ -64,7 +65,7 @@ def test_a_trip_before_the_outage_is_rejected(unit: dict[str, Any], stop: int) -
     area = with_outage(unit, kept=2)
     (made,), _ = solve(area)
     early = plan([100] * stop + [0] * (5 - stop) + [100]).thermal
-    found = rules(area, Plan(**vars(made) | {"thermal": {**made.thermal, **early}}))
+    found = rules(area, replace(made, thermal={**made.thermal, **early}))
     assert found & {"min_up", "ramp_down", "shutdown_limit"}
 
 
@@ -119,3 +120,10 @@ def test_a_unit_that_starts_too_far_below_its_range_can_neither_run_nor_stop() -
     assert "ramp_up" in rules(area, version(area, plan([0] * PERIODS)))
     with pytest.raises(InfeasibleAreaError, match="cannot ramp from power_output_t0"):
         build_problem(area)
+
+
+def test_a_unit_that_is_lost_may_stop_from_its_minimum_however_slow_its_ramp() -> None:
+    lost = RUNNING | {"power_output_t0": 20, "power_output_maximum": 0, "ramp_down_limit": 5}
+    area = timed(0, lost)
+    assert not rules(area, version(area, plan([0] * PERIODS)))
+    assert build_problem(area).units == ()

@@ -61,8 +61,9 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
         must_be_on |= ~must_be_off if inputs.follows_on else True
     if (must_be_on & must_be_off).any() or (must_be_on.any() and high < low):
         raise InfeasibleAreaError(f"unit {name} is obliged to run when it cannot")
-    jump_mw = abs(_within_reach(generator, state).output_mw - state.output_mw)
-    if jump_mw > 1e-7:  # (8) and (9) hold for a unit that stops, too
+    jump_mw = _within_reach(generator, state).output_mw - state.output_mw
+    # (8) holds for a unit that stops, too. One that is above its reach may still be able to stop.
+    if jump_mw > 1e-7 or (must_be_on[0] and jump_mw < -1e-7):
         raise InfeasibleAreaError(f"unit {name} cannot ramp from power_output_t0 into its range")
     if high < low:
         return None
