@@ -123,3 +123,16 @@ def test_up_starts_an_area_that_the_study_has_gained(tmp_path: Path) -> None:
         assert before.items() < rig.pids().items()
         assert rig.commit() == 2
         assert rig("schedule", "--version", 1, "--out", rig.new_result()).status == 0
+
+
+def test_down_finds_nodes_behind_a_link_and_in_a_renamed_folder(tmp_path: Path) -> None:
+    with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
+        nodes, original = [psutil.Process(pid) for pid in rig.pids().values()], rig.folder
+        try:
+            (original / "nodes").rename(tmp_path / "disk")
+            (original / "nodes").symlink_to(tmp_path / "disk")
+            rig.folder = original.rename(tmp_path / "renamed")
+            assert rig("down").status == 0
+            assert not any(map(processes.is_alive, nodes))
+        finally:
+            processes.stop(nodes)

@@ -155,6 +155,8 @@ def test_bad_requests_start_no_run(rig: Rig) -> None:
     rig("cancel", "no-such-run").assert_bad_input("no-such-run")
     rig("up", rig.study, "--replicas", 5).assert_bad_input("settings.json", "replicas")
     assert "scenario torn is skipped" in rig.up().stderr
+    rig("load").assert_bad_input(f"torn/areas/{BASIN}.json", "demand")
+    shutil.rmtree(rig.study / "scenarios/torn")
     assert rig("runs", "--json").json() == runs
 
 
@@ -213,6 +215,8 @@ def test_a_scenario_patches_the_grid_in_force_until_it_is_deleted(rig: Rig) -> N
     rig("scenarios", "--delete", "closed").assert_bad_input(str(scenario))
     shutil.rmtree(scenario)
     rig.run(*what_if).assert_bad_input("closed", "unknown")
+    assert "closed" in rig("scenarios", "--json").json()["scenarios"]  # Status 2 changes nothing.
+    assert rig("load").status == 0
     tieline("run", *dispatcher, "--deadline", 60, *what_if).assert_bad_input("closed", "unknown")
     assert "closed" not in rig("scenarios", "--json").json()["scenarios"]
 

@@ -180,3 +180,17 @@ def test_python_clients_shun_a_revoked_replica(tmp_path: Path) -> None:
     party.revoke_superseded(["north-gateway-0"])
     assert trouble() == "its certificate is not one that we trust"
     servers.close()
+
+
+def test_a_renewal_keeps_the_operators_monitoring_token(north: Party, tmp_path: Path) -> None:
+    north.enrol(node := tmp_path / "node", "worker", "w")
+    (node / "monitor.token").write_text("the operator's own")
+    north.enrol(node, "worker", "w")
+    assert (node / "monitor.token").read_text() == "the operator's own"
+
+
+def test_an_enrolment_that_must_fail_issues_nothing(north: Party, coordination: Party) -> None:
+    before = contents(north.folder.parent)
+    with pytest.raises(BadRequestError, match="belongs to"):
+        north.enrol(coordination.folder, "operator", "ann")
+    assert contents(north.folder.parent) == before

@@ -104,3 +104,14 @@ def test_trade_pays_and_every_scenario_costs(tmp_path: Path) -> None:
 def test_a_bad_option_is_named(changes: dict[str, Any]) -> None:
     with pytest.raises(InputError, match=f"^--{next(iter(changes))}: "):
         Settings(**changes)
+
+
+@pytest.mark.parametrize("file", ["grid.json", "scenarios/tie-outage/notes.md"])
+def test_what_a_person_has_written_is_never_replaced(tmp_path: Path, file: str) -> None:
+    generate(tmp_path, SMALL)
+    (tmp_path / file).parent.mkdir(exist_ok=True)
+    (tmp_path / file).write_text("{}")
+    before = files(tmp_path)
+    with pytest.raises(InputError, match=file):
+        generate(tmp_path, replace(SMALL, seed=2))
+    assert files(tmp_path) == before and (tmp_path / file).read_text() == "{}"

@@ -37,6 +37,7 @@ AT_COORDINATOR = {
     "BorderService/Locate": GATEWAYS,
     "BorderService/Inquire": GATEWAYS,
     "CoordinatorService/LoadGrid": DISPATCHERS,
+    "CoordinatorService/CheckInput": DISPATCHERS,
     "CoordinatorService/LoadScenario": DISPATCHERS,
     "CoordinatorService/DeleteScenario": DISPATCHERS,
     "CoordinatorService/ListScenarios": VIEWERS,

@@ -7,10 +7,11 @@ import socket
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
+from datetime import timedelta
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
-from tieline.client import ControlRoom
+from tieline.client import ControlRoom, Coordinator
 from tieline.operations.cluster import Cluster, Node, processes
 from tieline.v1.control_room_pb2 import GetHealthResponse
 
@@ -92,6 +93,19 @@ def test_every_role_counts_the_run(rig: Rig, cluster: Cluster) -> None:
     eventually(lambda: totals(cluster, "coordinator-0")["tieline_latest_version"] == run["version"])
     committed = totals(cluster, "coordinator-0", outcome="committed")
     assert committed["tieline_run_seconds_count"] == run["version"]
+
+
+def test_a_cancelled_run_counts_as_refused(rig: Rig, cluster: Cluster) -> None:
+    def refusals() -> float:
+        counted = totals(cluster, "coordinator-0", kind="publishing", outcome="refused")
+        return counted["tieline_run_seconds_count"]
+
+    before = refusals()
+    with rig.paused(f"{BASIN}-worker-0"), Coordinator(cluster.endpoint()) as coordinator:
+        run = coordinator.submit(timedelta(minutes=5))
+        coordinator.cancel(run.id)
+        coordinator.cancel(run.id)
+    assert refusals() == before + 1
 
 
 def test_load_shedding_is_shown_to_its_own_operator_only(rig: Rig, cluster: Cluster) -> None:

@@ -146,6 +146,11 @@ func (d Frontend) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb
 	if err == nil {
 		err = d.checkRoom(ctx, request) // The timetable's runs do not come this way.
 	}
+	if err != nil && request.Key != "" { // Another copy of the request may have been stored meanwhile, and be what is in the way.
+		if run, again := d.Ledger.Submitted(ctx, request); !errors.Is(again, publish.ErrNotFound) {
+			return run, again
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

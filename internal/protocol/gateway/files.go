@@ -13,6 +13,7 @@ import (
 	"tieline/internal/host/machine"
 	"tieline/internal/host/once"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/publish"
 )
 
@@ -97,6 +98,16 @@ func ReadArea(ctx context.Context, s store.Store) (*pb.GetAreaResponse, error) {
 		response.Json, err = decompress(compressed)
 	}
 	return response, err
+}
+
+// Lacks reports whether an area has yet to load its file, and to accept the ties of a grid.
+func Lacks(ctx context.Context, s store.Store) (file, ties bool, err error) {
+	var loaded bool
+	if err := store.Read(ctx, s, store.Has(areaKey, &loaded)); err != nil {
+		return false, false, err
+	}
+	accepted, err := acceptance.Read(ctx, s)
+	return !loaded, !slices.ContainsFunc(accepted.Files, func(limits *pb.TieLimits) bool { return limits.Scenario == "" }), err
 }
 
 // Scenarios lists those for which the area has a patch.

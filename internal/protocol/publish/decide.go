@@ -133,6 +133,9 @@ func (l Ledger) decide(ctx context.Context, record *records.Run, latest uint64, 
 		return nil, err
 	}
 	if decided {
+		if l.Decided != nil {
+			l.Decided(record.Run)
+		}
 		return record, nil
 	}
 	stored, err := l.record(ctx, id)

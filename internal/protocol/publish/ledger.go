@@ -47,6 +47,8 @@ func numbered(kind string, number uint64) string { return fmt.Sprintf("%s/%012d"
 // Ledger is the coordinator's side: the runs and the versions.
 type Ledger struct {
 	Store store.Store
+	// Decided, if set, is told of each outcome that is stored through this value.
+	Decided func(*pb.Run)
 }
 
 // Accept stores a new run and returns it, or returns the run that already has its key. If there is

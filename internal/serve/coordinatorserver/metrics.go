@@ -39,6 +39,13 @@ func observe(run *pb.Run) {
 	runRounds.WithLabelValues(kind).Add(float64(run.Progress.GetRound()))
 }
 
+// observeUnlessCancelled is for the leader, which may come upon a cancellation. The replica that stored it has counted it.
+func observeUnlessCancelled(run *pb.Run) {
+	if run.Refusal != pb.Run_REFUSAL_CANCELLED {
+		observe(run)
+	}
+}
+
 // startCounting publishes the zeros, without which an alert would miss the first refusal.
 func startCounting() {
 	runSeconds.WithLabelValues(publishing, label(pb.Run_OUTCOME_COMMITTED))

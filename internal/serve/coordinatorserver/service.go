@@ -46,6 +46,7 @@ var (
 
 	policy = rpc.Policy{
 		api.CoordinatorServiceLoadGridProcedure:         dispatchers,
+		api.CoordinatorServiceCheckInputProcedure:       dispatchers,
 		api.CoordinatorServiceLoadScenarioProcedure:     dispatchers,
 		api.CoordinatorServiceDeleteScenarioProcedure:   dispatchers,
 		api.CoordinatorServiceListScenariosProcedure:    viewers,
@@ -90,7 +91,7 @@ type Service struct {
 // NewService returns a service that does nothing until its Handler is served and it is Run.
 func NewService(node *config.Node, r *replica.Replica, method coordinator.Method, log *slog.Logger) *Service {
 	startCounting()
-	ledger, limits := publish.Ledger{Store: archive.Behind(store.Reconciled(r), node)}, coordinator.Limits(node.Limits)
+	ledger, limits := publish.Ledger{Store: archive.Behind(store.Reconciled(r), node), Decided: observe}, coordinator.Limits(node.Limits)
 	s := &Service{
 		node: node, replica: r, clock: clock.NewWatch(r.Clocks(), log),
 		frontend:       coordinator.Frontend{Ledger: ledger, Limits: limits, Clock: r.Clocks().Now, Random: rand.Uint64, TrustedAreas: node.Credentials.Areas},
@@ -133,6 +134,10 @@ func (s *Service) Run(ctx context.Context) error {
 	go s.clock.Run(ctx)
 	go s.border.keeper.Watch(ctx)
 	return s.replica.Lead(ctx, s.border.lead)
+}
+
+func (s *Service) CheckInput(ctx context.Context, request *pb.CheckInputRequest) (*pb.CheckInputResponse, error) {
+	return &pb.CheckInputResponse{}, s.frontend.CheckInput(ctx, request)
 }
 
 func (s *Service) SubmitRun(ctx context.Context, request *pb.SubmitRunRequest) (*pb.SubmitRunResponse, error) {

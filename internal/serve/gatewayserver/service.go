@@ -140,7 +140,12 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	if err == nil {
 		unconfirmed, err = publish.FilesUnconfirmed(ctx, s.area.Store)
 	}
+	var noFile, noTies bool
+	if err == nil {
+		noFile, noTies, err = gateway.Lacks(ctx, s.area.Store)
+	}
 	return &pb.GetStatusResponse{
+		NoFile: noFile, NoAcceptedTies: noTies,
 		Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, Workers: names,
 		Links: presence.Links(s.replica), FilesUnconfirmed: unconfirmed, Expiries: presence.Expiries(s.node.Credentials),
 		Mismatches: s.leadership.mismatchTexts(),

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from enum import IntEnum
 
 from tieline.client import BadRequestError, UnavailableError
+from tieline.common import changed
 from tieline.common.engine_error import EngineError
 
 log = logging.getLogger(__name__)
@@ -20,14 +21,20 @@ class Status(IntEnum):
 
 
 def status_of(error: Exception) -> Status | None:
-    """None for an error that is a bug of ours."""
+    """None for an error that is a bug of ours. Status 2 promises that nothing was changed."""
     if isinstance(error, UnavailableError):
         return Status.UNAVAILABLE
+    if not _is_bad_input(error):
+        return None
+    return Status.UNAVAILABLE if changed.anything() else Status.BAD_INPUT
+
+
+def _is_bad_input(error: Exception) -> bool:
     if isinstance(error, BadRequestError | EngineError | OSError):
-        return Status.BAD_INPUT
+        return True
     from tieline.study import InputError
 
-    return Status.BAD_INPUT if isinstance(error, InputError) else None
+    return isinstance(error, InputError)
 
 
 def tell(text: str, facts: Mapping[str, object], *, as_json: bool) -> None:
@@ -36,6 +43,9 @@ def tell(text: str, facts: Mapping[str, object], *, as_json: bool) -> None:
 
 
 def report(error: Exception, *, as_json: bool) -> None:
-    log.error("%s", error)
+    text = str(error)
+    if changed.anything() and _is_bad_input(error):
+        text += "\nPart of the command had been carried out by then. Mend this, and give it again."
+    log.error("%s", text)
     if as_json:
-        print(json.dumps({"error": str(error)}))
+        print(json.dumps({"error": text}))

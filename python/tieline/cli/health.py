@@ -76,6 +76,12 @@ class Health:
             f"{name} is held at an earlier plan in the latest version" for name in held
         ]
 
+    def review_files(self, area: str, status: GetStatusResponse) -> None:
+        if status.no_file:
+            self.obstacles.append(f"{area} has no file: run `tieline load`")
+        if status.no_accepted_ties:
+            self.obstacles.append(f"{area} has accepted no ties: run `tieline load`")
+
     def warn_of_expiries(self, reported: Iterable[Expiry]) -> None:
         self.warnings += expiries.warnings(reported)
 
@@ -116,6 +122,8 @@ def of_local(cluster: Cluster) -> Health:
         members = [node.name for node in cluster.replicas(area)]
         ready = {name: seen.statuses[name].store for name in members if name in seen.statuses}
         health.review_group(area, members, ready)
+    for area in cluster.members:
+        health.review_files(area, seen.group(area) or GetStatusResponse())
     coordinator = seen.group(None)
     health.warn_of_links(seen.statuses.values(), coordinator=coordinator is not None)
     health.warn_of_expiries(each for status in seen.statuses.values() for each in status.expiries)
@@ -196,6 +204,7 @@ def _add_own_area(health: Health, area: str, endpoint: Endpoint, *, coordinator:
         health.add(name, "gateway", area, state, address=endpoint.addresses[name])
     if group.files_unconfirmed:
         health.obstacles.append(awaits_confirmation(area))
+    health.review_files(area, group)
     for worker in group.workers:
         health.add(worker, "worker", area, "ready")
     lack = f"{area} has no {'worker' if group.node else 'ready replica'}"

@@ -101,6 +101,7 @@ def load(
         if study and str(study.resolve()) != cluster.settings.study:
             raise BadRequestError(f"{study}: this cluster's study is {cluster.settings.study}")
         checked = loading.changed_study(cluster)
+        loading.check_scenarios(cluster, study_changed=checked is not None)
         if checked and leaving.awaits_stopped_gateway(cluster, checked.study.grid.areas):
             from tieline.operations.cluster import lifecycle
 
@@ -109,7 +110,7 @@ def load(
             loading.load_checked(cluster, checked)
         else:
             loading.reload_public_files(cluster)
-        loading.load_scenarios(cluster)
+        loading.load_scenarios(cluster, skip_unusable=False)
         loading.load_restored(cluster)
         study, parts = Path(cluster.settings.study), ["grid", *cluster.members]
     elif study:

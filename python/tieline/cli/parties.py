@@ -131,6 +131,9 @@ def sign(
     as_json: options.Json = False,
 ) -> None:
     """Issue a certificate to a node or a person that has requested one."""
+    if out.is_dir():
+        raise BadRequestError(f"--out: {out} is a folder")
+    options.check_out(out.parent)
     with _signing(folder) as party:
         party.sign(request, role, name, days).write(out)
     _say(as_json, [f"Take {out} to {name}, for `tieline enrol accept`."], grant=str(out))

@@ -4,6 +4,7 @@ import json
 import logging
 import sys
 from datetime import timedelta
+from functools import partial
 from importlib import import_module
 from pathlib import Path
 from typing import Annotated, NoReturn
@@ -15,6 +16,7 @@ from tieline.cli.exits import Status
 from tieline.cli.outcome import outcome_of, report_of, summary_of
 from tieline.client import Access, BadRequestError, Coordinator, UnavailableError, results
 from tieline.client.improving import improvement
+from tieline.common import changed
 from tieline.operations.cluster import Cluster, loading
 from tieline.v1.coordinator_pb2 import Run
 
@@ -75,12 +77,10 @@ def run(
     wanted = improvement(good_enough_gap, options.time_to_improve(improve_for))
     options.check_out(out)
     access = Access.open(folder)
-    if scenario and Cluster.is_in(folder):
-        loading.load_scenario(Cluster.open(folder), scenario)
     with Coordinator(access.endpoint()) as coordinator:
-        submitted = coordinator.submit(
+        submit = partial(
+            coordinator.submit,
             time_allowed,
-            scenario=scenario,
             from_period=from_period,
             what_if=what_if,
             key=key,
@@ -89,8 +89,14 @@ def run(
             improvement=wanted,
             allow_hold=allow_hold,
         )
-        decided = _wait_for(coordinator, submitted, out)
-    _conclude(decided, *_collect(access, decided, out), as_json=as_json)
+        if scenario and Cluster.is_in(folder):
+            loading.load_scenario(Cluster.open(folder), scenario, partial(submit, check_only=True))
+        has_loaded = changed.anything()
+        decided = _wait_for(coordinator, submit(scenario=scenario), out)
+    status, error = _collect(access, decided, out)
+    if has_loaded and status == Status.BAD_INPUT:
+        status = Status.REFUSED
+    _conclude(decided, status, error, as_json=as_json)
 
 
 def follow(

@@ -120,8 +120,9 @@ def validate(
 
     only = None if area is None else [area]
     loaded, scenarios = load_study(study, only=only), scenario_names(study)
+    loaded.check_horizon()
     for scenario in scenarios:
-        load_study(study, scenario, only)
+        load_study(study, scenario, only).check_horizon()
     areas, ties, periods = len(loaded.areas), len(loaded.grid.ties), loaded.grid.periods
     text = (
         f"{study} is valid: {area or f'{areas} areas'}, {ties} ties, "

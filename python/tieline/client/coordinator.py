@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from datetime import datetime, timedelta
 
 from tieline.client.endpoint import Endpoint
-from tieline.client.errors import MismatchError, TurnedAwayError, UnavailableError
+from tieline.client.errors import BadRequestError, MismatchError, TurnedAwayError, UnavailableError
 from tieline.client.replicas import HEDGE_S, Replicas
 from tieline.client.tickets import ticket
 from tieline.v1 import audit_pb2
@@ -37,16 +37,24 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
 
     def load_grid(self, grid: pb.Grid) -> None:
         request = pb.LoadGridRequest(grid=grid, ticket=self._ticket())
-        self.call(lambda stub: stub.LoadGrid, request, self._patience_s)
+        self.change(lambda stub: stub.LoadGrid, request, self._patience_s)
+
+    def check(self, request: pb.CheckInputRequest) -> None:
+        """Raises what loading the grid or submitting the run would raise now."""
+        try:
+            self.call(lambda stub: stub.CheckInput, request, self._patience_s)
+        except BadRequestError as error:
+            if "may not make this call" not in str(error):  # A replica of protocol 3 lacks it.
+                raise
 
     def load_scenario(self, name: str, patch: pb.GridPatch | None = None) -> None:
         """Makes a scenario known. Each of its runs applies the patch to the grid then in force."""
         request = pb.LoadScenarioRequest(scenario=name, patch=patch, ticket=self._ticket())
-        self.call(lambda stub: stub.LoadScenario, request, self._patience_s)
+        self.change(lambda stub: stub.LoadScenario, request, self._patience_s)
 
     def delete_scenario(self, name: str) -> None:
         request = pb.DeleteScenarioRequest(scenario=name, ticket=self._ticket())
-        self.call(lambda stub: stub.DeleteScenario, request, self._patience_s)
+        self.change(lambda stub: stub.DeleteScenario, request, self._patience_s)
 
     def confirm_files(self, mark: str = "") -> None:
         """Lets the group publish again after a restore. At other times it does nothing.
@@ -54,7 +62,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         It fails if the group has been restored since `mark` was read.
         """
         request = pb.ConfirmFilesRequest(ticket=self._ticket(mark))
-        self.call(lambda stub: stub.ConfirmFiles, request, self._patience_s)
+        self.change(lambda stub: stub.ConfirmFiles, request, self._patience_s)
 
     def scenarios(self) -> pb.ListScenariosResponse:
         request = pb.ListScenariosRequest()
@@ -69,7 +77,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
     ) -> None:
         """With the `mark` of a listing, it fails if these ties' outages have been changed since."""
         request = pb.ChangeTieOutagesRequest(add=add, remove=remove, ticket=self._ticket(mark))
-        self.call(lambda stub: stub.ChangeTieOutages, request, self._patience_s)
+        self.change(lambda stub: stub.ChangeTieOutages, request, self._patience_s)
 
     def submit(
         self,
@@ -83,10 +91,12 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         back_to_version: int = 0,
         improvement: pb.Improvement | None = None,
         allow_hold: bool = False,
+        check_only: bool = False,
     ) -> pb.Run:
         """Starts a run, or returns the run that was started with the same `key`.
 
         In a study with times, a publishing run without `from_period` keeps what has begun.
+        With `check_only` it raises the same errors for bad input, but starts no run.
         """
         request = pb.SubmitRunRequest(
             # Without a key, asking a second replica could start a second run.
@@ -102,9 +112,12 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         request.deadline.FromTimedelta(deadline)
         if start:
             request.start.FromDatetime(start)
+        if check_only:
+            self.check(pb.CheckInputRequest(run=request))
+            return pb.Run()
         patience_s = min(self._patience_s, deadline.total_seconds() + GRACE_S)
         try:
-            run = self.call(lambda stub: stub.SubmitRun, request, patience_s).run
+            run = self.change(lambda stub: stub.SubmitRun, request, patience_s).run
         except (TurnedAwayError, MismatchError):
             raise
         except UnavailableError as error:
@@ -147,7 +160,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
     def cancel(self, run_id: str) -> pb.Run:
         """Refuses the run, unless it already has an outcome."""
         request = pb.CancelRunRequest(run=run_id)
-        return self.call(lambda stub: stub.CancelRun, request, self._patience_s).run
+        return self.change(lambda stub: stub.CancelRun, request, self._patience_s).run
 
     def runs(self, limit: int = 0) -> list[pb.Run]:
         """The newest runs, without their flows."""
@@ -162,7 +175,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
     def set_timetable(self, timetable: pb.Timetable | None) -> None:
         """Replaces the timetable from its next slot on. None stops it."""
         request = pb.SetTimetableRequest(timetable=timetable, ticket=self._ticket())
-        self.call(lambda stub: stub.SetTimetable, request, self._patience_s)
+        self.change(lambda stub: stub.SetTimetable, request, self._patience_s)
 
     def timetable(self, limit: int = 0, date: str = "") -> pb.GetTimetableResponse:
         """The timetable, its next slot, and the newest slots or those of one date."""

@@ -42,7 +42,7 @@ class Gateway(Replicas[GatewayServiceStub]):
             outage_changes=outage_changes,
             ticket=self._ticket(mark),
         )
-        return self.call(lambda stub: stub.LoadArea, request, self._patience_s).revision
+        return self.change(lambda stub: stub.LoadArea, request, self._patience_s).revision
 
     def area(self) -> pb.GetAreaResponse:
         """The latest revision of the area's file."""
@@ -58,7 +58,7 @@ class Gateway(Replicas[GatewayServiceStub]):
         It fails if the group has been restored since `mark` was read.
         """
         request = coordinator_pb2.ConfirmFilesRequest(ticket=self._ticket(mark))
-        self.call(lambda stub: stub.ConfirmFiles, request, self._patience_s)
+        self.change(lambda stub: stub.ConfirmFiles, request, self._patience_s)
 
     def scenarios(self) -> coordinator_pb2.ListScenariosResponse:
         """The scenarios for which the area has a patch."""
@@ -96,11 +96,11 @@ class Gateway(Replicas[GatewayServiceStub]):
         request = acceptance_pb2.AcceptTiesRequest(
             grids=grids, keep_earlier=keep_earlier, ticket=self._ticket()
         )
-        self.call(lambda stub: stub.AcceptTies, request, self._patience_s)
+        self.change(lambda stub: stub.AcceptTies, request, self._patience_s)
 
     def cap_what_ifs(self, cap: acceptance_pb2.WhatIfCap | None) -> acceptance_pb2.Acceptance:
         request = acceptance_pb2.CapWhatIfsRequest(cap=cap, ticket=self._ticket())
-        return self.call(lambda stub: stub.CapWhatIfs, request, self._patience_s).acceptance
+        return self.change(lambda stub: stub.CapWhatIfs, request, self._patience_s).acceptance
 
     def acceptance(self) -> acceptance_pb2.Acceptance:
         request = acceptance_pb2.GetAcceptanceRequest()
@@ -113,7 +113,9 @@ class Gateway(Replicas[GatewayServiceStub]):
 
     def leave(self) -> None:
         """Lets the coordination service take the area out of the grid."""
-        self.call(lambda stub: stub.Leave, pb.LeaveRequest(ticket=self._ticket()), self._patience_s)
+        self.change(
+            lambda stub: stub.Leave, pb.LeaveRequest(ticket=self._ticket()), self._patience_s
+        )
 
     def forget_epoch(self, epoch: int) -> None:
         """Has the area follow the coordinator again, after it was told of a false epoch."""

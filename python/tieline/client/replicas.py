@@ -20,6 +20,7 @@ import grpc
 from tieline.client.endpoint import Endpoint
 from tieline.client.errors import BadRequestError, MismatchError, TurnedAwayError, UnavailableError
 from tieline.client.protocol import mismatch
+from tieline.common import changed
 
 Stub = TypeVar("Stub")
 Request = TypeVar("Request")
@@ -107,6 +108,21 @@ class Replicas(Generic[Stub]):
             raise UnavailableError(race.failures())
         finally:
             race.abandon()
+
+    def change(
+        self,
+        method: Callable[[Stub], grpc.UnaryUnaryMultiCallable[Request, Response]],
+        request: Request,
+        patience_s: float,
+    ) -> Response:
+        """A call that changes something, unless it raises BadRequestError."""
+        try:
+            response = self.call(method, request, patience_s)
+        except UnavailableError:
+            changed.note()  # It may have.
+            raise
+        changed.note()
+        return response
 
 
 class _Race:

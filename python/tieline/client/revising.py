@@ -19,14 +19,14 @@ from tieline.v1.gateway_pb2 import GetAreaResponse
 
 def replace_file(gateway: Gateway, file: Source) -> int:
     """Loads a whole file, and returns its revision. The outages in force stay."""
-    _check(gateway, file, None, gateway.area().json or file.content)
+    _check(_accepted(gateway), file)
     return load_keeping_outages(gateway, file.content)
 
 
 def patch_file(gateway: Gateway, patch: Source) -> int:
     """Applies a JSON Merge Patch to the file for good, and returns the new revision."""
     held, file = _held(gateway)
-    _check(gateway, file, patch, file.content)
+    _check(_accepted(gateway), file, patch)
     old = file.decode()
     patched = merge_patch(old, patch.decode())
     unit_outages.warn_of_dropped(old, patched)
@@ -36,7 +36,7 @@ def patch_file(gateway: Gateway, patch: Source) -> int:
 def load_patch(gateway: Gateway, scenario: str, patch: Source) -> int:
     """Loads the area's part of a scenario, and returns the revision that it was checked against."""
     held, file = _held(gateway)
-    _check(gateway, file, patch, file.content)
+    _check(_accepted(gateway, scenario), file, patch)
     gateway.load_area(patch.content, scenario, mark=held.mark)
     return held.revision
 
@@ -56,7 +56,7 @@ def change_file(gateway: Gateway, name: str, change: Callable[[dict[str, Any]], 
     held, file = _held(gateway)
     change(document := file.decode())
     changed = Source(name, json.dumps(document).encode())
-    _check(gateway, changed, None, file.content)
+    _check(None, changed)  # An outage must not wait for a file that fits newly accepted ties.
     return _load(gateway, changed.content, held)
 
 
@@ -76,32 +76,35 @@ def _held(gateway: Gateway) -> tuple[GetAreaResponse, Source]:
     return held, Source(f"revision {held.revision} at the gateway", held.json)
 
 
-def _check(gateway: Gateway, file: Source, patch: Source | None, earlier: bytes) -> None:
-    """The grid is not at hand, but a file without `start` has as many periods as the last such."""
-    new: dict[str, Any] = file.decode()
-    if "solver" in new:
-        _check_own(gateway, file, patch)
-        return
-    old = json.loads(earlier)
-    periods = (new if old.get("start") else old).get("time_periods")
-    brief = Brief(periods=periods if isinstance(periods, int) and 0 < periods < 2**17 else 0)
-    parse_area_sources(brief, file, patch)
+def _accepted(gateway: Gateway, scenario: str = "") -> Brief | None:
+    """The periods and the ties of the runs that the area has agreed to answer, if it has."""
+    files = gateway.acceptance().files
+    grids = [f for f in files if f.scenario == scenario] or [f for f in files if not f.scenario]
+    if not grids:
+        return None
+    last = grids[-1]  # While one grid replaces another, both are accepted.
+    ties = [
+        Tie(
+            name=tie.name,
+            from_area=tie.from_area,
+            to_area=tie.to_area,
+            limit_mw=[tie.limit_mw] * last.periods,
+            reverse_limit_mw=[tie.reverse_limit_mw] * last.periods,
+            reactance=1.0 if tie.has_reactance else None,
+        )
+        for tie in last.ties
+    ]
+    return Brief(periods=last.periods, period_ms=last.period_ms, ties=ties)
 
 
-def _check_own(gateway: Gateway, file: Source, patch: Source | None) -> None:
-    """An own solver must be told its ties and periods, which the latest version shows."""
-    latest = gateway.schedule()
-    if not latest.flows:
-        if "outages" in merge_patch(file.decode(), patch.decode() if patch else {}):
-            raise BadRequestError(f"{file.name}: outages: is for pglib-uc files")
-        return
-    # The version may still have the past flows of a tie that the grid has lost since.
-    grids = [limits for limits in gateway.acceptance().files if not limits.scenario]
-    ties = [flow.tie for flow in latest.flows]
-    ties = [tie for tie in ties if all(any(t.name == tie for t in grid.ties) for grid in grids)]
-    brief = Brief(
-        periods=len(latest.flows[0].mw),
-        period_ms=round(latest.period_minutes * 60_000),
-        ties=[Tie(name=tie) for tie in ties],
-    )
+def _check(brief: Brief | None, file: Source, patch: Source | None = None) -> None:
+    """Without a brief, the file is checked by itself, which an own solver cannot do."""
+    if brief is None:
+        new: dict[str, Any] = file.decode()
+        if "solver" in new:
+            if "outages" in merge_patch(new, patch.decode() if patch else {}):
+                raise BadRequestError(f"{file.name}: outages: is for pglib-uc files")
+            return
+        periods = new.get("time_periods")
+        brief = Brief(periods=periods if isinstance(periods, int) and 0 < periods < 2**17 else 0)
     parse_area_sources(brief, file, patch)

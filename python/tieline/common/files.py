@@ -9,6 +9,8 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from pathlib import Path
 
+from tieline.common import changed
+
 
 def write(path: Path, content: bytes, mode: int = 0o644) -> None:
     """Replaces a file so that a reader, or a power cut, finds the old one or the new one."""
@@ -18,7 +20,10 @@ def write(path: Path, content: bytes, mode: int = 0o644) -> None:
         file.write(content)
         file.flush()
         os.fsync(file.fileno())
+    differs = not path.is_file() or path.read_bytes() != content
     partial.replace(path)
+    if differs:
+        changed.note()
 
 
 def write_json(path: Path, document: object) -> None:
@@ -59,6 +64,7 @@ def replacing(path: Path) -> Iterator[Path]:
             shutil.copymode(path, partial)
         yield partial
         partial.replace(path)
+        changed.note()
     except OSError as error:
         raise OSError(error.errno, error.strerror, str(path)) from None
     finally:

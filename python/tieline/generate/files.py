@@ -1,6 +1,5 @@
 """From a draft to the files of a study, its scenarios and their witnesses."""
 
-import shutil
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -10,13 +9,13 @@ import numpy as np
 from tieline.area.model.plan import SHED, Plan
 from tieline.common.arrays import Floats
 from tieline.generate.draft import BASE, COLD_SNAP, WIND_FORECAST, Draft
+from tieline.generate.folder import write_study
 from tieline.generate.loop_flows import admit, draw_reactances, spliced, with_physical_flows
 from tieline.generate.network import Layout, draw_layout, draw_network
 from tieline.generate.ties import TieDraft
 from tieline.generate.updates import ONE_MORE_MW, draw_updates
 from tieline.study import InputError, Result
 from tieline.study.area_file import ThermalGenerator
-from tieline.study.documents import write_json
 
 TIE_OUTAGE, UNIT_LOSS, ROTA = "tie-outage", "unit-loss", "rota"
 EVERY_SCENARIO = (
@@ -43,16 +42,13 @@ class GeneratedStudy:
     witnesses: Witnesses
 
     def write(self, out: Path) -> None:
-        """Write the study, over one generated earlier if there is one."""
+        """Write the study, over one generated earlier if nobody has edited that."""
         documents = {f"areas/{name}.json": area for name, area in self.areas.items()}
         for scenario, patches in self.scenarios.items():
             documents |= {f"scenarios/{scenario}/{file}": patch for file, patch in patches.items()}
         try:
-            for scenario in EVERY_SCENARIO:
-                for stale in list(out.glob(f"scenarios/{scenario}")):
-                    shutil.rmtree(stale)
-            for file, document in (documents | {"grid.json": self.grid}).items():
-                write_json(out / file, document)
+            stale = (path for name in EVERY_SCENARIO for path in out.glob(f"scenarios/{name}"))
+            write_study(out, documents | {"grid.json": self.grid}, stale)
         except OSError as error:
             raise InputError(str(out), "", f"cannot be written: {error.strerror}") from None
 

@@ -2,18 +2,20 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 from pathlib import Path
 from typing import Self
 
 from tieline.common.known_fields import COMMENT_PREFIX
 from tieline.external.program import SOLVER, ExternalProgram
 from tieline.study.area_file import AreaFile, parse_area_sources
-from tieline.study.documents import Source
+from tieline.study.documents import Source, validated
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import check_file_name
 from tieline.study.grid_file import GridFile, parse_grid
 from tieline.study.model_file import SUFFIXES, read_area_source
 from tieline.study.own_file import OwnFile
+from tieline.study.placing import place
 from tieline.study.times import unix_ms
 from tieline.v1 import border_pb2, coordinator_pb2
 
@@ -53,6 +55,14 @@ class Study:
     def worker_solvers(self) -> dict[str, str]:
         """What each area's workers must be set up with, where that is not the default."""
         return self.own_solvers | {name: p.as_solver() for name, p in self.programs.items()}
+
+    def check_horizon(self) -> None:
+        """Raise InputError if a file does not reach over the horizon of grid.json."""
+        for name, file in self.areas.items() if self.grid.start else ():
+            if isinstance(file, AreaFile):
+                place(name, file, self.brief(name), rolled=False)
+            elif file.document.get("start"):  # The empty document is the past.
+                validated(partial(file.open, self.brief(name)), {}, f"areas/{name}.json")
 
     def brief(self, area: str, from_period: int = 0) -> border_pb2.Brief:
         """What the coordinator would tell an area about a run, less the run's own identifiers."""

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from pydantic import Field
 
+from tieline.common import changed
 from tieline.common.arrays import Floats
 from tieline.common.files import locked_folder, replacing
 from tieline.study.documents import Source, parse
@@ -56,7 +57,9 @@ def write_result(folder: Path, result: Result) -> None:
             replacements.enter_context(replacing(folder / file)).write_bytes(document + b"\n")
         # The schedule goes first and comes back last, so a folder that has one is whole.
         for old in [folder / "schedule.json", *folder.glob("dispatch/*.json")]:
-            old.unlink(missing_ok=True)
+            with suppress(FileNotFoundError):
+                old.unlink()
+                changed.note()
 
 
 def _with_version(plan: Source, version: int | None) -> bytes:

@@ -786,6 +786,53 @@ class LoadGridResponse(_message.Message):
 Global___LoadGridResponse: _TypeAlias = LoadGridResponse  # noqa: Y015
 
 @_typing.final
+class CheckInputRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    GRID_FIELD_NUMBER: _builtins.int
+    LEAVING_AREAS_FIELD_NUMBER: _builtins.int
+    RUN_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def grid(self) -> Global___Grid: ...
+    @_builtins.property
+    def leaving_areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The areas that will have agreed to leave by the time that the grid is loaded."""
+
+    @_builtins.property
+    def run(self) -> Global___SubmitRunRequest:
+        """It is checked against the grid in force."""
+
+    def __init__(
+        self,
+        *,
+        grid: Global___Grid | None = ...,
+        leaving_areas: _abc.Iterable[_builtins.str] | None = ...,
+        run: Global___SubmitRunRequest | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "run", b"run"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "leaving_areas", b"leaving_areas", "run", b"run"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___CheckInputRequest: _TypeAlias = CheckInputRequest  # noqa: Y015
+
+@_typing.final
+class CheckInputResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___CheckInputResponse: _TypeAlias = CheckInputResponse  # noqa: Y015
+
+@_typing.final
 class LoadScenarioRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -1509,12 +1556,17 @@ class GetStatusResponse(_message.Message):
     EXPIRIES_FIELD_NUMBER: _builtins.int
     MISMATCHES_FIELD_NUMBER: _builtins.int
     STORE_FIELD_NUMBER: _builtins.int
+    NO_FILE_FIELD_NUMBER: _builtins.int
+    NO_ACCEPTED_TIES_FIELD_NUMBER: _builtins.int
     node: _builtins.str
     leader: _builtins.str
     """The replica that leads this group, and its epoch."""
     epoch: _builtins.int
     files_unconfirmed: _builtins.bool
     """The group was restored from a backup, and publishes nothing until ConfirmFiles is called."""
+    no_file: _builtins.bool
+    """At a gateway: the area has loaded no file, or has accepted no grid's ties, and so can answer no run."""
+    no_accepted_ties: _builtins.bool
     @_builtins.property
     def attending_areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """At the coordinator: the areas that have replied to its leader in the last 2 s, and can answer a task."""
@@ -1548,10 +1600,12 @@ class GetStatusResponse(_message.Message):
         expiries: _abc.Iterable[_trust_pb2.Expiry] | None = ...,
         mismatches: _abc.Iterable[_builtins.str] | None = ...,
         store: Global___StoreHealth | None = ...,
+        no_file: _builtins.bool = ...,
+        no_accepted_ties: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["store", b"store"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["attending_areas", b"attending_areas", "epoch", b"epoch", "expiries", b"expiries", "files_unconfirmed", b"files_unconfirmed", "leader", b"leader", "links", b"links", "mismatches", b"mismatches", "node", b"node", "store", b"store", "workers", b"workers"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attending_areas", b"attending_areas", "epoch", b"epoch", "expiries", b"expiries", "files_unconfirmed", b"files_unconfirmed", "leader", b"leader", "links", b"links", "mismatches", b"mismatches", "no_accepted_ties", b"no_accepted_ties", "no_file", b"no_file", "node", b"node", "store", b"store", "workers", b"workers"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -41,6 +41,11 @@ class CoordinatorServiceStub:
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.LoadGridRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_coordinator__pb2.LoadGridResponse.FromString,
                 _registered_method=True)
+        self.CheckInput = channel.unary_unary(
+                '/tieline.v1.CoordinatorService/CheckInput',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.CheckInputRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.CheckInputResponse.FromString,
+                _registered_method=True)
         self.LoadScenario = channel.unary_unary(
                 '/tieline.v1.CoordinatorService/LoadScenario',
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.LoadScenarioRequest.SerializeToString,
@@ -129,6 +134,14 @@ class CoordinatorServiceServicer:
 
     def LoadGrid(self, request, context):
         """LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def CheckInput(self, request, context):
+        """CheckInput fails as LoadGrid or SubmitRun would now, and changes nothing. A caller that must change
+        other things before such a call asks first.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -253,6 +266,11 @@ def add_CoordinatorServiceServicer_to_server(servicer, server):
                     request_deserializer=tieline_dot_v1_dot_coordinator__pb2.LoadGridRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_coordinator__pb2.LoadGridResponse.SerializeToString,
             ),
+            'CheckInput': grpc.unary_unary_rpc_method_handler(
+                    servicer.CheckInput,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.CheckInputRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.CheckInputResponse.SerializeToString,
+            ),
             'LoadScenario': grpc.unary_unary_rpc_method_handler(
                     servicer.LoadScenario,
                     request_deserializer=tieline_dot_v1_dot_coordinator__pb2.LoadScenarioRequest.FromString,
@@ -362,6 +380,33 @@ class CoordinatorService:
             '/tieline.v1.CoordinatorService/LoadGrid',
             tieline_dot_v1_dot_coordinator__pb2.LoadGridRequest.SerializeToString,
             tieline_dot_v1_dot_coordinator__pb2.LoadGridResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def CheckInput(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.CoordinatorService/CheckInput',
+            tieline_dot_v1_dot_coordinator__pb2.CheckInputRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.CheckInputResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -36,6 +36,10 @@ class CoordinatorServiceStub:
     def __new__(cls, channel: _aio.Channel) -> CoordinatorServiceAsyncStub: ...
     LoadGrid: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.LoadGridRequest, _coordinator_pb2.LoadGridResponse]
     """LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it."""
+    CheckInput: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.CheckInputRequest, _coordinator_pb2.CheckInputResponse]
+    """CheckInput fails as LoadGrid or SubmitRun would now, and changes nothing. A caller that must change
+    other things before such a call asks first.
+    """
     LoadScenario: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.LoadScenarioRequest, _coordinator_pb2.LoadScenarioResponse]
     """LoadScenario makes a scenario known. Each of its runs applies the patch to the grid then in force."""
     DeleteScenario: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.DeleteScenarioRequest, _coordinator_pb2.DeleteScenarioResponse]
@@ -77,6 +81,10 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
     def __init__(self, channel: _aio.Channel) -> None: ...
     LoadGrid: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.LoadGridRequest, _coordinator_pb2.LoadGridResponse]  # type: ignore[assignment]
     """LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it."""
+    CheckInput: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.CheckInputRequest, _coordinator_pb2.CheckInputResponse]  # type: ignore[assignment]
+    """CheckInput fails as LoadGrid or SubmitRun would now, and changes nothing. A caller that must change
+    other things before such a call asks first.
+    """
     LoadScenario: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.LoadScenarioRequest, _coordinator_pb2.LoadScenarioResponse]  # type: ignore[assignment]
     """LoadScenario makes a scenario known. Each of its runs applies the patch to the grid then in force."""
     DeleteScenario: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.DeleteScenarioRequest, _coordinator_pb2.DeleteScenarioResponse]  # type: ignore[assignment]
@@ -121,6 +129,16 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.LoadGridResponse, _abc.Awaitable[_coordinator_pb2.LoadGridResponse]]:
         """LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it."""
+
+    @_abc_1.abstractmethod
+    def CheckInput(
+        self,
+        request: _coordinator_pb2.CheckInputRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.CheckInputResponse, _abc.Awaitable[_coordinator_pb2.CheckInputResponse]]:
+        """CheckInput fails as LoadGrid or SubmitRun would now, and changes nothing. A caller that must change
+        other things before such a call asks first.
+        """
 
     @_abc_1.abstractmethod
     def LoadScenario(

@@ -1453,6 +1453,104 @@ func (*LoadGridResponse) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
+type CheckInputRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Grid  *Grid                  `protobuf:"bytes,1,opt,name=grid,proto3" json:"grid,omitempty"`
+	// The areas that will have agreed to leave by the time that the grid is loaded.
+	LeavingAreas []string `protobuf:"bytes,2,rep,name=leaving_areas,json=leavingAreas,proto3" json:"leaving_areas,omitempty"`
+	// It is checked against the grid in force.
+	Run           *SubmitRunRequest `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckInputRequest) Reset() {
+	*x = CheckInputRequest{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckInputRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckInputRequest) ProtoMessage() {}
+
+func (x *CheckInputRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckInputRequest.ProtoReflect.Descriptor instead.
+func (*CheckInputRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CheckInputRequest) GetGrid() *Grid {
+	if x != nil {
+		return x.Grid
+	}
+	return nil
+}
+
+func (x *CheckInputRequest) GetLeavingAreas() []string {
+	if x != nil {
+		return x.LeavingAreas
+	}
+	return nil
+}
+
+func (x *CheckInputRequest) GetRun() *SubmitRunRequest {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+type CheckInputResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckInputResponse) Reset() {
+	*x = CheckInputResponse{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckInputResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckInputResponse) ProtoMessage() {}
+
+func (x *CheckInputResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckInputResponse.ProtoReflect.Descriptor instead.
+func (*CheckInputResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
+}
+
 type LoadScenarioRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Scenario string                 `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
@@ -1465,7 +1563,7 @@ type LoadScenarioRequest struct {
 
 func (x *LoadScenarioRequest) Reset() {
 	*x = LoadScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1575,7 @@ func (x *LoadScenarioRequest) String() string {
 func (*LoadScenarioRequest) ProtoMessage() {}
 
 func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1588,7 @@ func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioRequest.ProtoReflect.Descriptor instead.
 func (*LoadScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LoadScenarioRequest) GetScenario() string {
@@ -1522,7 +1620,7 @@ type LoadScenarioResponse struct {
 
 func (x *LoadScenarioResponse) Reset() {
 	*x = LoadScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1632,7 @@ func (x *LoadScenarioResponse) String() string {
 func (*LoadScenarioResponse) ProtoMessage() {}
 
 func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1645,7 @@ func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioResponse.ProtoReflect.Descriptor instead.
 func (*LoadScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 type DeleteScenarioRequest struct {
@@ -1560,7 +1658,7 @@ type DeleteScenarioRequest struct {
 
 func (x *DeleteScenarioRequest) Reset() {
 	*x = DeleteScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1670,7 @@ func (x *DeleteScenarioRequest) String() string {
 func (*DeleteScenarioRequest) ProtoMessage() {}
 
 func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1683,7 @@ func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioRequest.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteScenarioRequest) GetScenario() string {
@@ -1610,7 +1708,7 @@ type DeleteScenarioResponse struct {
 
 func (x *DeleteScenarioResponse) Reset() {
 	*x = DeleteScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1720,7 @@ func (x *DeleteScenarioResponse) String() string {
 func (*DeleteScenarioResponse) ProtoMessage() {}
 
 func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1733,7 @@ func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioResponse.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 type ListScenariosRequest struct {
@@ -1646,7 +1744,7 @@ type ListScenariosRequest struct {
 
 func (x *ListScenariosRequest) Reset() {
 	*x = ListScenariosRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1756,7 @@ func (x *ListScenariosRequest) String() string {
 func (*ListScenariosRequest) ProtoMessage() {}
 
 func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1769,7 @@ func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosRequest.ProtoReflect.Descriptor instead.
 func (*ListScenariosRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 type ListScenariosResponse struct {
@@ -1689,7 +1787,7 @@ type ListScenariosResponse struct {
 
 func (x *ListScenariosResponse) Reset() {
 	*x = ListScenariosResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1799,7 @@ func (x *ListScenariosResponse) String() string {
 func (*ListScenariosResponse) ProtoMessage() {}
 
 func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1812,7 @@ func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosResponse.ProtoReflect.Descriptor instead.
 func (*ListScenariosResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListScenariosResponse) GetScenarios() []string {
@@ -1752,7 +1850,7 @@ type ChangeTieOutagesRequest struct {
 
 func (x *ChangeTieOutagesRequest) Reset() {
 	*x = ChangeTieOutagesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1862,7 @@ func (x *ChangeTieOutagesRequest) String() string {
 func (*ChangeTieOutagesRequest) ProtoMessage() {}
 
 func (x *ChangeTieOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1875,7 @@ func (x *ChangeTieOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTieOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTieOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeTieOutagesRequest) GetRemove() []*TieOutage {
@@ -1816,7 +1914,7 @@ type ChangeTieOutagesResponse struct {
 
 func (x *ChangeTieOutagesResponse) Reset() {
 	*x = ChangeTieOutagesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1926,7 @@ func (x *ChangeTieOutagesResponse) String() string {
 func (*ChangeTieOutagesResponse) ProtoMessage() {}
 
 func (x *ChangeTieOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1939,7 @@ func (x *ChangeTieOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTieOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTieOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 type ListTieOutagesRequest struct {
@@ -1852,7 +1950,7 @@ type ListTieOutagesRequest struct {
 
 func (x *ListTieOutagesRequest) Reset() {
 	*x = ListTieOutagesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1962,7 @@ func (x *ListTieOutagesRequest) String() string {
 func (*ListTieOutagesRequest) ProtoMessage() {}
 
 func (x *ListTieOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1975,7 @@ func (x *ListTieOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTieOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ListTieOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 type ListTieOutagesResponse struct {
@@ -1897,7 +1995,7 @@ type ListTieOutagesResponse struct {
 
 func (x *ListTieOutagesResponse) Reset() {
 	*x = ListTieOutagesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2007,7 @@ func (x *ListTieOutagesResponse) String() string {
 func (*ListTieOutagesResponse) ProtoMessage() {}
 
 func (x *ListTieOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2020,7 @@ func (x *ListTieOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTieOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ListTieOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListTieOutagesResponse) GetOutages() []*TieOutage {
@@ -1976,7 +2074,7 @@ type ConfirmFilesRequest struct {
 
 func (x *ConfirmFilesRequest) Reset() {
 	*x = ConfirmFilesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2086,7 @@ func (x *ConfirmFilesRequest) String() string {
 func (*ConfirmFilesRequest) ProtoMessage() {}
 
 func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2099,7 @@ func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmFilesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmFilesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConfirmFilesRequest) GetTicket() *Ticket {
@@ -2019,7 +2117,7 @@ type ConfirmFilesResponse struct {
 
 func (x *ConfirmFilesResponse) Reset() {
 	*x = ConfirmFilesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2129,7 @@ func (x *ConfirmFilesResponse) String() string {
 func (*ConfirmFilesResponse) ProtoMessage() {}
 
 func (x *ConfirmFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2142,7 @@ func (x *ConfirmFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmFilesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmFilesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 type SubmitRunRequest struct {
@@ -2074,7 +2172,7 @@ type SubmitRunRequest struct {
 
 func (x *SubmitRunRequest) Reset() {
 	*x = SubmitRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2184,7 @@ func (x *SubmitRunRequest) String() string {
 func (*SubmitRunRequest) ProtoMessage() {}
 
 func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2197,7 @@ func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SubmitRunRequest) GetKey() string {
@@ -2181,7 +2279,7 @@ type SubmitRunResponse struct {
 
 func (x *SubmitRunResponse) Reset() {
 	*x = SubmitRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2291,7 @@ func (x *SubmitRunResponse) String() string {
 func (*SubmitRunResponse) ProtoMessage() {}
 
 func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2304,7 @@ func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunResponse.ProtoReflect.Descriptor instead.
 func (*SubmitRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SubmitRunResponse) GetRun() *Run {
@@ -2226,7 +2324,7 @@ type GetRunRequest struct {
 
 func (x *GetRunRequest) Reset() {
 	*x = GetRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2336,7 @@ func (x *GetRunRequest) String() string {
 func (*GetRunRequest) ProtoMessage() {}
 
 func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2349,7 @@ func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunRequest.ProtoReflect.Descriptor instead.
 func (*GetRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetRunRequest) GetRun() string {
@@ -2277,7 +2375,7 @@ type GetRunResponse struct {
 
 func (x *GetRunResponse) Reset() {
 	*x = GetRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2387,7 @@ func (x *GetRunResponse) String() string {
 func (*GetRunResponse) ProtoMessage() {}
 
 func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2400,7 @@ func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunResponse.ProtoReflect.Descriptor instead.
 func (*GetRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetRunResponse) GetRun() *Run {
@@ -2321,7 +2419,7 @@ type GetTraceRequest struct {
 
 func (x *GetTraceRequest) Reset() {
 	*x = GetTraceRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2431,7 @@ func (x *GetTraceRequest) String() string {
 func (*GetTraceRequest) ProtoMessage() {}
 
 func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2444,7 @@ func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceRequest.ProtoReflect.Descriptor instead.
 func (*GetTraceRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetTraceRequest) GetRun() string {
@@ -2371,7 +2469,7 @@ type GetTraceResponse struct {
 
 func (x *GetTraceResponse) Reset() {
 	*x = GetTraceResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2481,7 @@ func (x *GetTraceResponse) String() string {
 func (*GetTraceResponse) ProtoMessage() {}
 
 func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2494,7 @@ func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceResponse.ProtoReflect.Descriptor instead.
 func (*GetTraceResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetTraceResponse) GetRun() *Run {
@@ -2437,7 +2535,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2547,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2560,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListRunsRequest) GetLimit() uint32 {
@@ -2481,7 +2579,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2591,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2604,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -2525,7 +2623,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2635,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2648,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -2569,7 +2667,7 @@ type CancelRunResponse struct {
 
 func (x *CancelRunResponse) Reset() {
 	*x = CancelRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2679,7 @@ func (x *CancelRunResponse) String() string {
 func (*CancelRunResponse) ProtoMessage() {}
 
 func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2692,7 @@ func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunResponse.ProtoReflect.Descriptor instead.
 func (*CancelRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CancelRunResponse) GetRun() *Run {
@@ -2614,7 +2712,7 @@ type GetScheduleRequest struct {
 
 func (x *GetScheduleRequest) Reset() {
 	*x = GetScheduleRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2724,7 @@ func (x *GetScheduleRequest) String() string {
 func (*GetScheduleRequest) ProtoMessage() {}
 
 func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2737,7 @@ func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*GetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetScheduleRequest) GetVersion() uint64 {
@@ -2658,7 +2756,7 @@ type GetScheduleResponse struct {
 
 func (x *GetScheduleResponse) Reset() {
 	*x = GetScheduleResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2768,7 @@ func (x *GetScheduleResponse) String() string {
 func (*GetScheduleResponse) ProtoMessage() {}
 
 func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2781,7 @@ func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleResponse.ProtoReflect.Descriptor instead.
 func (*GetScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetScheduleResponse) GetSchedule() *Schedule {
@@ -2704,7 +2802,7 @@ type SetTimetableRequest struct {
 
 func (x *SetTimetableRequest) Reset() {
 	*x = SetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2814,7 @@ func (x *SetTimetableRequest) String() string {
 func (*SetTimetableRequest) ProtoMessage() {}
 
 func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2827,7 @@ func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*SetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetTimetableRequest) GetTimetable() *Timetable {
@@ -2754,7 +2852,7 @@ type SetTimetableResponse struct {
 
 func (x *SetTimetableResponse) Reset() {
 	*x = SetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2864,7 @@ func (x *SetTimetableResponse) String() string {
 func (*SetTimetableResponse) ProtoMessage() {}
 
 func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2877,7 @@ func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*SetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
 }
 
 type GetTimetableRequest struct {
@@ -2794,7 +2892,7 @@ type GetTimetableRequest struct {
 
 func (x *GetTimetableRequest) Reset() {
 	*x = GetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2904,7 @@ func (x *GetTimetableRequest) String() string {
 func (*GetTimetableRequest) ProtoMessage() {}
 
 func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2917,7 @@ func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*GetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetTimetableRequest) GetLimit() uint32 {
@@ -2849,7 +2947,7 @@ type GetTimetableResponse struct {
 
 func (x *GetTimetableResponse) Reset() {
 	*x = GetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +2959,7 @@ func (x *GetTimetableResponse) String() string {
 func (*GetTimetableResponse) ProtoMessage() {}
 
 func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +2972,7 @@ func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*GetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetTimetableResponse) GetTimetable() *Timetable {
@@ -2906,7 +3004,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3016,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3029,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{42}
 }
 
 type GetStatusResponse struct {
@@ -2950,15 +3048,18 @@ type GetStatusResponse struct {
 	// This replica's own, and those of the workers connected to it.
 	Expiries []*Expiry `protobuf:"bytes,20,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	// Who must upgrade, if this replica is turning gateways or workers away for their protocol, or is turned away.
-	Mismatches    []string     `protobuf:"bytes,25,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
-	Store         *StoreHealth `protobuf:"bytes,30,opt,name=store,proto3" json:"store,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mismatches []string     `protobuf:"bytes,25,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
+	Store      *StoreHealth `protobuf:"bytes,30,opt,name=store,proto3" json:"store,omitempty"`
+	// At a gateway: the area has loaded no file, or has accepted no grid's ties, and so can answer no run.
+	NoFile         bool `protobuf:"varint,60,opt,name=no_file,json=noFile,proto3" json:"no_file,omitempty"`
+	NoAcceptedTies bool `protobuf:"varint,61,opt,name=no_accepted_ties,json=noAcceptedTies,proto3" json:"no_accepted_ties,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3071,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3084,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetStatusResponse) GetNode() string {
@@ -3056,6 +3157,20 @@ func (x *GetStatusResponse) GetStore() *StoreHealth {
 	return nil
 }
 
+func (x *GetStatusResponse) GetNoFile() bool {
+	if x != nil {
+		return x.NoFile
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetNoAcceptedTies() bool {
+	if x != nil {
+		return x.NoAcceptedTies
+	}
+	return false
+}
+
 // StoreHealth describes one replica's copy of its group's store.
 type StoreHealth struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -3077,7 +3192,7 @@ type StoreHealth struct {
 
 func (x *StoreHealth) Reset() {
 	*x = StoreHealth{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3204,7 @@ func (x *StoreHealth) String() string {
 func (*StoreHealth) ProtoMessage() {}
 
 func (x *StoreHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3217,7 @@ func (x *StoreHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHealth.ProtoReflect.Descriptor instead.
 func (*StoreHealth) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StoreHealth) GetUsedBytes() uint64 {
@@ -3186,7 +3301,7 @@ type Progress_Sample struct {
 
 func (x *Progress_Sample) Reset() {
 	*x = Progress_Sample{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3198,7 +3313,7 @@ func (x *Progress_Sample) String() string {
 func (*Progress_Sample) ProtoMessage() {}
 
 func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3433,7 @@ type GetStatusResponse_Link struct {
 
 func (x *GetStatusResponse_Link) Reset() {
 	*x = GetStatusResponse_Link{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3330,7 +3445,7 @@ func (x *GetStatusResponse_Link) String() string {
 func (*GetStatusResponse_Link) ProtoMessage() {}
 
 func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3343,7 +3458,7 @@ func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse_Link.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse_Link) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *GetStatusResponse_Link) GetTo() string {
@@ -3528,7 +3643,12 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12$\n" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x12\n" +
-	"\x10LoadGridResponse\"\x8a\x01\n" +
+	"\x10LoadGridResponse\"\x8e\x01\n" +
+	"\x11CheckInputRequest\x12$\n" +
+	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12#\n" +
+	"\rleaving_areas\x18\x02 \x03(\tR\fleavingAreas\x12.\n" +
+	"\x03run\x18\x03 \x01(\v2\x1c.tieline.v1.SubmitRunRequestR\x03run\"\x14\n" +
+	"\x12CheckInputResponse\"\x8a\x01\n" +
 	"\x13LoadScenarioRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12+\n" +
 	"\x05patch\x18\x02 \x01(\v2\x15.tieline.v1.GridPatchR\x05patch\x12*\n" +
@@ -3612,7 +3732,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x12$\n" +
 	"\x04next\x18\x02 \x01(\v2\x10.tieline.v1.SlotR\x04next\x12&\n" +
 	"\x05slots\x18\x03 \x03(\v2\x10.tieline.v1.SlotR\x05slots\"\x12\n" +
-	"\x10GetStatusRequest\"\xcc\x03\n" +
+	"\x10GetStatusRequest\"\x8f\x04\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -3626,7 +3746,9 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"mismatches\x18\x19 \x03(\tR\n" +
 	"mismatches\x12-\n" +
-	"\x05store\x18\x1e \x01(\v2\x17.tieline.v1.StoreHealthR\x05store\x1aL\n" +
+	"\x05store\x18\x1e \x01(\v2\x17.tieline.v1.StoreHealthR\x05store\x12\x17\n" +
+	"\ano_file\x18< \x01(\bR\x06noFile\x12(\n" +
+	"\x10no_accepted_ties\x18= \x01(\bR\x0enoAcceptedTies\x1aL\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\bR\x03cut\x12\"\n" +
@@ -3642,10 +3764,11 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06damage\x18\x06 \x01(\tR\x06damage\x12'\n" +
 	"\x0farchive_trouble\x18\x14 \x01(\tR\x0earchiveTroubleB\f\n" +
 	"\n" +
-	"_days_left2\xd5\n" +
-	"\n" +
+	"_days_left2\xa2\v\n" +
 	"\x12CoordinatorService\x12E\n" +
-	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12Q\n" +
+	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12K\n" +
+	"\n" +
+	"CheckInput\x12\x1d.tieline.v1.CheckInputRequest\x1a\x1e.tieline.v1.CheckInputResponse\x12Q\n" +
 	"\fLoadScenario\x12\x1f.tieline.v1.LoadScenarioRequest\x1a .tieline.v1.LoadScenarioResponse\x12W\n" +
 	"\x0eDeleteScenario\x12!.tieline.v1.DeleteScenarioRequest\x1a\".tieline.v1.DeleteScenarioResponse\x12T\n" +
 	"\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12]\n" +
@@ -3679,7 +3802,7 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Progress_Stage)(0),              // 0: tieline.v1.Progress.Stage
 	(Run_Outcome)(0),                 // 1: tieline.v1.Run.Outcome
@@ -3698,152 +3821,158 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(*Slot)(nil),                     // 14: tieline.v1.Slot
 	(*LoadGridRequest)(nil),          // 15: tieline.v1.LoadGridRequest
 	(*LoadGridResponse)(nil),         // 16: tieline.v1.LoadGridResponse
-	(*LoadScenarioRequest)(nil),      // 17: tieline.v1.LoadScenarioRequest
-	(*LoadScenarioResponse)(nil),     // 18: tieline.v1.LoadScenarioResponse
-	(*DeleteScenarioRequest)(nil),    // 19: tieline.v1.DeleteScenarioRequest
-	(*DeleteScenarioResponse)(nil),   // 20: tieline.v1.DeleteScenarioResponse
-	(*ListScenariosRequest)(nil),     // 21: tieline.v1.ListScenariosRequest
-	(*ListScenariosResponse)(nil),    // 22: tieline.v1.ListScenariosResponse
-	(*ChangeTieOutagesRequest)(nil),  // 23: tieline.v1.ChangeTieOutagesRequest
-	(*ChangeTieOutagesResponse)(nil), // 24: tieline.v1.ChangeTieOutagesResponse
-	(*ListTieOutagesRequest)(nil),    // 25: tieline.v1.ListTieOutagesRequest
-	(*ListTieOutagesResponse)(nil),   // 26: tieline.v1.ListTieOutagesResponse
-	(*ConfirmFilesRequest)(nil),      // 27: tieline.v1.ConfirmFilesRequest
-	(*ConfirmFilesResponse)(nil),     // 28: tieline.v1.ConfirmFilesResponse
-	(*SubmitRunRequest)(nil),         // 29: tieline.v1.SubmitRunRequest
-	(*SubmitRunResponse)(nil),        // 30: tieline.v1.SubmitRunResponse
-	(*GetRunRequest)(nil),            // 31: tieline.v1.GetRunRequest
-	(*GetRunResponse)(nil),           // 32: tieline.v1.GetRunResponse
-	(*GetTraceRequest)(nil),          // 33: tieline.v1.GetTraceRequest
-	(*GetTraceResponse)(nil),         // 34: tieline.v1.GetTraceResponse
-	(*ListRunsRequest)(nil),          // 35: tieline.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),         // 36: tieline.v1.ListRunsResponse
-	(*CancelRunRequest)(nil),         // 37: tieline.v1.CancelRunRequest
-	(*CancelRunResponse)(nil),        // 38: tieline.v1.CancelRunResponse
-	(*GetScheduleRequest)(nil),       // 39: tieline.v1.GetScheduleRequest
-	(*GetScheduleResponse)(nil),      // 40: tieline.v1.GetScheduleResponse
-	(*SetTimetableRequest)(nil),      // 41: tieline.v1.SetTimetableRequest
-	(*SetTimetableResponse)(nil),     // 42: tieline.v1.SetTimetableResponse
-	(*GetTimetableRequest)(nil),      // 43: tieline.v1.GetTimetableRequest
-	(*GetTimetableResponse)(nil),     // 44: tieline.v1.GetTimetableResponse
-	(*GetStatusRequest)(nil),         // 45: tieline.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 46: tieline.v1.GetStatusResponse
-	(*StoreHealth)(nil),              // 47: tieline.v1.StoreHealth
-	nil,                              // 48: tieline.v1.Progress.SolvesEntry
-	(*Progress_Sample)(nil),          // 49: tieline.v1.Progress.Sample
-	(*GetStatusResponse_Link)(nil),   // 50: tieline.v1.GetStatusResponse.Link
-	(*Tie)(nil),                      // 51: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil),    // 52: google.protobuf.Timestamp
-	(*Flow)(nil),                     // 53: tieline.v1.Flow
-	(*durationpb.Duration)(nil),      // 54: google.protobuf.Duration
-	(*Ticket)(nil),                   // 55: tieline.v1.Ticket
-	(*Expiry)(nil),                   // 56: tieline.v1.Expiry
-	(*ListAuditRequest)(nil),         // 57: tieline.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),        // 58: tieline.v1.ListAuditResponse
+	(*CheckInputRequest)(nil),        // 17: tieline.v1.CheckInputRequest
+	(*CheckInputResponse)(nil),       // 18: tieline.v1.CheckInputResponse
+	(*LoadScenarioRequest)(nil),      // 19: tieline.v1.LoadScenarioRequest
+	(*LoadScenarioResponse)(nil),     // 20: tieline.v1.LoadScenarioResponse
+	(*DeleteScenarioRequest)(nil),    // 21: tieline.v1.DeleteScenarioRequest
+	(*DeleteScenarioResponse)(nil),   // 22: tieline.v1.DeleteScenarioResponse
+	(*ListScenariosRequest)(nil),     // 23: tieline.v1.ListScenariosRequest
+	(*ListScenariosResponse)(nil),    // 24: tieline.v1.ListScenariosResponse
+	(*ChangeTieOutagesRequest)(nil),  // 25: tieline.v1.ChangeTieOutagesRequest
+	(*ChangeTieOutagesResponse)(nil), // 26: tieline.v1.ChangeTieOutagesResponse
+	(*ListTieOutagesRequest)(nil),    // 27: tieline.v1.ListTieOutagesRequest
+	(*ListTieOutagesResponse)(nil),   // 28: tieline.v1.ListTieOutagesResponse
+	(*ConfirmFilesRequest)(nil),      // 29: tieline.v1.ConfirmFilesRequest
+	(*ConfirmFilesResponse)(nil),     // 30: tieline.v1.ConfirmFilesResponse
+	(*SubmitRunRequest)(nil),         // 31: tieline.v1.SubmitRunRequest
+	(*SubmitRunResponse)(nil),        // 32: tieline.v1.SubmitRunResponse
+	(*GetRunRequest)(nil),            // 33: tieline.v1.GetRunRequest
+	(*GetRunResponse)(nil),           // 34: tieline.v1.GetRunResponse
+	(*GetTraceRequest)(nil),          // 35: tieline.v1.GetTraceRequest
+	(*GetTraceResponse)(nil),         // 36: tieline.v1.GetTraceResponse
+	(*ListRunsRequest)(nil),          // 37: tieline.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),         // 38: tieline.v1.ListRunsResponse
+	(*CancelRunRequest)(nil),         // 39: tieline.v1.CancelRunRequest
+	(*CancelRunResponse)(nil),        // 40: tieline.v1.CancelRunResponse
+	(*GetScheduleRequest)(nil),       // 41: tieline.v1.GetScheduleRequest
+	(*GetScheduleResponse)(nil),      // 42: tieline.v1.GetScheduleResponse
+	(*SetTimetableRequest)(nil),      // 43: tieline.v1.SetTimetableRequest
+	(*SetTimetableResponse)(nil),     // 44: tieline.v1.SetTimetableResponse
+	(*GetTimetableRequest)(nil),      // 45: tieline.v1.GetTimetableRequest
+	(*GetTimetableResponse)(nil),     // 46: tieline.v1.GetTimetableResponse
+	(*GetStatusRequest)(nil),         // 47: tieline.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 48: tieline.v1.GetStatusResponse
+	(*StoreHealth)(nil),              // 49: tieline.v1.StoreHealth
+	nil,                              // 50: tieline.v1.Progress.SolvesEntry
+	(*Progress_Sample)(nil),          // 51: tieline.v1.Progress.Sample
+	(*GetStatusResponse_Link)(nil),   // 52: tieline.v1.GetStatusResponse.Link
+	(*Tie)(nil),                      // 53: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),    // 54: google.protobuf.Timestamp
+	(*Flow)(nil),                     // 55: tieline.v1.Flow
+	(*durationpb.Duration)(nil),      // 56: google.protobuf.Duration
+	(*Ticket)(nil),                   // 57: tieline.v1.Ticket
+	(*Expiry)(nil),                   // 58: tieline.v1.Expiry
+	(*ListAuditRequest)(nil),         // 59: tieline.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),        // 60: tieline.v1.ListAuditResponse
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	51, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	52, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	53, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	54, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
 	6,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
-	52, // 3: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
-	52, // 4: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	54, // 3: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	54, // 4: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
 	8,  // 5: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
-	51, // 6: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	53, // 7: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	52, // 8: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	53, // 6: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	55, // 7: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	54, // 8: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
 	0,  // 9: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	48, // 10: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	49, // 11: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
-	29, // 12: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	52, // 13: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	52, // 14: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	52, // 15: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	50, // 10: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	51, // 11: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	31, // 12: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
+	54, // 13: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	54, // 14: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	54, // 15: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
 	10, // 16: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
 	1,  // 17: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
 	2,  // 18: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	53, // 19: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	52, // 20: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	55, // 19: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	54, // 20: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
 	14, // 21: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
-	54, // 22: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
-	54, // 23: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	54, // 24: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	54, // 25: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	54, // 26: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	56, // 22: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
+	56, // 23: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	56, // 24: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	56, // 25: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	56, // 26: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
 	12, // 27: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
 	3,  // 28: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	52, // 29: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	52, // 30: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	54, // 29: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	54, // 30: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
 	4,  // 31: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
 	5,  // 32: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	55, // 33: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
-	7,  // 34: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	55, // 35: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	55, // 36: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	6,  // 37: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
-	6,  // 38: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
-	55, // 39: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
-	6,  // 40: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	52, // 41: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	55, // 42: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
-	54, // 43: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	52, // 44: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	12, // 45: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
-	11, // 46: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	54, // 47: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	11, // 48: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	11, // 49: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	49, // 50: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
-	11, // 51: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	11, // 52: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	9,  // 53: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	13, // 54: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	55, // 55: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
-	13, // 56: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	14, // 57: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	14, // 58: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	50, // 59: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	56, // 60: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	47, // 61: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	0,  // 62: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	15, // 63: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	17, // 64: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	19, // 65: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	21, // 66: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	23, // 67: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	25, // 68: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	27, // 69: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	29, // 70: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	31, // 71: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	33, // 72: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	35, // 73: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	37, // 74: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	39, // 75: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	41, // 76: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	43, // 77: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	57, // 78: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	45, // 79: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	16, // 80: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	18, // 81: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	20, // 82: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	22, // 83: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	24, // 84: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	26, // 85: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	28, // 86: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	30, // 87: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	32, // 88: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	34, // 89: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	36, // 90: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	38, // 91: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	40, // 92: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	42, // 93: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	44, // 94: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	58, // 95: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	46, // 96: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	80, // [80:97] is the sub-list for method output_type
-	63, // [63:80] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	57, // 33: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
+	5,  // 34: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
+	31, // 35: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
+	7,  // 36: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
+	57, // 37: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	57, // 38: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	6,  // 39: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
+	6,  // 40: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
+	57, // 41: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
+	6,  // 42: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
+	54, // 43: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	57, // 44: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
+	56, // 45: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	54, // 46: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	12, // 47: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
+	11, // 48: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	56, // 49: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	11, // 50: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	11, // 51: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
+	51, // 52: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	11, // 53: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	11, // 54: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	9,  // 55: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	13, // 56: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	57, // 57: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
+	13, // 58: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	14, // 59: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	14, // 60: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	52, // 61: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	58, // 62: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	49, // 63: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	0,  // 64: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	15, // 65: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	17, // 66: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
+	19, // 67: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	21, // 68: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	23, // 69: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	25, // 70: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	27, // 71: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	29, // 72: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	31, // 73: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	33, // 74: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	35, // 75: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	37, // 76: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	39, // 77: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	41, // 78: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	43, // 79: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	45, // 80: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	59, // 81: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	47, // 82: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	16, // 83: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	18, // 84: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
+	20, // 85: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	22, // 86: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	24, // 87: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	26, // 88: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	28, // 89: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	30, // 90: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	32, // 91: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	34, // 92: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	36, // 93: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	38, // 94: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	40, // 95: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	42, // 96: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	44, // 97: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	46, // 98: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	60, // 99: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	48, // 100: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	83, // [83:101] is the sub-list for method output_type
+	65, // [65:83] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -3859,16 +3988,16 @@ func file_tieline_v1_coordinator_proto_init() {
 		(*Improvement_Gap)(nil),
 		(*Improvement_GapShare)(nil),
 	}
-	file_tieline_v1_coordinator_proto_msgTypes[18].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[42].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[20].OneofWrappers = []any{}
 	file_tieline_v1_coordinator_proto_msgTypes[44].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -44,6 +44,9 @@ def up(folder: Path, settings: Settings) -> Cluster:
         else:
             cluster = _reopen(folder, settings)
             checked = loading.changed_study(cluster)
+            coordinators = cluster.replicas(None)
+            if checked and survey(cluster, processes.find(coordinators)).group(None):
+                loading.check_grid(cluster, checked.study)
             if checked and (added := checked.areas_new_to(cluster)):
                 from tieline.operations.cluster.founding import extend
 
@@ -55,7 +58,7 @@ def up(folder: Path, settings: Settings) -> Cluster:
             loading.load_checked(cluster, checked)
         if launch.wait_out(Survey.obstacles):
             loading.accept_after_upgrade(cluster)
-            loading.load_scenarios(cluster)
+            loading.load_scenarios(cluster, skip_unusable=True)
     return cluster
 
 

@@ -9,6 +9,7 @@ from __future__ import annotations
 import hashlib
 import json
 import logging
+from collections.abc import Callable
 from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -18,12 +19,16 @@ from tieline.client.results import ask_gateways
 from tieline.common import files
 from tieline.operations.cluster import leaving
 from tieline.operations.cluster.layout import Cluster
+from tieline.v1.coordinator_pb2 import CheckInputRequest
 
 # tieline.study is slow to import, so the functions that need it import it themselves.
 if TYPE_CHECKING:
     from tieline.study import Study
 
 log = logging.getLogger(__name__)
+
+# It stands for the study's digest while the study is being loaded, and matches no files.
+_PARTLY_LOADED = "partly loaded"
 
 
 @dataclass
@@ -34,6 +39,9 @@ class _Loaded:
     ties: list[str] = field(default_factory=list)
     # False if the study was loaded by a release whose areas did not yet have to accept their ties.
     accepted: bool = False
+    # By scenario and area, the digests of the patches that came from the study. The others are the
+    # operators' own. An empty digest means that the area may have any of the study's.
+    patches: dict[str, dict[str, str]] = field(default_factory=dict)
 
     @classmethod
     def read(cls, cluster: Cluster) -> _Loaded:
@@ -78,11 +86,15 @@ def load_checked(cluster: Cluster, checked: CheckedStudy) -> None:
     ties, areas = list(checked.study.grid.ties), checked.study.grid.areas
     access = replace(cluster.access(), former_areas=tuple({*cluster.areas} - {*areas}))
     with files.locked(cluster.folder / ".load.lock"):
-        # The grid goes first, because the coordinator may refuse it. But no run may meet a new tie
-        # before the areas at its ends know of it.
+        check_grid(cluster, checked.study)
         loaded = _Loaded.read(cluster)
+        # If this is interrupted, no digest may vouch for the mixture that it leaves.
+        scenarios, known = dict.fromkeys(loaded.scenarios, ""), sorted({*ties} & {*loaded.ties})
+        mixed = replace(loaded, study=loaded.study and _PARTLY_LOADED, scenarios=scenarios)
+        replace(mixed, ties=known).write(cluster)
         # Until the coordinator has the new grid, a run may be on either.
         accepting.accept(access, {"": checked.study.grid.message()}, keep_earlier=True)
+        # The grid goes first, but no run may meet a new tie before its two areas know of it.
         if areas_first := loaded.study and not set(ties) <= set(loaded.ties):
             _load_areas(cluster, checked.study.area_json)
         leaving.agree(cluster, areas)
@@ -91,8 +103,24 @@ def load_checked(cluster: Cluster, checked: CheckedStudy) -> None:
         if not areas_first:
             _load_areas(cluster, checked.study.area_json)
         accept_study(cluster)
-        scenarios = dict.fromkeys(loaded.scenarios, "")
-        _Loaded(checked.digest, scenarios, ties, accepted=True).write(cluster)
+        replace(mixed, study=checked.digest, ties=ties, accepted=True).write(cluster)
+
+
+def check_grid(cluster: Cluster, study: Study) -> None:
+    """Asks whether the coordinator would refuse the grid, before anything is changed for it."""
+    gone = [area for area in cluster.areas if area not in study.grid.areas]
+    with Coordinator(cluster.endpoint()) as coordinator:
+        coordinator.check(CheckInputRequest(grid=study.grid.message(), leaving_areas=gone))
+
+
+def check_scenarios(cluster: Cluster, *, study_changed: bool) -> None:
+    """Raises the error of any scenario that is due to be loaded and is unusable."""
+    from tieline.study import load_study, scenario_names
+
+    folder, loaded = Path(cluster.settings.study), _Loaded.read(cluster)
+    for name in scenario_names(folder):
+        if study_changed or loaded.scenarios.get(name) != _digest(folder, name):
+            load_study(folder, name)
 
 
 def _load_grid(cluster: Cluster, study: Study) -> None:
@@ -125,33 +153,44 @@ def reload_public_files(cluster: Cluster) -> None:
     if not (folder / "grid.json").exists():
         return
     with files.locked(cluster.folder / ".load.lock"):
+        check_grid(cluster, public := load_study(folder, only=[]))
         accept_study(cluster)
-        _load_grid(cluster, load_study(folder, only=[]))
+        _load_grid(cluster, public)
         with Coordinator(cluster.endpoint()) as coordinator:
             for name in _Loaded.read(cluster).scenarios:
                 if (folder / "scenarios" / name).is_dir() and _is_loaded(cluster, name):
                     coordinator.load_scenario(name, load_study(folder, name, only=[]).grid_patch)
 
 
-def load_scenarios(cluster: Cluster) -> None:
-    """Brings every scenario up to date with the study, and warns of those that are unusable."""
+def load_scenarios(cluster: Cluster, *, skip_unusable: bool) -> None:
+    """Brings every scenario up to date with the study, and deletes those that have gone."""
     from tieline.study import InputError, scenario_names
 
     names = {*scenario_names(Path(cluster.settings.study)), *_Loaded.read(cluster).scenarios}
     for name in sorted(names):
         try:
-            load_scenario(cluster, name)
+            (_delete_scenario if _has_gone(cluster, name) else load_scenario)(cluster, name)
         except (InputError, BadRequestError) as error:
+            if not skip_unusable:
+                raise
             log.warning("scenario %s is skipped: %s", name, error)
 
 
-def load_scenario(cluster: Cluster, name: str) -> None:
-    """Loads a scenario of the study if it is new or changed, or deletes it if it has gone."""
+def _has_gone(cluster: Cluster, scenario: str) -> bool:
+    """A cluster may outlive its study's folder, and have scenarios that never came from there."""
     folder = Path(cluster.settings.study)
+    came_from_study = (folder / "grid.json").exists() and scenario in _Loaded.read(
+        cluster
+    ).scenarios
+    return came_from_study and not (folder / "scenarios" / scenario).is_dir()
+
+
+def load_scenario(cluster: Cluster, name: str, check: Callable[[], object] = lambda: None) -> None:
+    """Loads a scenario of the study if it is new or changed, unless `check` then objects."""
+    folder = Path(cluster.settings.study)
+    if _has_gone(cluster, name):
+        raise BadRequestError(f"scenario: {name!r} is unknown: {folder} no longer has it")
     if not (folder / "scenarios" / name).is_dir():
-        # A cluster may outlive its study's folder, and have scenarios that never came from there.
-        if (folder / "grid.json").exists() and name in _Loaded.read(cluster).scenarios:
-            _delete_scenario(cluster, name)
         return
     if _is_loaded(cluster, name):
         return
@@ -164,15 +203,27 @@ def load_scenario(cluster: Cluster, name: str) -> None:
                 f"{folder}: has changed, so scenario {name} would patch other files than the "
                 "cluster holds: run `tieline load`"
             )
+        check()
+        patches = checked.study.patch_json
+        digests = {a: hashlib.sha256(patch).hexdigest() for a, patch in patches.items() if patch}
+        # An earlier release did not record which patches it loaded.
+        unrecorded = dict.fromkeys(patches if name in loaded.scenarios else (), "")
+        earlier = loaded.patches.get(name, unrecorded)
+        due = {area for area in patches if digests.get(area) != earlier.get(area)}
         # If this is interrupted, no digest may vouch for the mixture that it leaves.
-        loaded.scenarios[name] = ""
+        loaded.scenarios[name], loaded.patches[name] = "", earlier | dict.fromkeys(due, "")
         loaded.write(cluster)
+
+        def load_patch(gateway: Gateway, area: str) -> None:
+            if area in due or (patches[area] and name not in gateway.scenarios().scenarios):
+                gateway.load_area(patches[area], name)
+
         # The coordinator goes last, because that is what makes a scenario known.
-        _load_areas(cluster, checked.study.patch_json, name)
+        ask_gateways(cluster.access(), list(patches), load_patch)
         accepting.accept(cluster.access(), {name: checked.study.grid.message()})
         with Coordinator(cluster.endpoint()) as coordinator:
             coordinator.load_scenario(name, checked.study.grid_patch)
-        loaded.scenarios[name] = checked.digest
+        loaded.scenarios[name], loaded.patches[name] = checked.digest, digests
         loaded.write(cluster)
 
 
@@ -183,6 +234,7 @@ def _delete_scenario(cluster: Cluster, name: str) -> None:
         loaded.write(cluster)
         delete_scenario(cluster.access(), name)
         del loaded.scenarios[name]
+        loaded.patches.pop(name, None)
         loaded.write(cluster)
     log.warning("scenario %s is deleted, because the study no longer has it", name)
 
@@ -206,16 +258,16 @@ def load_own_part(access: Access, folder: Path) -> list[str]:
     """
     from tieline.client import revising
     from tieline.study import load_study, scenario_names
-    from tieline.study.documents import Source
 
     # Bad input must be found before anything is loaded.
     names, areas = scenario_names(folder), access.areas if (folder / "areas").exists() else []
     study, *scenarios = [load_study(folder, name, areas) for name in [None, *names]]
+    accepting.check_periods(access, study.grid.message())
     accepting.accept(access, {each.scenario: each.grid.message() for each in [study, *scenarios]})
     for area in areas:
         with Gateway(access.endpoint(area)) as gateway:
             mark = gateway.scenarios().mark  # A restore from here on may lose what is loaded.
-            revising.replace_file(gateway, Source(f"areas/{area}.json", study.area_json[area]))
+            revising.load_keeping_outages(gateway, study.area_json[area])
             for scenario in scenarios:
                 gateway.load_area(scenario.patch_json[area], scenario.scenario)
             _delete_all_but(gateway, names)
@@ -264,15 +316,10 @@ def _is_loaded(cluster: Cluster, scenario: str) -> bool:
         return scenario in coordinator.scenarios().scenarios
 
 
-def _load_areas(cluster: Cluster, contents: dict[str, bytes], scenario: str = "") -> None:
+def _load_areas(cluster: Cluster, contents: dict[str, bytes]) -> None:
     from tieline.client.revising import load_keeping_outages
 
-    def load(gateway: Gateway, area: str) -> int:
-        if scenario:
-            return gateway.load_area(contents[area], scenario)
-        return load_keeping_outages(gateway, contents[area])
-
-    ask_gateways(cluster.access(), list(contents), load)
+    ask_gateways(cluster.access(), [*contents], lambda at, a: load_keeping_outages(at, contents[a]))
 
 
 def _digest(study: Path, scenario: str | None = None) -> str:

@@ -12,6 +12,7 @@ from pathlib import Path
 import psutil
 
 from tieline.client import UnavailableError
+from tieline.common import changed
 from tieline.operations.cluster.layout import Node
 
 # How long a node may take to stop in good order. It loses nothing by being killed.
@@ -41,6 +42,7 @@ def start(node: Node) -> psutil.Process:
     """Starts the node in a session of its own, holding none of our files or pipes."""
     name, verb = _command(node)
     with node.log.open("ab") as log:
+        changed.note()
         return psutil.Popen(
             [program(name), verb, node.config],
             stdin=subprocess.DEVNULL,
@@ -58,7 +60,7 @@ def find(nodes: Iterable[Node]) -> dict[str, psutil.Process]:
     They are known by their command line and not by a recorded pid, which may be a zombie's, may
     have been reused, and is missing if the node was started by hand or `up` was interrupted.
     """
-    names = {(*_command(node), str(node.config)): node.name for node in nodes}
+    names = {(*_command(node), os.path.realpath(node.config)): node.name for node in nodes}
     found: dict[str, psutil.Process] = {}
     for pid in psutil.pids():
         with suppress(psutil.Error, OSError):
@@ -133,7 +135,10 @@ def _command_line(process: psutil.Process) -> tuple[str, str, str]:
     words = process.cmdline()
     if len(words) < 3 or "tieline" not in words[-3]:
         return "", "", ""
-    return Path(words[-3]).name, words[-2], os.path.realpath(Path(process.cwd(), words[-1]))
+    folder, file = Path(process.cwd()), Path(words[-1])
+    # `start` runs a node in its own folder, which stays with it if the cluster's is renamed.
+    path = folder / (file.name if file.parent.name == folder.name else file)
+    return Path(words[-3]).name, words[-2], os.path.realpath(path)
 
 
 def _outliving(processes: list[psutil.Process], patience_s: float) -> list[psutil.Process]:

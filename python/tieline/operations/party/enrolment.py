@@ -66,25 +66,42 @@ def accept(folder: Path, grant: Grant, **settings: object) -> None:
         raise BadRequestError(f"{folder}: the grant for {grant.name} answers another request")
     trust = Trust.parse(grant.trust.encode(), "the grant")
     held = Trust.read(folder) if (folder / FILE).exists() else trust
-    if held.own.area != trust.own.area:
-        raise BadRequestError(f"{folder}: belongs to {held.own.title}, not to {trust.own.title}")
-    if trust.own.serial >= held.own.serial or _is_founded_anew(folder, held, trust, grant):
+    config = check_folder(folder, trust, grant.role)
+    if trust.own.serial >= held.own.serial or _is_founded_anew(folder, held, trust, grant.role):
         trust.write(folder)
     files.write(stem.with_suffix(".pem"), grant.certificate.encode())
     key.replace(stem.with_suffix(".key"))
     (folder / REQUEST).unlink(missing_ok=True)
     if is_node:
-        files.write(folder / "monitor.token", grant.monitor_token.encode(), mode=0o600)
-        path = folder / "node.json"
-        config = json.loads(path.read_bytes()) if path.exists() else _node_config(grant, trust)
-        files.write_json(path, config | settings)
+        keep_or_write_token(folder, grant.monitor_token)
+        files.write_json(folder / "node.json", (config or _node_config(grant, trust)) | settings)
 
 
-def _is_founded_anew(folder: Path, held: Trust, granted: Trust, grant: Grant) -> bool:
+def check_folder(folder: Path, trust: Trust, role: str) -> dict[str, object]:
+    """Raises an error if a party cannot enrol the folder. Returns its node.json, if it has one."""
+    held = Trust.read(folder) if (folder / FILE).exists() else trust
+    if held.own.area != trust.own.area:
+        raise BadRequestError(f"{folder}: belongs to {held.own.title}, not to {trust.own.title}")
+    if trust.own.serial < held.own.serial:
+        _is_founded_anew(folder, held, trust, role)  # for its errors
+    path = folder / "node.json"
+    try:
+        return {**json.loads(path.read_bytes())} if path.exists() else {}
+    except (ValueError, TypeError) as error:
+        raise BadRequestError(f"{path}: is not a JSON object: {error}") from None
+
+
+def keep_or_write_token(folder: Path, token: str) -> None:
+    """A token that is there already may be the operator's own, which its monitoring has."""
+    if not (folder / "monitor.token").exists():
+        files.write(folder / "monitor.token", token.encode(), mode=0o600)
+
+
+def _is_founded_anew(folder: Path, held: Trust, granted: Trust, role: str) -> bool:
     """Whether a folder's trust file is of another authority, whose higher serial means nothing."""
     if is_signed(held, granted.own):
         return False
-    if grant.role in NODE_ROLES:  # If it is running, it would write the file back.
+    if role in NODE_ROLES:  # If it is running, it would write the file back.
         raise BadRequestError(
             f"{folder / FILE}: is not signed by the grant's authority. If the party has been "
             "founded anew, stop the node and delete that file. Otherwise ask for a new grant"

@@ -20,7 +20,6 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from tieline.client import BadRequestError
 from tieline.client.trust import FILE, Card, Replica, Trust, server_name
-from tieline.common import files
 from tieline.operations.party import authority, cards, enrolment
 from tieline.operations.party.authority import PEM, Authority
 from tieline.operations.party.enrolment import Grant
@@ -54,7 +53,7 @@ class Party:
         _check_apart(replicas)
         party, first = cls(folder), Authority.new()
         authority.write_key(folder / "ca.key", first.key)
-        files.write(folder / "monitor.token", secrets.token_hex().encode(), mode=0o600)
+        enrolment.keep_or_write_token(folder, secrets.token_hex())
         party._sign_trust(Card(area, 0, (first.pem,), (), replicas), ())
         for role in ["operator"] if area else ["dispatcher", "reader"]:
             party.enrol(folder, role, role, days)
@@ -155,6 +154,8 @@ class Party:
     ) -> None:
         """Request, signature and acceptance at once, for a holder on this machine."""
         self._check_holder(self.trust.own, role, name, self.register.of(name))
+        self._authorities(self.trust.own)
+        enrolment.check_folder(folder, self.trust, role)
         enrolment.accept(folder, self.sign(enrolment.request(folder), role, name, days), **settings)
 
     def revoke(self, name: str) -> list[Issued]:

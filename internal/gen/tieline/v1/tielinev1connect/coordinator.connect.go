@@ -38,6 +38,9 @@ const (
 	// CoordinatorServiceLoadGridProcedure is the fully-qualified name of the CoordinatorService's
 	// LoadGrid RPC.
 	CoordinatorServiceLoadGridProcedure = "/tieline.v1.CoordinatorService/LoadGrid"
+	// CoordinatorServiceCheckInputProcedure is the fully-qualified name of the CoordinatorService's
+	// CheckInput RPC.
+	CoordinatorServiceCheckInputProcedure = "/tieline.v1.CoordinatorService/CheckInput"
 	// CoordinatorServiceLoadScenarioProcedure is the fully-qualified name of the CoordinatorService's
 	// LoadScenario RPC.
 	CoordinatorServiceLoadScenarioProcedure = "/tieline.v1.CoordinatorService/LoadScenario"
@@ -92,6 +95,9 @@ const (
 type CoordinatorServiceClient interface {
 	// LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it.
 	LoadGrid(context.Context, *v1.LoadGridRequest) (*v1.LoadGridResponse, error)
+	// CheckInput fails as LoadGrid or SubmitRun would now, and changes nothing. A caller that must change
+	// other things before such a call asks first.
+	CheckInput(context.Context, *v1.CheckInputRequest) (*v1.CheckInputResponse, error)
 	// LoadScenario makes a scenario known. Each of its runs applies the patch to the grid then in force.
 	LoadScenario(context.Context, *v1.LoadScenarioRequest) (*v1.LoadScenarioResponse, error)
 	// DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs.
@@ -140,6 +146,12 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			httpClient,
 			baseURL+CoordinatorServiceLoadGridProcedure,
 			connect.WithSchema(coordinatorServiceMethods.ByName("LoadGrid")),
+			connect.WithClientOptions(opts...),
+		),
+		checkInput: connect.NewClient[v1.CheckInputRequest, v1.CheckInputResponse](
+			httpClient,
+			baseURL+CoordinatorServiceCheckInputProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("CheckInput")),
 			connect.WithClientOptions(opts...),
 		),
 		loadScenario: connect.NewClient[v1.LoadScenarioRequest, v1.LoadScenarioResponse](
@@ -244,6 +256,7 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 // coordinatorServiceClient implements CoordinatorServiceClient.
 type coordinatorServiceClient struct {
 	loadGrid         *connect.Client[v1.LoadGridRequest, v1.LoadGridResponse]
+	checkInput       *connect.Client[v1.CheckInputRequest, v1.CheckInputResponse]
 	loadScenario     *connect.Client[v1.LoadScenarioRequest, v1.LoadScenarioResponse]
 	deleteScenario   *connect.Client[v1.DeleteScenarioRequest, v1.DeleteScenarioResponse]
 	listScenarios    *connect.Client[v1.ListScenariosRequest, v1.ListScenariosResponse]
@@ -265,6 +278,15 @@ type coordinatorServiceClient struct {
 // LoadGrid calls tieline.v1.CoordinatorService.LoadGrid.
 func (c *coordinatorServiceClient) LoadGrid(ctx context.Context, req *v1.LoadGridRequest) (*v1.LoadGridResponse, error) {
 	response, err := c.loadGrid.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CheckInput calls tieline.v1.CoordinatorService.CheckInput.
+func (c *coordinatorServiceClient) CheckInput(ctx context.Context, req *v1.CheckInputRequest) (*v1.CheckInputResponse, error) {
+	response, err := c.checkInput.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -419,6 +441,9 @@ func (c *coordinatorServiceClient) GetStatus(ctx context.Context, req *v1.GetSta
 type CoordinatorServiceHandler interface {
 	// LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it.
 	LoadGrid(context.Context, *v1.LoadGridRequest) (*v1.LoadGridResponse, error)
+	// CheckInput fails as LoadGrid or SubmitRun would now, and changes nothing. A caller that must change
+	// other things before such a call asks first.
+	CheckInput(context.Context, *v1.CheckInputRequest) (*v1.CheckInputResponse, error)
 	// LoadScenario makes a scenario known. Each of its runs applies the patch to the grid then in force.
 	LoadScenario(context.Context, *v1.LoadScenarioRequest) (*v1.LoadScenarioResponse, error)
 	// DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs.
@@ -463,6 +488,12 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		CoordinatorServiceLoadGridProcedure,
 		svc.LoadGrid,
 		connect.WithSchema(coordinatorServiceMethods.ByName("LoadGrid")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceCheckInputHandler := connect.NewUnaryHandlerSimple(
+		CoordinatorServiceCheckInputProcedure,
+		svc.CheckInput,
+		connect.WithSchema(coordinatorServiceMethods.ByName("CheckInput")),
 		connect.WithHandlerOptions(opts...),
 	)
 	coordinatorServiceLoadScenarioHandler := connect.NewUnaryHandlerSimple(
@@ -565,6 +596,8 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		switch r.URL.Path {
 		case CoordinatorServiceLoadGridProcedure:
 			coordinatorServiceLoadGridHandler.ServeHTTP(w, r)
+		case CoordinatorServiceCheckInputProcedure:
+			coordinatorServiceCheckInputHandler.ServeHTTP(w, r)
 		case CoordinatorServiceLoadScenarioProcedure:
 			coordinatorServiceLoadScenarioHandler.ServeHTTP(w, r)
 		case CoordinatorServiceDeleteScenarioProcedure:
@@ -608,6 +641,10 @@ type UnimplementedCoordinatorServiceHandler struct{}
 
 func (UnimplementedCoordinatorServiceHandler) LoadGrid(context.Context, *v1.LoadGridRequest) (*v1.LoadGridResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.LoadGrid is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) CheckInput(context.Context, *v1.CheckInputRequest) (*v1.CheckInputResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.CheckInput is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) LoadScenario(context.Context, *v1.LoadScenarioRequest) (*v1.LoadScenarioResponse, error) {

@@ -1,0 +1,29 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+)
+
+// CheckInput returns the error with which a grid or a run would be rejected now, and changes nothing.
+func (d Frontend) CheckInput(ctx context.Context, request *pb.CheckInputRequest) (err error) {
+	d.Ledger.Store = unwritten{d.Ledger.Store}
+	if trusted := d.TrustedAreas; trusted != nil { // An area that is about to agree to leave is no more in the way than an expelled one.
+		d.TrustedAreas = func() []string { return without(slices.Clone(trusted()), request.LeavingAreas) }
+	}
+	if request.Grid != nil {
+		err = d.LoadGrid(ctx, request.Grid)
+	}
+	if request.Run != nil && err == nil {
+		_, err = d.Submit(ctx, request.Run)
+	}
+	return err
+}
+
+// unwritten is a store that only pretends to write.
+type unwritten struct{ store.Store }
+
+func (unwritten) Write(context.Context, store.Change) (bool, error) { return true, nil }

@@ -1,0 +1,95 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/clock"
+	"tieline/internal/host/store"
+	"tieline/internal/host/store/storetest"
+	"tieline/internal/protocol/publish"
+)
+
+// heldUp calls a function after each of its first reads and writes, until that returns true.
+type heldUp struct {
+	store.Store
+	meanwhile func(wrote bool) bool
+}
+
+func (h *heldUp) Read(ctx context.Context, spans []store.Span) ([][]store.Entry, error) {
+	defer h.pause(false)
+	return h.Store.Read(ctx, spans)
+}
+
+func (h *heldUp) Write(ctx context.Context, change store.Change) (bool, error) {
+	defer h.pause(true)
+	return h.Store.Write(ctx, change)
+}
+
+func (h *heldUp) pause(wrote bool) {
+	if h.meanwhile != nil && h.meanwhile(wrote) {
+		h.meanwhile = nil
+	}
+}
+
+func loadedFrontend(t *testing.T) Frontend {
+	var drawn uint64
+	d := Frontend{
+		Ledger: publish.Ledger{Store: storetest.Memory{}}, Clock: clock.Alone(time.Now), Limits: Limits{PublishingRuns: 1},
+		Random: func() uint64 { drawn++; return drawn },
+	}
+	if err := d.LoadGrid(t.Context(), oneTie("link", 1)); err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+func TestAKeyWhoseTwinTookTheLastPlaceGetsThatRun(t *testing.T) {
+	d, request := loadedFrontend(t), &pb.SubmitRunRequest{Key: "k", Deadline: durationpb.New(time.Hour)}
+	var twin *pb.Run
+	slow := d
+	slow.Ledger.Store = &heldUp{d.Ledger.Store, func(bool) bool {
+		twin, _ = d.Submit(t.Context(), request)
+		return true
+	}}
+	if run, err := slow.Submit(t.Context(), request); err != nil || run.Id != twin.Id {
+		t.Fatalf("got %v, %v", run, err)
+	}
+}
+
+func TestADeletionThatIsHeldUpSparesTheRunsOfTheScenarioThatFollows(t *testing.T) {
+	d, ctx := loadedFrontend(t), t.Context()
+	_ = d.LoadScenario(ctx, "gale", nil)
+	var run *pb.Run
+	slow := d
+	slow.Ledger.Store = &heldUp{d.Ledger.Store, func(wrote bool) bool {
+		if wrote {
+			_ = d.LoadScenario(ctx, "gale", nil)
+			run, _ = d.Submit(ctx, &pb.SubmitRunRequest{Scenario: "gale", Deadline: durationpb.New(time.Hour)})
+		}
+		return wrote
+	}}
+	if err := slow.DeleteScenario(ctx, "gale"); err != nil {
+		t.Fatal(err)
+	}
+	if run, err := d.Ledger.Run(ctx, run.Id); err != nil || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED {
+		t.Fatalf("got %v, %v", run, err)
+	}
+}
+
+func TestACheckOfInputChangesNothing(t *testing.T) {
+	d := loadedFrontend(t)
+	keys := func() []string { return slices.Sorted(maps.Keys(d.Ledger.Store.(storetest.Memory))) }
+	before, run := keys(), &pb.SubmitRunRequest{Deadline: durationpb.New(time.Hour)}
+	good := d.CheckInput(t.Context(), &pb.CheckInputRequest{Grid: oneTie("other", 2), Run: run})
+	run.FromPeriod = 1
+	if bad := d.CheckInput(t.Context(), &pb.CheckInputRequest{Run: run}); good != nil || bad == nil || !slices.Equal(keys(), before) {
+		t.Fatalf("got %v and %v, and the keys are %v", good, bad, keys())
+	}
+}

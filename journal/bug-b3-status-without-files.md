@@ -1,0 +1,14 @@
+# B3: `status` passed an area that had loaded nothing
+
+**State:** fixed.
+
+**How it showed.** A new area's `status` exited 0, and every run with that area was refused.
+
+**Cause.** A gateway's status did not say whether it had a file and accepted ties.
+
+**Fix.** It does, and `tieline status` counts either lack as an obstacle for every area whose keys it has.
+
+**Test.** `test_status_fails_for_an_area_that_has_loaded_nothing` in `tests/cluster/test_loading.py`.
+
+**Cost.** Two new fields, and two more reads for each status. A dispatcher is not told, since nothing new leaves the
+area.

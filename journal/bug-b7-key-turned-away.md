@@ -1,0 +1,14 @@
+# B7: a repeated key was turned away although its run was stored
+
+**State:** fixed.
+
+**How it showed.** Of three copies of the submission that took the last place, one got `resource_exhausted`.
+
+**Cause.** The key was looked up before the open runs were counted, by when its twin could be among them.
+
+**Fix.** The key is looked up again before any rejection.
+
+**Test.** `TestAKeyWhoseTwinTookTheLastPlaceGetsThatRun`.
+
+**Cost.** One more read for a rejected submission. A copy that is accepted only after another was rejected still starts
+the run.

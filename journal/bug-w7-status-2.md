@@ -1,0 +1,24 @@
+# W7: a command exited 2 after it had changed something
+
+**State:** fixed.
+
+**How it showed.** A refused `load` had replaced every area's file, or the accepted ties. The next `load` said that all
+was up to date.
+
+**Cause.** Any error about input gave status 2, whenever it came. `load` wrote before the coordinator had seen the grid,
+and its digest still vouched for the earlier study.
+
+**Fix.** Whatever changes a store, a file or the running nodes notes that in `common/changed.py`, and bad input after
+that gives status 4 and says so. That holds for every command. The foreseeable errors are found first: `load`, `up` and
+`run --scenario` ask the new call `CheckInput`, which runs the real handler on a store that does not write; an
+operator's `load` compares its periods with the latest version's; and `party enrol` and `party sign` check their
+folders. A load voids its digest before it writes, so the next one repairs it. `run` no longer deletes a scenario whose
+folder has gone, and leaves that to `load` and `up`.
+
+**Test.** `test_a_refused_command_has_changed_nothing` and
+`test_a_load_that_fails_midway_says_so_and_the_next_repairs_it` in `tests/cluster/test_loading.py`, and
+`test_an_enrolment_that_must_fail_issues_nothing`.
+
+**Cost.** One more call for each load. A coordinator of protocol 3 has no `CheckInput`, so there a refused grid gives
+status 4. So does one that `up` can check only after starting the coordinator. A run that an area refuses for its files
+still exits 2, and leaves its record of that refusal.

@@ -1,0 +1,140 @@
+"""What a command leaves alone, and what it leaves behind if it is refused or interrupted."""
+
+import json
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import pytest
+from tieline.cli import exits
+from tieline.client import BadRequestError, Coordinator, Gateway
+from tieline.common import changed
+from tieline.generate import Networks, Settings, generate
+from tieline.operations.cluster import Cluster, layout, lifecycle, loading
+
+from tests.cluster.rig import BASIN, NORTH, PERIODS, Rig, tieline, write_json
+
+pytestmark = pytest.mark.xdist_group("loading")
+
+AREA = f"areas/{NORTH}.json"
+
+
+def study_of(folder: Path, periods: int) -> Path:
+    generate(folder, Settings(2, (5, 8), ties=2, periods=periods, networks=Networks.ALL))
+    return folder
+
+
+@pytest.fixture(scope="module")
+def rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
+    rig = Rig(tmp_path_factory.mktemp("loading"), 1, "--replicas", 1)
+    study_of(rig.study, PERIODS)
+    with rig.running():
+        rig.commit()
+        yield rig
+
+
+@contextmanager
+def edited(path: Path, **fields: object) -> Iterator[None]:
+    original = path.read_bytes()
+    write_json(path, json.loads(original) | fields)
+    try:
+        yield
+    finally:
+        path.write_bytes(original)
+
+
+def logs(rig: Rig) -> Any:
+    return rig("audit", "--limit", 1, "--json").json()
+
+
+def test_a_refused_command_has_changed_nothing(rig: Rig, tmp_path: Path) -> None:
+    before, own = logs(rig), rig.folder / "credentials" / "areas" / NORTH
+    with edited(rig.study / "grid.json", period_minutes=30):
+        rig("load").assert_bad_input("period_minutes")
+    tieline("load", study_of(tmp_path, PERIODS + 1), "--dir", own).assert_bad_input("periods")
+
+    write_json(patch := rig.study / "scenarios/new" / AREA, {"reserves": 0})
+    rig.run("--scenario", "new", "--from-period", PERIODS).assert_bad_input("from_period")
+    write_json(patch, {"demand": [1, 2]})
+    with edited(rig.study / AREA, reserves=0):
+        rig("load").assert_bad_input("scenarios/new", "demand")
+    shutil.rmtree(rig.study / "scenarios/new")
+
+    write_json(file := tmp_path / "typo.json", json.loads((rig.study / AREA).read_bytes()))
+    network = json.loads(file.read_bytes())["network"]
+    typos = {f"{tie}-typo": bus for tie, bus in network["tie_bus"].items()}
+    with edited(file, network=network | {"tie_bus": typos}):
+        tieline("revise", file, "--dir", own).assert_bad_input("typo.json", "tie_bus")
+    assert logs(rig) == before
+
+
+def test_a_load_that_fails_midway_says_so_and_the_next_repairs_it(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def refuse(*_: object) -> None:
+        raise BadRequestError("the grid has become unusable")
+
+    cluster = Cluster.open(rig.folder)
+    monkeypatch.setattr(loading, "accept_study", refuse)
+    monkeypatch.setattr(changed, "_changed", type(changed._changed)())
+    assert exits.status_of(BadRequestError()) == exits.Status.BAD_INPUT
+    with edited(rig.study / AREA, reserves=0), pytest.raises(BadRequestError) as caught:
+        loading.load_checked(cluster, loading.CheckedStudy.read(rig.study))
+    assert exits.status_of(caught.value) == exits.Status.UNAVAILABLE
+    assert rig("load").status == 0
+    with Gateway(cluster.endpoint(NORTH)) as gateway:
+        assert gateway.area().json == (rig.study / AREA).read_bytes()
+
+
+def test_a_load_deletes_only_the_patches_that_came_from_the_study(rig: Rig) -> None:
+    def holders() -> list[str]:
+        return [
+            area
+            for area in (NORTH, BASIN)
+            if "mild"
+            in tieline("scenarios", "--dir", rig.folder / "credentials/areas" / area).stdout
+        ]
+
+    write_json(patch := rig.study / f"scenarios/mild/areas/{BASIN}.json", {"reserves": 0})
+    assert rig("revise", patch, "--scenario", "mild", "--area", NORTH).status == 0
+    assert (rig("load").status, holders()) == (0, [NORTH, BASIN])
+    patch.unlink()
+    assert (rig("load").status, holders()) == (0, [NORTH])
+
+
+def test_an_operator_corrects_its_periods_before_the_first_run(tmp_path: Path) -> None:
+    with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
+        real, own = study_of(tmp_path / "real", 12), rig.folder / "credentials/areas" / NORTH
+        assert tieline("load", real, "--dir", own).status == 0
+        assert tieline("revise", real / AREA, "--dir", own).status == 0
+        tieline("revise", rig.study / AREA, "--dir", own).assert_bad_input("time_periods")
+
+
+def test_status_fails_for_an_area_that_has_loaded_nothing(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def load_the_grid_alone(cluster: Cluster, checked: loading.CheckedStudy) -> None:
+        with Coordinator(cluster.endpoint()) as coordinator:
+            coordinator.load_grid(checked.study.grid.message())
+
+    rig = Rig(tmp_path, 1)
+    shutil.rmtree(rig.study / "scenarios")
+    monkeypatch.setattr(loading, "load_checked", load_the_grid_alone)
+    monkeypatch.setattr(loading, "accept_after_upgrade", lambda _: None)
+    with lifecycle.running(rig.folder, layout.Settings(str(rig.study), replicas=1)):
+        own = rig.folder / "credentials/areas" / NORTH
+        for folder in (own, rig.folder):
+            obstacles = " ".join(tieline("status", "--dir", folder, "--json").json(4)["obstacles"])
+            assert f"{NORTH} has no file" in obstacles and "accepted no ties" in obstacles
+        assert tieline("load", rig.study, "--dir", own).status == 0
+        assert tieline("status", "--dir", own).status == 0
+
+
+def test_validate_rejects_a_file_that_does_not_cover_the_horizon(tmp_path: Path) -> None:
+    study = study_of(tmp_path, PERIODS)
+    with edited(study / "grid.json", start="2030-01-01T00:00Z"):
+        for start, status in (("2030-01-01T00:00Z", 0), ("2030-01-02T00:00Z", 2)):
+            with edited(study / AREA, start=start):
+                assert tieline("validate", study).status == status
