@@ -88,7 +88,7 @@ func (g *coordinatorGroup) inquire(ctx context.Context, inquiry *pb.Inquiry) (*p
 			errs = append(errs, err)
 		}
 	}
-	return nil, fmt.Errorf("no replica of the coordinator answers: %v", errors.Join(errs...))
+	return nil, fmt.Errorf("no replica of the coordinator answers: %.2000v", errors.Join(errs...))
 }
 
 // uplink is one leader's streams, one to each replica of the coordinator, and at times a last one that
@@ -161,7 +161,7 @@ func (u *uplink) keepOpen(ctx context.Context, i int, open opener, receive func(
 			u.noteMismatch(i, err) // A coordinator of protocol 1 has no probe to turn away.
 		}
 		if heard := u.outboxes[i].Swap(nil) != nil; heard || connect.CodeOf(err) != lastCode {
-			u.log.Info("no stream to a replica of the coordinator", "replica", i, "error", err)
+			u.log.Info("no stream to a replica of the coordinator", "replica", i, "error", fmt.Sprintf("%.2000v", err)) // The text is the coordinator's.
 		}
 		lastCode = connect.CodeOf(err)
 	}
