@@ -11,11 +11,13 @@ from pathlib import Path
 
 import psutil
 import pytest
+from tieline.client.trust import Trust
 from tieline.generate import Settings, generate
 from tieline.operations.cluster import processes
+from tieline.operations.party.party import Party
 
-from tests.cluster.rig import BASIN, NORTH, Rig, write_json
-from tests.deploy.parties import cut_down
+from tests.cluster.rig import BASIN, NORTH, Rig, tieline, write_json
+from tests.deploy.parties import cut_down, new_host
 from tests.waiting import eventually
 
 
@@ -136,3 +138,17 @@ def test_down_finds_nodes_behind_a_link_and_in_a_renamed_folder(tmp_path: Path) 
             assert not any(map(processes.is_alive, nodes))
         finally:
             processes.stop(nodes)
+
+
+@pytest.mark.parametrize("old_machine", ["running", "lost"])
+def test_workers_follow_a_gateway_of_one_that_moves(tmp_path: Path, old_machine: str) -> None:
+    with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
+        party, worker = Party(rig.folder / "credentials/areas" / NORTH), f"{NORTH}-worker-0"
+        gateway, folder = f"{NORTH}-gateway-0", rig.folder / "nodes" / worker
+        if old_machine == "lost":
+            processes.stop([psutil.Process(rig.pids()[gateway])])
+        said = tieline("party", "move", party.folder, gateway, f"{new_host()}:7400").stdout
+        if old_machine == "lost":
+            assert "enrol each of them again" in said
+            party.enrol(folder, "worker", worker)
+        eventually(lambda: Trust.read(folder).own.replicas == party.trust.own.replicas)

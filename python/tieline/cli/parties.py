@@ -13,7 +13,7 @@ from typer import Argument, Exit, Option
 
 from tieline.cli import options
 from tieline.cli.exits import Status, tell
-from tieline.client import BadRequestError, exchange
+from tieline.client import Access, BadRequestError, exchange
 from tieline.client.trust import Card, Trust
 from tieline.common import files
 
@@ -199,8 +199,19 @@ def move(
 ) -> None:
     """Give a replica a new address, and revoke its old machine's certificates."""
     with _changing(folder) as party:
+        former = Access.open(folder).endpoint(party.trust.own.area)
         party.move(name, address)
-    _publish(party, as_json, f"Now enrol {name} at {address}.", _card_line(party))
+    lines = [f"Now enrol {name} at {address}."]
+    # Workers learn of a move from the group's other replicas, or else from the old machine.
+    if len(former.addresses) == 1 and party.has_replicas():
+        told = exchange.offer(former, party.trust)[name].serial == party.trust.own.serial
+        if party.trust.own.area:
+            lines.append(
+                "Leave the old machine running for ten seconds, so that the workers learn of this."
+                if told
+                else "The old machine cannot tell the workers: enrol each of them again."
+            )
+    _publish(party, as_json, *lines, _card_line(party))
 
 
 @party_app.command()

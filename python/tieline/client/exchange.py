@@ -9,7 +9,7 @@ from pathlib import Path
 
 import grpc
 
-from tieline.client import Access, BadRequestError
+from tieline.client import Access, BadRequestError, Endpoint
 from tieline.client.replicas import describe_failure
 from tieline.client.trust import FILE, Trust
 from tieline.v1.trust_pb2 import ExchangeTrustRequest, ExchangeTrustResponse
@@ -66,6 +66,13 @@ def take_latest(folder: Path, replies: Replies) -> Trust:
     return trust
 
 
+def offer(group: Endpoint, trust: Trust, *, wait_for_all: bool = True) -> Replies:
+    request = ExchangeTrustRequest(serial=trust.own.serial, trust_json=trust.document)
+    with ExitStack() as stack:
+        opened = {name: stack.enter_context(each) for name, each in group.channels().items()}
+        return ask(opened, request, wait_for_all=wait_for_all)
+
+
 def publish(folder: Path, patience_s: float = 0.0, *, wait_for_all: bool = True) -> Replies:
     """Gives a folder's trust file to its party's replicas, until one has had it stored.
 
@@ -74,11 +81,8 @@ def publish(folder: Path, patience_s: float = 0.0, *, wait_for_all: bool = True)
     give_up = time.monotonic() + patience_s
     while True:
         trust = Trust.read(folder)
-        request = ExchangeTrustRequest(serial=trust.own.serial, trust_json=trust.document)
-        with ExitStack() as stack:
-            channels = Access.open(folder).endpoint(trust.own.area).channels()
-            opened = {name: stack.enter_context(channel) for name, channel in channels.items()}
-            replies = ask(opened, request, wait_for_all=wait_for_all)
+        group = Access.open(folder).endpoint(trust.own.area)
+        replies = offer(group, trust, wait_for_all=wait_for_all)
         if any(r.serial > trust.own.serial for r in replies.values()):
             if (folder / "ca.key").exists():
                 raise BadRequestError(

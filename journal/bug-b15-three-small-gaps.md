@@ -1,0 +1,15 @@
+# B15: a moved gateway of one, `load` with a bad scenario, and `validate` with a short file
+
+**State:** fixed, except that the workers of a gateway whose only machine is lost must be enrolled again.
+
+**A gateway of one replica moved, and its workers did not find it.** They learn new addresses from their gateway, and
+`party move` offered the new trust file only at the new address. It now offers it to the old machine too. If that is lost,
+nothing can reach the workers, which talk to nobody else. The command then says to enrol them again, which gives them the
+file. `test_workers_follow_a_gateway_of_one_that_moves` has both cases.
+
+**A local `load` exited 0 with an unusable scenario.** It shared `up`'s rule of skipping it with a warning. It now checks
+the scenarios that are due before it loads anything, and exits 2. `test_a_refused_command_has_changed_nothing` shows it.
+Such a scenario is read twice, and must be mended or removed before the rest of the study can be loaded with `load`.
+
+**`validate` passed a file whose `start` did not cover the horizon.** Only a run placed the files in time. If the grid has
+a `start`, `validate` now does too. `test_validate_rejects_a_file_that_does_not_cover_the_horizon` shows it.
