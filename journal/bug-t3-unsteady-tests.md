@@ -1,0 +1,15 @@
+# T3: Tests that failed through faults of their own
+
+**State:** fixed, but for one suspicion that could not be shown.
+
+| Test | The cause | The fix |
+|---|---|---|
+| `FuzzReports` | An area that says that it is ahead of the coordinator declines all its runs, as it could by not answering. The test expected the second run to commit. | Only for that report, the second run may instead be refused in that area's name. The report is now among the seeds. |
+| `connlimit_test.go` and `logins_test.go` under `-race` | A flag and a counter of the tests were shared between goroutines. | They are atomic. |
+| The runbook's test of a dead replica, alone | It expected a version that earlier tests had committed. | It waits for its own stream of runs to commit one. |
+| `replicatest.FreeAddress` | Test processes drew from one range of ports, so one could take a port that another had left free between restarts. | Each process has a loopback address of its own. `TestTwoProcessesAreNeverGivenOneAddress` shows it. |
+| `TestALeaderHandsOverBeforeItStops` | By reading: a leader that has not yet had an answer to its probes rightly stops without handing over. | The test waits for those answers first. |
+| `tests/cluster/test_outages.py` | By reading: one of its periods ended at midnight. | Its periods are counted from the time of the test, so that the next begins about twelve hours later. |
+| `tests/cluster/test_hold.py` | Not shown. It passed on one core that it shared with ten busy loops. | It is unchanged. |
+
+**The cost.** None.
