@@ -17,6 +17,7 @@ def main() -> int:
     parser.add_argument("--seeds", default="0:200", help="FIRST:END, or a list with commas")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--deadline", type=int, default=60, help="of a feasible run, in seconds")
+    parser.add_argument("--faults", action="store_true", help="kill and pause leaders in every run")
     options = parser.parse_args()
     first, _, end = options.seeds.partition(":")
     seeds = range(int(first), int(end)) if end else [int(seed) for seed in first.split(",")]
@@ -25,7 +26,7 @@ def main() -> int:
         folder = options.folder.absolute() / f"seed-{seed}"
         folder.mkdir(parents=True)
         try:
-            counts = play(seed, folder, options.deadline)
+            counts = play(seed, folder, options.deadline, faults=options.faults)
         except AssertionError as error:
             print(f"seed {seed} FAILED: {error}", flush=True)
             return Counter(["chains that failed"])

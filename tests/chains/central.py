@@ -8,7 +8,7 @@ import numpy as np
 from scipy.optimize import Bounds, LinearConstraint, milp
 
 from tests.chains.history import SCHEDULE, Period
-from tests.chains.problem import TOLERANCE_MW, OpenTie, OpenUnit, Problem
+from tests.chains.problem import OpenTie, OpenUnit, Problem
 from tests.chains.system import HOT_PERIODS, RESERVE_PRICE, SHEDDING_PRICE
 
 Terms = list[tuple[float, int]]  # coefficients and variables
@@ -56,17 +56,13 @@ class _Dispatch:
     reserve: int
 
 
-def cheapest(problem: Problem, held: Sequence[Period] = (), area: str = "") -> list[Period] | None:
-    """None if there is no schedule. With `area`, its ties keep the flows that they have in `held`.
-
-    The past is only as exact as a plan, so if need be the first step may use that tolerance.
-    """
-    return _solve(problem, held, area, 0) or _solve(problem, held, area, TOLERANCE_MW / 2)
-
-
-def _solve(
-    problem: Problem, held: Sequence[Period], held_area: str, slack_mw: float
+def cheapest(
+    problem: Problem, held: Sequence[Period] = (), held_area: str = "", slack_mw: float = 0
 ) -> list[Period] | None:
+    """None if there is no schedule. The ties of `held_area` keep their flows in `held`.
+
+    Those flows, and the first step from the past, may be off by `slack_mw`.
+    """
     program, count = _Program(), len(problem.periods)
     units = {n: _add_unit(program, unit, count, slack_mw) for n, unit in problem.units.items()}
     flows = {n: _add_tie(program, tie, count, slack_mw) for n, tie in problem.ties.items()}

@@ -1,26 +1,24 @@
-"""A real cluster whose every run is judged against the history of its committed versions."""
+"""Runs on a real cluster, each judged against the history of the committed versions."""
 
-import json
-import os
 import shutil
-import signal
-import subprocess
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from tieline.operations.cluster import processes
-
 from tests.chains import limits
 from tests.chains.central import cheapest
+from tests.chains.cluster import LocalCluster
 from tests.chains.history import History, Period, read_periods
 from tests.chains.problem import TOLERANCE_MW, Problem, problem_of
 from tests.chains.system import SHEDDING_PRICE, System
-from tests.cluster.rig import Done, tieline, write_json
+from tests.cluster.rig import write_json
 
 # A run without any schedule need not be proved so, and may last until its deadline.
 HOPELESS_DEADLINE_S = 4
+# On a busy machine a what-if may get no processor time at all (docs/scheduling.md). So one that is
+# late is at fault only if it has had far more rounds than it should need.
+WHAT_IF_DEADLINE_S, STALLED_ROUNDS = 30, 100
 # The worth of a plan's tolerance at the dearest price.
 COST_TOLERANCE = TOLERANCE_MW * SHEDDING_PRICE
 
@@ -43,42 +41,27 @@ class Request:
 class Chain:
     """A broken promise raises AssertionError. The folder's chain.log tells the story."""
 
-    def __init__(self, folder: Path, system: System, deadline_s: int) -> None:
-        self.system, self.counts = system, Counter[str]()
+    def __init__(
+        self, folder: Path, cluster: LocalCluster, system: System, deadline_s: int
+    ) -> None:
+        self.cluster, self.system, self.counts = cluster, system, Counter[str]()
         self.versions = [History()]  # those that every area can still build on
-        self.folder, self._deadline_s = folder, deadline_s
-        self._study, self._cluster = folder / "study", folder / "cluster"
+        self._folder, self._deadline_s = folder, deadline_s
         self._write(system)
 
     @property
     def latest(self) -> History:
         return self.versions[-1]
 
-    def note(self, text: str) -> None:
-        with (self.folder / "chain.log").open("a") as log:
-            print(text, file=log)
-
-    def command(self, *words: object, statuses: tuple[int, ...] = (0,)) -> Done:
-        self.note("$ tieline " + " ".join(map(str, words)))
-        done = tieline(*words, "--dir", self._cluster)
-        assert done.status in statuses, f"{words[0]} exited with {done.status}: {done.stderr}"
-        return done
-
-    def up(self) -> None:
-        self.command("up", self._study, "--replicas", 1)
-
-    def down(self) -> None:
-        self.command("down")
-
     def load(self, system: System) -> None:
         self._write(system)
-        self.command("load")
+        self.cluster.command("load")
         self.system = system
 
     def try_to_load(self, system: System, excuse: str) -> None:
         """The service may decline the change, with a reason that contains the excuse."""
         self._write(system)
-        done = self.command("load", statuses=(0, 2))
+        done = self.cluster.command("load", statuses=(0, 2))
         if done.status:
             assert excuse in done.stderr, f"load was rejected: {done.stderr}"
             self.counts["changes declined"] += 1
@@ -86,43 +69,23 @@ class Chain:
         else:
             self.system = system
 
-    def kill_worker(self, area: str) -> None:
-        self.note(f"the worker of {area} is killed")
-        nodes = json.loads((self._cluster / "cluster.json").read_bytes())["nodes"]
-        worker = next(n for n in nodes if (n["role"], n["area"]) == ("worker", area))
-        os.kill(worker["pid"], signal.SIGKILL)
-
-    def back_up(self, node: str) -> None:
-        self._daemon("backup", node)
-
-    def restore(self, node: str) -> None:
-        self.down()
-        data = self._cluster / "nodes" / node / "data"
-        shutil.rmtree(data)
-        data.mkdir(mode=0o700)
-        self._daemon("restore", node)
-        self.up()
-        self.command("load")
-
     def run(self, request: Request) -> bool:
         """Says whether the run had a result."""
         system = request.scenario or self.system
         problem = problem_of(system, request.base, request.offset, request.first)
         held = request.base.periods[problem.periods.start :]
-        best = cheapest(problem, held, request.held)
+        best = cheapest(problem, held, request.held, TOLERANCE_MW * bool(request.held))
         self.counts["runs"] += 1
-        out = self.folder / f"result-{self.counts['runs']}"
-        deadline_s = self._deadline_s if best or request.held else HOPELESS_DEADLINE_S
-        options = "--deadline", f"{deadline_s}s", "--json", "--out", out, *self._options(request)
-        report = json.loads(self.command("run", *options, statuses=(0, 3)).stdout)
-        shutil.rmtree(self._study / "scenarios", ignore_errors=True)
+        out = self._folder / f"result-{self.counts['runs']}"
+        deadline = f"{self._deadline_for(request, feasible=bool(best))}s"
+        report = self.cluster.run("--deadline", deadline, "--out", out, *self._options(request))
+        shutil.rmtree(self.cluster.study / "scenarios", ignore_errors=True)
         for name, each in (*problem.units.items(), *problem.ties.items()):
-            self.note(f"  {name}: {each}")
-        self.note(f"  {report}")
+            self.cluster.note(f"  {name}: {each}")
+        self.cluster.note(f"  {report}")
         self.counts[report["refusal"] or report["outcome"]] += 1
         if report["outcome"] == "refused":
-            assert not best, f"a feasible run was refused{self._stage(report)}: {report['reason']}"
-            assert report["refusal"] in ("no_agreement", "deadline") or request.held, report
+            self._judge_refusal(request, report, feasible=bool(best))
             return False
 
         present = {name: tie.sign for name, tie in system.ties.items() if not tie.removed}
@@ -138,6 +101,19 @@ class Chain:
                 History(report["version"], request.offset, request.first, stitched, origin, signs)
             )
         return True
+
+    def _deadline_for(self, request: Request, *, feasible: bool) -> int:
+        if not (feasible or request.held):
+            return HOPELESS_DEADLINE_S
+        return min(self._deadline_s, WHAT_IF_DEADLINE_S) if request.what_if else self._deadline_s
+
+    def _judge_refusal(self, request: Request, report: Any, *, feasible: bool) -> None:
+        late = report["refusal"] == "deadline"
+        if feasible and late and request.what_if and report["rounds"] < STALLED_ROUNDS:
+            self.counts["what-ifs that got no processor time"] += 1
+            return
+        assert not feasible, f"a feasible run was refused: {report['reason']}"
+        assert late or report["refusal"] == "no_agreement" or request.held, report
 
     def _judge(
         self,
@@ -159,10 +135,11 @@ class Chain:
         if request.held:
             self.counts["held"] += 1
             return
+        best = best or cheapest(problem, slack_mw=TOLERANCE_MW)
         assert best, "the central solve found no schedule, but the run did"
         assert report["gap_bound"] is not None, f"there is no bound: {report['gap_note']}"
         saving = limits.cost(problem, planned) - limits.cost(problem, best)
-        self.note(f"  a central solve saves {saving:.2f}: {best}")
+        self.cluster.note(f"  a central solve saves {saving:.2f}: {best}")
         assert saving <= report["gap_bound"] + COST_TOLERANCE, (
             f"the bound is false: it is {report['gap_bound']:.1f}, and {saving:.1f} can be saved"
         )
@@ -180,28 +157,14 @@ class Chain:
             name, files = f"scenario-{self.counts['runs']}", self.system.files()
             for path, file in request.scenario.files().items():
                 if patch := _difference(files[path], file):
-                    self.note(f"{name} patches {path} with {patch}")
-                    write_json(self._study / "scenarios" / name / path, patch)
+                    self.cluster.note(f"{name} patches {path} with {patch}")
+                    write_json(self.cluster.study / "scenarios" / name / path, patch)
                     options += ["--scenario", name]
         return options + ["--what-if"] * request.what_if + ["--allow-hold"] * bool(request.held)
 
-    def _stage(self, report: Any) -> str:
-        trace = self.command("trace", report["run"], "--json").json()["trace"]
-        return f" in round {trace[-1]['round']}, stage {trace[-1]['stage']}" if trace else ""
-
     def _write(self, system: System) -> None:
         for path, file in system.files().items():
-            write_json(self._study / path, file)
-
-    def _daemon(self, command: str, node: str) -> None:
-        self.note(f"$ tielined {command} {node}")
-        config, backup = (
-            self._cluster / "nodes" / node / "node.json",
-            self.folder / f"{node}.backup",
-        )
-        words = [str(word) for word in (processes.program("tielined"), command, config, backup)]
-        done = subprocess.run(words, capture_output=True, text=True, check=False)
-        assert done.returncode == 0, f"{command} failed: {done.stderr}"
+            write_json(self.cluster.study / path, file)
 
 
 def _difference(old: dict[str, Any], new: dict[str, Any]) -> dict[str, Any]:

@@ -7,29 +7,31 @@ from pathlib import Path
 from random import Random
 
 from tests.chains.chain import Chain, Request
+from tests.chains.cluster import LocalCluster
 from tests.chains.system import FORECAST_PERIODS, PERIODS, System, random_system
 
 EVENTS = 16
-COORDINATOR = ""
+COORDINATOR = None
 
 
-def play(seed: int, folder: Path, deadline_s: int) -> Counter[str]:
+def play(seed: int, folder: Path, deadline_s: int, *, faults: bool = False) -> Counter[str]:
     """Plays one chain on a new cluster, and counts what happened."""
-    chain = Chain(folder, random_system(Random(seed)), deadline_s)
+    cluster = LocalCluster(folder, Random(f"{seed}/faults") if faults else None)
+    chain = Chain(folder, cluster, random_system(Random(seed)), deadline_s)
     try:
-        chain.up()
+        cluster.up()
         _Events(chain, seed).play()
     finally:
-        chain.down()
+        cluster.down()
     return chain.counts
 
 
 class _Events:
     def __init__(self, chain: Chain, seed: int) -> None:
         self._chain, self._seed, self._rng = chain, seed, Random()
-        self._original = chain.system
+        self._cluster, self._original = chain.cluster, chain.system
         # The party whose group is backed up, with the system and the version at that time.
-        self._backup: tuple[str, System, int] | None = None
+        self._backup: tuple[str | None, System, int] | None = None
         self._stranded = False
 
     @property
@@ -56,7 +58,7 @@ class _Events:
             event = self._rng.choices(list(weights), list(weights.values()))[0]
             if step in (0, EVENTS - 1) and event != self._run_with_scenario:
                 event = self._run
-            self._chain.note(f"step {step}: {event.__name__.strip('_').replace('_', ' ')}")
+            self._cluster.note(f"step {step}: {event.__name__.strip('_').replace('_', ' ')}")
             event()
             if self._stranded:
                 return
@@ -101,17 +103,17 @@ class _Events:
             return
         held, other = self._rng.sample(list(self._system.areas), 2)
         self._chain.load(self._new_forecast(other, 5))
-        self._chain.kill_worker(held)
+        self._cluster.kill_worker(held)
         base = self._chain.latest
         self._chain.run(Request(base, first=self._rng.randrange(base.first, PERIODS), held=held))
-        self._chain.up()
+        self._cluster.up()
 
     # Outages.
 
     def _record(self, name: str, outage: range) -> None:
         when = self._system.when
         until = ["--until", when(outage.stop)] if outage.stop < FORECAST_PERIODS else []
-        self._chain.command("outage", *self._naming(name), "--from", when(outage.start), *until)
+        self._cluster.command("outage", *self._naming(name), "--from", when(outage.start), *until)
         self._set_outages(name, (*_outages(self._system)[name], outage))
 
     def _new_outage(self, name: str) -> None:
@@ -132,7 +134,7 @@ class _Events:
         if recorded:
             name, outage = self._rng.choice(recorded)
             begins = self._system.when(outage.start)
-            self._chain.command("outage", *self._naming(name), "--over", "--from", begins)
+            self._cluster.command("outage", *self._naming(name), "--over", "--from", begins)
             self._set_outages(name, tuple(o for o in _outages(self._system)[name] if o != outage))
 
     def _naming(self, name: str) -> list[str]:
@@ -211,19 +213,19 @@ class _Events:
         """A restore follows its backup after at least one run, and mostly after other events."""
         if not self._backup:
             party = self._rng.choice([COORDINATOR, self._rng.choice(list(self._system.areas))])
-            self._chain.back_up(_node(party))
+            self._cluster.back_up(party)
             self._backup = party, self._system, self._chain.latest.version
             self._run()
             if self._rng.random() < 0.5:
                 return
         (party, then, version), self._backup = self._backup, None
-        self._chain.restore(_node(party))
+        self._cluster.restore(party)
         self._chain.counts["restores"] += 1
         self._record_outages_again(party, then)
-        if party != COORDINATOR and version < self._chain.latest.version:
+        if party is not COORDINATOR and version < self._chain.latest.version:
             self._recover(party)
 
-    def _record_outages_again(self, party: str, then: System) -> None:
+    def _record_outages_again(self, party: str | None, then: System) -> None:
         system = self._system
         for name, outages in _outages(system).items():
             if party == (system.units[name].area if name in system.units else COORDINATOR):
@@ -251,10 +253,6 @@ class _Events:
             self._chain.load(system)
         self._stranded = not self._chain.run(Request(base, shift))
         del self._chain.versions[:-1]
-
-
-def _node(party: str) -> str:
-    return "coordinator-0" if party == COORDINATOR else f"{party}-gateway-0"
 
 
 def _outages(system: System) -> dict[str, tuple[range, ...]]:

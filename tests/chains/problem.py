@@ -64,10 +64,13 @@ def _open_unit(name: str, unit: Unit, past: History, periods: range) -> OpenUnit
     state, out = unit.initial, _out(unit.outages, periods)
     if periods.start:
         state = past.state_before(name, periods.start)
-        state = replace(state, mw=min(state.mw, unit.maximum_mw + unit.ramp_mw))
         if unit.maximum_mw == 0:
             out = frozenset(range(len(periods)))
-    trip = min(out) if out and state.on and not _can_be_off(unit, state, min(out)) else None
+        else:
+            state = replace(state, mw=min(state.mw, unit.maximum_mw + unit.ramp_mw))
+    trip = None
+    if out and state.on:
+        state, trip = _before_outage(unit, state, min(out))
     obliged: frozenset[int] = frozenset()
     if unit.must_run and (out or periods.start):
         obliged = _service(unit, state, out, len(periods))
@@ -76,10 +79,13 @@ def _open_unit(name: str, unit: Unit, past: History, periods: range) -> OpenUnit
     return OpenUnit(unit, state, out, obliged, trip)
 
 
-def _can_be_off(unit: Unit, state: UnitState, period: int) -> bool:
-    last_mw = min(unit.switching_mw, unit.minimum_mw + unit.ramp_mw)
-    can_fall = state.mw - period * unit.ramp_mw <= last_mw + TOLERANCE_MW
-    return period > 0 and state.periods + period >= unit.up_periods and can_fall
+def _before_outage(unit: Unit, state: UnitState, period: int) -> tuple[UnitState, int | None]:
+    """A running unit trips unless it can be off in time. Rounding alone trips nothing."""
+    highest_mw = min(unit.switching_mw, unit.minimum_mw + unit.ramp_mw) + period * unit.ramp_mw
+    too_soon = period == 0 or state.periods + period < unit.up_periods
+    if too_soon or state.mw > highest_mw + TOLERANCE_MW:
+        return state, period
+    return replace(state, mw=min(state.mw, highest_mw)), None
 
 
 def _service(unit: Unit, state: UnitState, out: frozenset[int], periods: int) -> frozenset[int]:
