@@ -16,7 +16,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
 .PHONY: install wheel demo docs test simulate fuzz chains faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-slow \
-	faults-hold faults-loops faults-bids planted ablations lint format bench bench-failover proto requirements page-libraries clean go
+	faults-hold faults-loops faults-bids faults-chains planted ablations lint format bench bench-failover proto requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
@@ -97,6 +97,10 @@ faults-bids: install ## The first kind, with an area whose solver returns only c
 	rm -rf build/faults-bids
 	go run ./tests/faults run build/faults-bids --bids-only --faults 80 --versions 20 \
 		--stories every-leader,no-workers,bad-blackout,lost-majority $(ARGS)
+
+faults-chains: install ## Random chains of rolls, trips, holds and restores, with leaders that fail in every run
+	rm -rf build/faults-chains
+	OPENBLAS_NUM_THREADS=1 python -m tests.chains build/faults-chains --faults --seeds 1000:1024 --jobs 2 $(ARGS)
 
 planted: install ## Show that the fault harness catches bugs planted in the daemon
 	tests/faults/planted/catch build/planted
