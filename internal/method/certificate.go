@@ -19,13 +19,27 @@ const provenExcessMW = 0.01
 type certificate struct {
 	Direction table.Table
 	ExcessMW  float64 // the sum so far
+	// Short has, by area, the periods that it has found short whatever the flows are.
+	Short map[int][]bool
+}
+
+func (c *certificate) learn(a *area, answer *pb.Answer) {
+	if c.ExcessMW += answer.GetExcessMw(); slices.Contains(answer.GetShortfall(), true) {
+		if c.Short == nil {
+			c.Short = map[int][]bool{}
+		}
+		c.Short[a.Index] = answer.GetShortfall()
+	}
 }
 
 // mayBeInfeasible reports whether an area has a shortfall, or a multiplier is running away.
 func (m *market) mayBeInfeasible() bool {
-	return m.anywhere((*area).shortIn) || !m.every(func(a *area) bool {
-		return a.Terms.Multipliers.Largest() < m.settings.Price.RunawayPrices*m.TypicalPrice
-	})
+	return m.anywhere((*area).shortIn) || m.pricesExceed(m.settings.Price.RunawayPrices)
+}
+
+// pricesExceed reports whether some multiplier has reached so many typical prices.
+func (m *market) pricesExceed(typicalPrices float64) bool {
+	return !m.every(func(a *area) bool { return a.Terms.Multipliers.Largest() < typicalPrices*m.TypicalPrice })
 }
 
 // askForCertificate takes the runaway multipliers as the direction. When no agreement exists they
@@ -63,6 +77,12 @@ func (c *certificate) proves(b *branch) bool {
 // describe names the areas that are short, and the ties that the proof rests on or that cannot save
 // those areas. The coordinator withholds it from the areas' operators.
 func (c *certificate) describe(r *Run, m *market) string {
+	if len(c.Short) > 0 { // That is the whole proof, and other periods' prices may merely have been high.
+		m, c = m.copy(), &certificate{Direction: table.Zeros(len(c.Direction), m.coupling.Periods), Short: c.Short}
+		for _, a := range m.Areas {
+			a.Shortfall = c.Short[a.Index]
+		}
+	}
 	blamed := m.sumByTie(func(a *area, i, t int) float64 {
 		if a.shortIn(t) {
 			return 1

@@ -34,6 +34,10 @@ func Restore(checkpoint []byte) (*Run, error) {
 	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&r.shared); err != nil {
 		return nil, fmt.Errorf("reading a checkpoint: %w", err)
 	}
+	if s := r.Settings; s.Price.HopelessPrices == 0 { // The checkpoint is from a build that lacked some of these.
+		defaults := DefaultSettings()
+		s.Price, s.IntegerOnly = defaults.Price, defaults.IntegerOnly
+	}
 	r.link()
 	for _, b := range r.Branches {
 		for _, open := range b.Calls {

@@ -15,6 +15,8 @@ type equilibrium struct {
 	// SlowGap is the part of any gap that the slow areas' plans and tangents leave, and no attempt mends.
 	// Where ties are many, it is the part that pricing has left, since that stops early there.
 	SlowGap float64
+	// LooseBound says that the bound is too wide to tell how good any flows are: see onlyTheBoundIsLoose.
+	LooseBound bool
 	// Converged is false for an inherited market that has passed no stopping test on today's data.
 	Converged bool
 	// Quoted then has, by area, the multipliers of its answers to today's data: see prices.go.

@@ -15,10 +15,11 @@ type feasibilityCheck struct {
 	Certificate            *certificate
 }
 
-// feasibilityInDoubt is false for a real network, whose relaxations take minutes to agree exactly.
+// feasibilityInDoubt waits for a second failure in a real network, whose relaxations take minutes to agree exactly.
 func feasibilityInDoubt(b *branch) bool {
 	r := b.run
-	return r.Best == nil && !r.FeasibilityChecked && !r.Budget.hurried() && !r.Budget.ManyTies && b.Market.every(called) &&
+	waits := r.Budget.ManyTies && r.Budget.dear() && b.Attempt.Number == 0
+	return r.Best == nil && !r.FeasibilityChecked && !r.Budget.hurried() && !waits && b.Market.every(called) &&
 		r.Settings.Price.FeasibilityRounds > 0
 }
 
@@ -51,7 +52,7 @@ func (f *feasibilityCheck) step(b *branch) event {
 
 func (f *feasibilityCheck) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	if task.GetCertify() != nil {
-		f.Certificate.ExcessMW += answer.GetExcessMw()
+		f.Certificate.learn(a, answer)
 		return
 	}
 	b.Market.tighten(a, task.GetPrice().GetTerms(), answer)

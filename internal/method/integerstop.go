@@ -19,7 +19,44 @@ func plansHaveSettled(b *branch) bool {
 	if !r.Budget.hurried() {
 		leniency = table.Clamp(float64(r.SlowCalls.Count)/s.StrictCalls, 1, leniency)
 	}
-	return m.estimatedGap(integerOnly) <= leniency*r.toleratedLoss(m) && m.relativeDualResidual() <= leniency*s.DualTolerance
+	return m.estimatedGap(integerOnly) <= leniency*r.toleratedLoss(m) && m.relativeDualResidual() <= leniency*s.DualTolerance &&
+		m.periodsBalance(leniency)
+}
+
+// periodsBalance tests the primal residual alone, in each period whose price is still on its way. Soft weights make the
+// product small however much power is lacking, while the price of a scarce hour has yet to climb a hundredfold.
+// Once a price has turned back, what is left is the size of whole units, and no price would mend that.
+func (m *market) periodsBalance(leniency float64) bool {
+	tolerance := leniency * m.settings.IntegerOnly.BalanceTolerance * m.valueTraded()
+	for t := range m.coupling.Periods {
+		value := 0.0
+		for _, a := range m.Areas {
+			if a.IntegerOnly && a.ByRounds && a.priceIsDrifting(t) {
+				offMW := math.Abs(a.Latest.ExportsMW[:a.Ties].Net(t) - a.Terms.ExportsMW[:a.Ties].Net(t))
+				value += max(offMW-m.noiseMW(a), 0) * m.usualPrice(a, a.Terms.Multipliers, t)
+			}
+		}
+		if value > tolerance {
+			return false
+		}
+	}
+	return true
+}
+
+// noteAskedPrices keeps the last few multipliers under which an engine has planned.
+func (m *market) noteAskedPrices(a *area, asked point) {
+	a.AskedBefore = append(slices.Clone(a.AskedBefore[max(len(a.AskedBefore)+1-m.settings.IntegerOnly.DriftCalls, 0):]), asked.Multipliers)
+}
+
+// priceIsDrifting reports whether each of those calls has moved the area's price of a period the same way.
+func (a *area) priceIsDrifting(t int) bool {
+	var prices []float64
+	for _, multipliers := range append(slices.Clone(a.AskedBefore), a.Terms.Multipliers) {
+		prices = append(prices, multipliers[:a.Ties].Net(t))
+	}
+	rising := slices.IsSorted(prices)
+	slices.Reverse(prices)
+	return rising || slices.IsSorted(prices)
 }
 
 // toleratedLoss is a share of the value traded. But whole units leave a loss at any prices, however little is

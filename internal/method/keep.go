@@ -66,7 +66,8 @@ func (a *area) lossAt(exportsMW table.Table) float64 {
 // only if the new prices speak for its flows, and calls are cheap.
 func baseMayStand(b *branch) bool {
 	r := b.run
-	return r.Base.FlowsMW != nil && !awaitsPrices(b) && (!r.Base.Fell || !r.Budget.dear() && worthHolding(b, b.Market))
+	provable := r.Equilibrium == nil || !r.Equilibrium.LooseBound
+	return r.Base.FlowsMW != nil && provable && !awaitsPrices(b) && (!r.Base.Fell || !r.Budget.dear() && worthHolding(b, b.Market))
 }
 
 func startKeeping(b *branch) stage {

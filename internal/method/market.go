@@ -70,6 +70,8 @@ type area struct {
 	// IntegerOnly says that it has no relaxation. ByRounds says that its plans are rounds of ADMM, and
 	// Unproven that its residual is measured against an earlier plan, for want of a bound.
 	IntegerOnly, ByRounds, Unproven bool
+	// AskedBefore has the multipliers of its last few plans, oldest first: see integerstop.go.
+	AskedBefore []table.Table
 }
 
 // A point pairs an area's exports with the multipliers that call for them.
@@ -125,9 +127,21 @@ func (m *market) clear() {
 	m.FlowsMW, m.RampRents = m.coupling.ClearAgain(curves, m.FlowsMW, m.RampRents)
 	m.setFlows(m.FlowsMW)
 	for i, a := range m.Areas {
-		a.Terms.Multipliers = curves[i].MultipliersAt(a.Terms.ExportsMW)
+		a.Terms.Multipliers = m.capped(curves[i].MultipliersAt(a.Terms.ExportsMW))
 	}
 	m.removeLoops(func(a *area) bool { return movable(a) && !a.hasPlanToFollow() })
+}
+
+// mostPrices, in typical prices, is where multipliers stop while an area is short. An area prices its shortfall above those that it is
+// sent, so they would otherwise grow until its honest answer looked like a faulty one.
+const mostPrices = 1e9
+
+func (m *market) capped(multipliers table.Table) table.Table {
+	most := mostPrices * m.TypicalPrice
+	if most == 0 || multipliers.Largest() <= most || !m.anywhere((*area).shortIn) {
+		return multipliers
+	}
+	return multipliers.Map(func(i, t int) float64 { return table.Clamp(multipliers[i][t], -most, most) })
 }
 
 // curve is the area's supply curve. A pinned area's is vertical at its latest exports.

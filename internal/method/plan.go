@@ -109,6 +109,9 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	if a.IntegerOnly {
 		m.temper(a, asked)
 	}
+	if a.IntegerOnly && b.run.SlowCalls.Count > m.settings.IntegerOnly.GuessingCalls {
+		m.noteAskedPrices(a, asked)
+	}
 	if a.ByRounds && a.Known {
 		m.learnByRounds(a, earlier, asked, b.run.SlowCalls.Count)
 	} else {

@@ -30,9 +30,10 @@ func (p *pricing) step(b *branch) event {
 	m, s, test, certificate := b.Market, b.run.Settings.Price, p.Test, p.Certificate
 	p.Test, p.Certificate = nil, nil
 	switch {
-	case test != nil && p.converged(b):
+	case test != nil && (p.converged(b) || p.onlyTheBoundIsLoose(b)):
+		loose := !p.converged(b)
 		e := test.equilibrium(m)
-		if b.run.Budget.ManyTies && m.every(called) {
+		if e.LooseBound = loose; m.every(called) && (b.run.Budget.ManyTies || loose) {
 			e.SlowGap = m.optimalityResidual()
 		}
 		if worthAnotherPlan(b, e) {
@@ -59,10 +60,11 @@ func (p *pricing) step(b *branch) event {
 	m.clear()
 	priced := p.Rounds > 0 && test == nil && certificate == nil && m.every(func(a *area) bool { return a.StandIn || p.Heard[a.Index] })
 	testable := priced && p.Rounds >= p.NextTest && p.worthTesting(b)
-	// Prices can converge on a shortfall, since it is only a cost. Short of that, a slow call is too dear.
+	// Prices can converge on a shortfall, since it is only a cost. Short of that, a slow call is too dear, until
+	// the prices are beyond any scarcity.
 	// An integer-only area answers without calling its engine.
 	cheap := m.every(func(a *area) bool { return called(a) || a.IntegerOnly })
-	suspect := testable && m.anywhere((*area).shortIn) || !testable && cheap && m.mayBeInfeasible()
+	suspect := testable && m.anywhere((*area).shortIn) || !testable && (cheap && m.mayBeInfeasible() || m.pricesExceed(s.HopelessPrices))
 	switch {
 	case priced && suspect && p.Rounds >= p.NextCertificate:
 		p.Certificate, p.NextCertificate = askForCertificate(b), p.Rounds+s.CertificatePause+p.Rounds/s.CertificatePauseDivisor
@@ -94,7 +96,7 @@ func priceTask(a *area) *pb.Task {
 func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	switch m := b.Market; {
 	case task.GetCertify() != nil:
-		p.Certificate.ExcessMW += answer.GetExcessMw()
+		p.Certificate.learn(a, answer)
 	case task.GetBound() != nil:
 		if a.Unproven = answer.GetUnproven(); a.StandIn { // It went on from its plan, so this is the plan's residual.
 			bounded := *a.Plan

@@ -135,3 +135,42 @@ func TestTheStoppingTestIsTakenInTheEndWhateverTheEstimateSays(t *testing.T) {
 	m.run.Settings.Price.EstimateTolerance = -1
 	m.agree(200, 100, 1)
 }
+
+func TestRoundingNoiseIsNotTakenForThePrice(t *testing.T) {
+	m := newTrial(t, 1)
+	m.traders["east"].price, m.traders["hub"].price = 1e-14, 1e-14
+	m.watch = func() {
+		if price := m.main().Market.TypicalPrice; m.in(priceStage) && price != m.traders["west"].price {
+			t.Fatalf("the typical price is %g", price)
+		}
+	}
+	m.playUntilDeadline()
+}
+
+// The hub must import more than east can export, but proves nothing, as an operator's own engine cannot.
+func TestRunawayMultipliersNeverMakeAnHonestAnswerLookFaulty(t *testing.T) {
+	m := newTrial(t, 1)
+	m.traders["hub"].relaxedMW, m.traders["east"].relaxedMW = -200, 150
+	for range 1000 {
+		call := m.run.Calls()[0]
+		answer := m.traders[call.Area].reply(call.Task)
+		for n, multiplier := range call.Task.GetPrice().GetTerms().GetMultipliers() {
+			answer.Multipliers[n], answer.Shortfall = 3*multiplier, []bool{true, true} // So an area prices its shortfall.
+		}
+		answer.ExcessMw = 0
+		if err := m.run.Receive(call.CallName, answer, trialDeadline); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestFlowsAreNotKeptOnALooseBound(t *testing.T) {
+	loose := func() *trial {
+		m := newTrial(t, 1).withStandingPlans()
+		m.traders["east"].boundSlack = 1e7
+		return m
+	}
+	m := loose().follow(loose().version())
+	m.traders["east"].price = 30
+	m.agree(150, 100, 10)
+}

@@ -68,11 +68,14 @@ func (m *market) quotedPrice() float64 {
 	return cmp.Or(m.medianPrice(func(a *area) bool { return a.Known }), m.medianPrice(integerOnly))
 }
 
+// leastPrice is below any price in any currency. A smaller quote is what rounding has left of a free unit's.
+const leastPrice = 1e-9
+
 func (m *market) medianPrice(chosen func(*area) bool) float64 {
 	var prices []float64
 	for _, a := range m.Areas {
 		for _, multiplier := range a.onTies(a.Latest).Multipliers.Flatten() {
-			if chosen(a) && math.Abs(multiplier) > 1/largestNumber {
+			if chosen(a) && math.Abs(multiplier) > leastPrice {
 				prices = append(prices, math.Abs(multiplier))
 			}
 		}

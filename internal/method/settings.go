@@ -52,6 +52,8 @@ type PriceSettings struct {
 	OverRelaxedTests int
 	// The stopping test: on the primal residual, and on the sum of the areas' optimality residuals.
 	MismatchTolerance, ResidualTolerance float64
+	// After so many failed tests, the dual residual may meet ResidualTolerance in place of the optimality residuals.
+	TestsForABound int
 	// The optimality residuals take a call, so they are asked for only when an estimate of them is this
 	// small.
 	EstimateTolerance float64
@@ -75,8 +77,9 @@ type PriceSettings struct {
 	ZoneSpreads []float64
 	// A price at which a slow area has proven its bound gives way to the others only by this share.
 	TangentLeeway float64
-	// Multipliers of this many typical prices suggest that no price can bring agreement.
-	RunawayPrices float64
+	// Multipliers of this many typical prices suggest that no price can bring agreement. At the second number
+	// it is worth a slow area's call to find out.
+	RunawayPrices, HopelessPrices float64
 	// A certificate of that leaves out the multipliers within so many typical prices, or this share of the largest.
 	OrdinaryPrices, OrdinaryShare float64
 	// After one that proved nothing, the next waits for so many rounds plus the rounds so far divided by the second number.
@@ -298,6 +301,10 @@ type IntegerOnlySettings struct {
 	MostLumps, RoundsShare float64
 	// The mean dual residual must be within this share of the usual price.
 	DualTolerance float64
+	// In each period, the primal residual of those that plan by rounds must be worth at most this share of the value traded,
+	// unless their price has turned back within the last DriftCalls. Turns in the first GuessingCalls say nothing.
+	BalanceTolerance          float64
+	DriftCalls, GuessingCalls int
 	// After so many calls the weights grow faster, and after StrictCalls the tolerances begin to widen.
 	PatientCalls, StrictCalls float64
 	// An area confirms first under SoftPremium, in typical prices. The next makes the remaining mismatch worth
@@ -381,9 +388,9 @@ func DefaultSettings() *Settings {
 			NoiseDivisor: 200, LeastNoiseMW: 0.05, MostNoiseMW: 2,
 		},
 		Price: PriceSettings{
-			Step: 0.75, OverRelaxedTests: 2, MismatchTolerance: 2e-2, ResidualTolerance: 1e-3, EstimateTolerance: 1e-4,
+			Step: 0.75, OverRelaxedTests: 2, TestsForABound: 4, MismatchTolerance: 2e-2, ResidualTolerance: 1e-3, EstimateTolerance: 1e-4,
 			PatientRounds: 20, Stiffening: 2, Softening: 0.5, MostLeniency: 4, SamePrice: 1e-6, ZoneSpreads: []float64{0.01, 0},
-			RunawayPrices: 20, OrdinaryPrices: 5, OrdinaryShare: 0.05, CertificatePause: 2, CertificatePauseDivisor: 2, FeasibilityRounds: 40,
+			RunawayPrices: 20, HopelessPrices: 1e4, OrdinaryPrices: 5, OrdinaryShare: 0.05, CertificatePause: 2, CertificatePauseDivisor: 2, FeasibilityRounds: 40,
 			TestPause: 3, TestPauseDivisor: 5, ValuationRange: 10, LeastTradedShare: 0.05, TangentLeeway: 1e-3,
 		},
 		Fix: FixSettings{
@@ -413,7 +420,7 @@ func DefaultSettings() *Settings {
 		},
 		IntegerOnly: IntegerOnlySettings{
 			NetShare: 0.7, BlindStiffness: 15, TemperedPrices: 3, RestShare: 0.09, Step: 0.75, Growth: 0.1, CongestedSplitShare: 1,
-			MostLumps: 0.01, RoundsShare: 0.5, DualTolerance: 0.04, PatientCalls: 10, StrictCalls: 5, SoftPremium: 1, FirmShare: 4e-3, MostPremium: 3000,
+			MostLumps: 0.01, RoundsShare: 0.5, DualTolerance: 0.04, BalanceTolerance: 5e-4, DriftCalls: 4, GuessingCalls: 3, PatientCalls: 10, StrictCalls: 5, SoftPremium: 1, FirmShare: 4e-3, MostPremium: 3000,
 			ReplanningRounds: 2, Stiffness: []float64{0.1, 2, 0.5, 1, 0.25, 4}, ReplanEvery: 3, LostGap: 0.1,
 		},
 		Sharing: SharingSettings{MostStrokes: 9, WeightPower: 3, MostStiffness: 100, TieShare: 0.1, NetFirming: 1000, TieFirming: 100, EngineSlope: 30, Beyond: 0.1},

@@ -50,6 +50,21 @@ func (p *pricing) converged(b *branch) bool {
 	return residual <= m.settings.Price.ResidualTolerance*leniency*m.valueTraded()
 }
 
+// onlyTheBoundIsLoose is the classical test on both residuals (Boyd et al. 2011, section 3.3), for a run whose areas
+// keep failing to prove what they show. The flows have met, and each area's own prices are those that it was
+// sent, which are the conditions for the optimum. The run goes on with the wide but true bound that it has.
+func (p *pricing) onlyTheBoundIsLoose(b *branch) bool {
+	m, s, leniency := b.Market, b.run.Settings.Price, p.leniency(b)
+	offPrices := m.sumOverEnds(func(a *area, i, t int) float64 {
+		if a.StandIn { // It has passed its own test, in plansAreNear.
+			return 0
+		}
+		return math.Abs(a.offPrice(i, t)) * max(math.Abs(a.Terms.ExportsMW[i][t]), s.LeastTradedShare*a.CapacityMW/float64(a.Ties))
+	})
+	tolerance := s.ResidualTolerance * leniency * m.valueTraded()
+	return p.FailedTests >= s.TestsForABound && offPrices+m.distance()/2 <= tolerance
+}
+
 // forgoneRent is the part of an area's residual that says nothing of the prices. Its bound is proven at
 // multipliers that include half the congestion rent of each full tie, but the terms that it answered leave that
 // out. So it has no reason to fill the tie to the last MW, and where prices differ a thousandfold, a fraction

@@ -47,6 +47,8 @@ type trader struct {
 	stands bool
 	// planLoss is what its present commitment wastes.
 	planLoss float64
+	// boundSlack is how far its lower bound is below the true minimum.
+	boundSlack float64
 	// lumpLoss is what any whole commitment wastes.
 	lumpLoss float64
 	// strainLoss is what the base version's commitment wastes, unless a trial premium below its price shows that.
@@ -333,7 +335,7 @@ func (a *trader) meet(task *pb.ConfirmTask, answer *pb.Answer) {
 }
 
 func (a *trader) residual() float64 {
-	sum := a.planLoss
+	sum := a.planLoss + a.boundSlack
 	for n, multiplier := range a.prices {
 		value := func(mw float64) float64 { return (a.price + multiplier + a.slope*mw/2) * mw }
 		sum += value(a.exportsMW[n]) - value(table.Clamp(-(a.price+multiplier)/a.slope, a.leastMW, a.relaxedMW))

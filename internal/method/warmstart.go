@@ -73,6 +73,8 @@ func (r *Run) attainedGap() (gap float64, periods int) {
 	switch {
 	case r.Attempts == 0:
 		return r.Base.AttainedGap, r.Base.AttainedPeriods
+	case r.Equilibrium.LooseBound:
+		return 0, r.Coupling.Periods
 	case slices.ContainsFunc(r.Equilibrium.Market.Areas, integerOnly): // Their plans may be that far from their best unseen.
 		return min(r.LeastGap, r.Equilibrium.SlowGap+r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded) + r.toleratedLoss(r.Equilibrium.Market), r.Coupling.Periods
 	case r.Budget.late() || !r.Equilibrium.Market.every(called):

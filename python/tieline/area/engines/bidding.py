@@ -12,6 +12,8 @@ from tieline.solvers.problem import TieEnd
 from tieline.solvers.relaxation import Terms
 
 _STEPS = 5  # on each side of the target, each wider than the last by the same factor
+# No real tie's flow can change by more, so a wider range is a way to write that it has no limit.
+_WIDEST_MW = 20_000
 
 
 class Bidding:
@@ -33,7 +35,7 @@ class Bidding:
         def side(sign: int, most_mw: Floats) -> tuple[Floats, Floats]:
             """The steps on one side of the base, from the nearest outward."""
             rooms = [_ramp_room_mw(tie, sign * mw) for tie, mw in zip(ties, base_mw, strict=True)]
-            room_mw = np.minimum(np.reshape(rooms, base_mw.shape), most_mw)
+            room_mw = np.minimum(np.reshape(rooms, base_mw.shape), most_mw).clip(max=_WIDEST_MW)
             confined = room_mw < most_mw
             with np.errstate(divide="ignore"):
                 first_mw = (settings.first_step * usual_price / terms.tie_weights).clip(max=room_mw)

@@ -40,6 +40,7 @@ from tieline.solvers.relaxation import (
     Solution,
     Tangent,
     Terms,
+    prices_only,
 )
 from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, Task
 
@@ -89,6 +90,15 @@ class BuiltinEngine:
     def least_exports(self, direction: Floats, shortfall_price: float) -> float:
         solver = choose_solver(self._solver_name)(without_costs(self._problem))
         return solver.bound(direction, _SHORTFALL_WITHOUT_COSTS)
+
+    def short_at_any_flows(self) -> Bools:
+        """The periods that are left short by the exports that suit the area best."""
+        problem = without_costs(self._problem)
+        free = np.full((self.decisions, problem.periods), FREE, np.int8)
+        no_prices = np.zeros((len(problem.ties), problem.periods))
+        terms = prices_only(no_prices, _SHORTFALL_WITHOUT_COSTS)
+        solution = choose_solver(self._solver_name)(problem).solve(terms, free)
+        return self._optimum(terms, solution).shortfall
 
     def fix(
         self, terms: Terms, fixings: Fixings, task: FixTask, search_s: float

@@ -116,15 +116,19 @@ class PlansOnlyTasks:
         """The engine proves nothing of what it can export. The relaxation of a pglib-uc file does,
         since every valid plan lies within it. For any other file there are only the ties' limits.
         """
-        direction = self._reader.table(task.certify.direction)
+        direction, answer = self._reader.table(task.certify.direction), Answer(no_solver_call=True)
         if self._inputs.own:
             least = float((direction[..., None] * self._limits_mw()).min(axis=-1).sum())
         else:
             inputs = self._inputs.as_published() or self._inputs
             relaxed = BuiltinEngine(inputs, "default", self._settings)
             least = relaxed.least_exports(direction, relaxed.terms.shortfall_price(task))
-        excess_mw = least - float(np.vdot(direction, self._reader.table(task.certify.targets_mw)))
-        return solved(state, Answer(excess_mw=excess_mw, no_solver_call=True))
+            # The bound counts such a shortfall, and the engine's plans do not show where it is.
+            if (short := relaxed.short_at_any_flows()).any():
+                answer.shortfall[:] = short.tolist()
+        targets_mw = self._reader.table(task.certify.targets_mw)
+        answer.excess_mw = least - float(np.vdot(direction, targets_mw))
+        return solved(state, answer)
 
     def _keep(self, task: Task, state: PlanState) -> FinishJobRequest:
         if state.bound == -np.inf:

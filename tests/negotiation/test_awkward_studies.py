@@ -1,0 +1,129 @@
+"""Tiny studies on which a run once ended too soon, gave a false reason, or never ended."""
+
+import json
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import pytest
+from tieline.reference.audit import audit
+from tieline.reference.central import solve_central
+from tieline.study import Study, load_study
+
+from bench.rehearsal import Rehearsal, Setting, rehearse
+
+Document = dict[str, Any]
+
+
+def unit(most_mw: float, price: float, least_mw: float = 0, rise: float = 0.4) -> Document:
+    """A must-run unit whose cost curve has four steps."""
+    outputs_mw = [least_mw + (most_mw - least_mw) * step / 4 for step in range(5)]
+    ramps = "ramp_up_limit", "ramp_down_limit", "ramp_startup_limit", "ramp_shutdown_limit"
+    return dict.fromkeys(ramps, most_mw) | {
+        "must_run": 1,
+        "power_output_minimum": least_mw,
+        "power_output_maximum": most_mw,
+        "time_up_minimum": 1,
+        "time_down_minimum": 1,
+        "unit_on_t0": 1,
+        "power_output_t0": least_mw,
+        "time_up_t0": 5,
+        "time_down_t0": 0,
+        "startup": [{"lag": 1, "cost": 0}],
+        "piecewise_production": [
+            {"mw": mw, "cost": mw * price * (1 + rise * mw / most_mw)} for mw in outputs_mw
+        ],
+    }
+
+
+def area(demand_mw: Sequence[float], *units: Document, **more: Any) -> Document:
+    thermal = {f"g{number}": each for number, each in enumerate(units)}
+    basics = {"time_periods": len(demand_mw), "demand": demand_mw, "reserves": 0}
+    return basics | {"thermal_generators": thermal} | more
+
+
+def study(folder: Path, ties: list[str], limit_mw: float, **areas: Document) -> Study:
+    """Each area's name is a letter, and each tie is given by those of its ends."""
+    grid = {
+        "periods": areas["a"]["time_periods"],
+        "areas": list(areas),
+        "ties": {
+            f"{ends}{number}": {"from": ends[0], "to": ends[1], "limit_mw": limit_mw}
+            for number, ends in enumerate(ties)
+        },
+    }
+    (folder / "areas").mkdir()
+    (folder / "grid.json").write_text(json.dumps(grid))
+    for name, document in areas.items():
+        (folder / f"areas/{name}.json").write_text(json.dumps(document))
+    return load_study(folder)
+
+
+def play(study: Study, negotiator: Path, slow: str = "", engines: str = "") -> Rehearsal:
+    def floor(area: str, _seconds: float) -> float:
+        return 40 if area in slow else 2
+
+    setting = Setting(negotiator, floor=floor, bids_only=tuple(engines), improve_for_s=0)
+    return rehearse(study, setting)
+
+
+def excess_cost(study: Study, run: Rehearsal) -> float:
+    """As a share of the central optimum."""
+    assert run.result, run.reason
+    cost, least = audit(study, run.result).cost, solve_central(study).cost
+    assert cost is not None
+    assert least is not None
+    assert run.gap_bound is None or run.gap_bound >= cost - least - 1e-3
+    return cost / least - 1
+
+
+@pytest.mark.parametrize("lacking_mw", [30, 300])
+def test_engines_go_on_while_the_price_of_a_scarce_hour_is_climbing(
+    lacking_mw: float, negotiator: Path, tmp_path: Path
+) -> None:
+    north = area([5000] * 18 + [10000] + [5000] * 5, unit(10000, 20), unit(1000, 5000, rise=0))
+    demand_mw = [6000] * 18 + [10000 + lacking_mw] + [6000] * 5
+    south = area(demand_mw, unit(10000, 30), shedding_price=20000)
+    scarce = study(tmp_path, ["ab"], 2000, a=north, b=south)
+    assert excess_cost(scarce, play(scarce, negotiator, engines="ab")) < 2e-3
+
+
+def test_a_shortage_beside_a_slow_area_is_proved(negotiator: Path, tmp_path: Path) -> None:
+    demands_mw = {"a": [400, 400], "b": [600, 600], "c": [500, 1250], "d": [500, 1050]}
+    areas = {name: area(mw, unit(1000, mw[0] / 15)) for name, mw in demands_mw.items()}
+    run = play(study(tmp_path, ["ab", "bc", "cd"], 100, **areas), negotiator, slow="a")
+    assert "no agreement exists" in str(run.reason)
+
+
+def test_a_proof_names_the_period_in_which_an_engines_area_is_short(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    importer = area([400, 1100, 400], unit(1000, 20))
+    short = area([300] * 3, unit(1000, 50), reserves=[1020, 0, 0])
+    run = play(study(tmp_path, ["ab"], 300, a=importer, b=short), negotiator, engines="b")
+    assert str(run.reason).endswith(": b is short in period 0; tie ab0 in period 0")
+
+
+def test_a_small_shortage_is_proved_across_many_ties(negotiator: Path, tmp_path: Path) -> None:
+    exporter = area([1000] * 4, unit(2000, 20))
+    importer = area([1500, 1500, 3003, 1500], unit(2000, 50))
+    run = play(study(tmp_path, ["ab"] * 9, 200, a=exporter, b=importer), negotiator)
+    assert "no agreement exists" in str(run.reason)
+    assert str(run.reason).endswith("period 2")
+
+
+def test_a_start_up_lag_above_the_minimum_down_time_only_widens_the_bound(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    startups = [{"lag": 2, "cost": 500}, {"lag": 4, "cost": 2000}]
+    peaker = unit(200, 40, 100, rise=0) | {"must_run": 0, "startup": startups}
+    units = unit(300, 10, rise=0), peaker, unit(500, 90, rise=0)
+    dipping = area([500] * 5 + [300] + [500] * 6, *units)
+    lagging = study(tmp_path, ["ab"], 50, a=dipping, b=area([300] * 12, unit(1000, 60, rise=0)))
+    assert excess_cost(lagging, play(lagging, negotiator)) < 1e-3
+
+
+def test_engines_agree_across_a_tie_without_a_limit(negotiator: Path, tmp_path: Path) -> None:
+    cheap, dear = area([40, 70], unit(100, 20)), area([60, 50], unit(100, 50))
+    unlimited = study(tmp_path, ["ab"], 1e9, a=cheap, b=dear)
+    assert excess_cost(unlimited, play(unlimited, negotiator, engines="ab")) < 0.01
