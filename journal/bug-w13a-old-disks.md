@@ -1,4 +1,4 @@
-# W13a: an old version was served after damage between inspection and opening
+# W13a: an old version was served from a disk that was damaged after its inspection, or old
 
 **State:** fixed.
 
@@ -12,3 +12,20 @@ and before it starts, the index and the last applied entry are compared with tha
 **Tests.** `TestAKeyThatFlipsWhileItsMemberWaitsIsNeverServed` and `TestAKeyThatFlipsBetweenInspectionAndOpeningIsFound` fail without the fix.
 
 **Cost.** One pass over the keys in memory at each start.
+
+## A group of one on an older copy of its disk
+
+It has no other member to ask, so it served its old version as the latest. It now asks another group after each start, and remembers the answer only in memory.
+
+- **A gateway** does not answer alone until it has caught up with the coordinator, and until the runs that were open then are over. It may have forgotten a
+  plan that it prepared for one of them (`publish/doubt.go`).
+- **A coordinator** sends the areas the question of a restore. It names the latest version, or denies that a number exists, once one area of that
+  version has nothing later, installed or prepared, or once all of them have installed nothing later (`coordinatorserver/doubt.go`). On an old disk that
+  never happens, and its error says to restore it. Earlier gateways answer that question too.
+
+`TestALoneGatewayOnAnOldDiskDoesNotServeAnOldVersionAsTheLatest` and `TestALoneCoordinatorOnAnOldDiskDoesNotServeAnOldVersionAsTheLatest` fail without the fix.
+
+**Cost.** A gateway of one that restarts while the coordinator is away, or a coordinator of one while every area is, serves versions by number only.
+
+**What remains.** Such a coordinator's page and its list of runs still show what its disk has, beside the areas being "ahead". If it is rolled back to
+a copy from before its very first start, it cannot be told from one that was founded anew.

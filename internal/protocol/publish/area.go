@@ -69,6 +69,8 @@ type Area struct {
 	Store store.Store
 	// Inquire asks the coordinator for Ledger.Decisions.
 	Inquire func(context.Context, *pb.Inquiry) (*pb.Decisions, error)
+	// Doubt is set in a gateway of one replica.
+	Doubt *Doubt
 }
 
 // Prepare stores a plan. Once it has returned nil, only the run's outcome or a new version can
@@ -125,8 +127,9 @@ func (a Area) standing(ctx context.Context) (s standing, err error) {
 // Latest returns the latest version's number. No version commits without a member's prepared
 // plan, so a member that holds none can answer alone. Any other area has to ask.
 func (a Area) Latest(ctx context.Context) (uint64, error) {
+	doubted := a.Doubt.stands() // first, since it ends only after the writes that the read must see
 	s, err := a.standing(ctx)
-	if err != nil || s.member && len(s.prepared) == 0 {
+	if err != nil || s.member && len(s.prepared) == 0 && !doubted {
 		return s.installed, err
 	}
 	decisions, err := a.catchUp(ctx, s)

@@ -29,7 +29,7 @@ func (a Area) Follow(ctx context.Context, agenda *pb.Agenda) error {
 		return a.reconcile(ctx, s)
 	}
 	over := func(run string) bool { return !slices.Contains(agenda.OpenRuns, run) }
-	if err == nil && (s.installed != agenda.LatestVersion || slices.ContainsFunc(s.joined, over)) {
+	if err == nil && (s.installed != agenda.LatestVersion || slices.ContainsFunc(s.joined, over) || a.Doubt.mayEnd(agenda.OpenRuns)) {
 		_, err = a.catchUp(ctx, s)
 	}
 	return err
@@ -60,8 +60,12 @@ func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 			return nil, fmt.Errorf("%w: it has version %d, and the coordinator %d", ErrAhead, inquiry.InstalledVersion, decisions.LatestVersion)
 		}
 		installed, err := a.Apply(ctx, decisions)
-		if err != nil || installed >= decisions.LatestVersion {
+		if err != nil {
 			return decisions, err
+		}
+		if installed >= decisions.LatestVersion {
+			a.Doubt.note(decisions.OpenRuns)
+			return decisions, nil
 		}
 		inquiry = &pb.Inquiry{InstalledVersion: installed, Runs: inquiry.Runs}
 	}

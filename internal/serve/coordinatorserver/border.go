@@ -40,6 +40,7 @@ type border struct {
 	// peers has a client for each replica of the group, in the order of its members.
 	peers           []*http.Client
 	gatewayReplicas gatewayReplicas
+	doubt           doubt
 
 	mu      sync.Mutex
 	current *session
@@ -56,6 +57,8 @@ type session struct {
 	epoch      uint64
 	contacts   map[string]contact
 	turnedAway *rpc.Mismatches
+	// recollections has the replies to settleDoubt.
+	recollections publish.Recollections
 }
 
 type stream struct {
@@ -71,6 +74,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	s := &session{
 		ctx: ctx, loop: machine.NewLoop(ctx), epoch: term.Epoch,
 		streams: map[string][]*stream{}, contacts: map[string]contact{}, turnedAway: &b.mismatches,
+		recollections: publish.Recollections{},
 	}
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
 		Epoch: term.Epoch, Host: s.loop, Clock: b.replica.Clocks().Now, Ledger: publish.Ledger{Store: archive.Behind(term, b.node)},
@@ -88,6 +92,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 
 	go b.keeper.Keep(ctx, term)
 	go s.watch(b.replica.Watch(ctx, publish.OpenPrefix))
+	go b.settleDoubt(s, publish.Ledger{Store: archive.Behind(term, b.node)})
 	present := presence.Register{Host: s.loop, Store: term, Epoch: term.Epoch}
 	err = s.loop.Run(func() {
 		s.machine.Tick()
@@ -207,8 +212,10 @@ func (b *border) serve(ctx context.Context, caller identity.Identity, relay stri
 				return
 			}
 			s.loop.Do(func() {
-				s.hear(caller, report)
-				s.machine.Receive(area, report)
+				if !s.recollect(area, report) {
+					s.hear(caller, report)
+					s.machine.Receive(area, report)
+				}
 			})
 		}
 	}()

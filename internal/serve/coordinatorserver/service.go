@@ -5,6 +5,7 @@ package coordinatorserver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -99,7 +100,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 		border: &border{
 			node: node, replica: r, ledger: ledger, method: method, limits: limits, log: log,
 			peers: rpc.CoordinatorClients(node), keeper: archive.NewKeeper(r, node, log),
-			began: make(chan struct{}),
+			began: make(chan struct{}), doubt: newDoubt(len(node.Group())),
 		},
 	}
 	r.RequireToLead(s.clock.Unconfirmed)
@@ -198,6 +199,11 @@ func (s *Service) CancelRun(ctx context.Context, request *pb.CancelRunRequest) (
 
 func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {
 	schedule, err := s.frontend.Ledger.Schedule(ctx, request.Version)
+	if err == nil && request.Version == 0 || errors.Is(err, publish.ErrNotFound) { // A version that it has is true on any disk.
+		if err := s.border.doubt.await(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return &pb.GetScheduleResponse{Schedule: schedule}, err
 }
 

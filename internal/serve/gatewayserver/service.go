@@ -80,6 +80,10 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 		area:       publish.Area{Store: archive.Behind(store.Reconciled(r), node), Inquire: coordinator.inquire},
 		leadership: &leadership{node: node, coordinator: coordinator, workerLinks: workerLinks, keeper: archive.NewKeeper(r, node, log), log: log},
 	}
+	if len(node.Group()) == 1 {
+		s.area.Doubt = &publish.Doubt{}
+		s.leadership.doubt = s.area.Doubt
+	}
 	s.room = s.newRoom(log)
 	r.LocateBy(func(own *placement.Position) {
 		own.Coordinator = placement.ToCoordinator(coordinator.routes())

@@ -1,0 +1,65 @@
+package publish
+
+import (
+	"slices"
+	"sync"
+)
+
+// A group of one cannot tell that it has been started on an older copy of its disk, since it has no other member to
+// ask. So after each start it asks another group, before it says which version is the latest.
+
+// Doubt keeps such a gateway from answering alone. It must be kept in memory, where an older copy cannot bring
+// back a settled one. A nil Doubt is settled.
+type Doubt struct {
+	mu    sync.Mutex
+	asked bool
+	// open has the runs that have been undecided ever since the start. The disk may have lost a plan that was prepared for one.
+	open []string
+}
+
+func (d *Doubt) stands() bool {
+	if d == nil {
+		return false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !d.asked || len(d.open) > 0
+}
+
+// note is told which runs were open at a moment up to which the area has since installed every version.
+func (d *Doubt) note(open []string) {
+	if d == nil {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.asked {
+		d.asked, d.open = true, slices.Clone(open)
+	}
+	d.open = slices.DeleteFunc(d.open, func(run string) bool { return !slices.Contains(open, run) })
+}
+
+// mayEnd reports whether an inquiry could tell more, given the runs that an agenda has open.
+func (d *Doubt) mayEnd(open []string) bool {
+	if d == nil {
+		return false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !d.asked || slices.ContainsFunc(d.open, func(run string) bool { return !slices.Contains(open, run) })
+}
+
+// Confirm reports whether the areas' replies show that no client has been told of a version after `latest`, whose
+// areas are `members`. The next would need a plan from each of them, and is told only once some area has installed it.
+func (areas Recollections) Confirm(latest uint64, members []string) bool {
+	all := true
+	for _, member := range members {
+		reply := areas[member]
+		knowsNoLater := reply != nil && !reply.Restored && reply.InstalledVersion <= latest
+		if knowsNoLater && !reply.Leaving && reply.InstalledVersion == latest && len(reply.Prepared) == 0 {
+			return true
+		}
+		all = all && knowsNoLater
+	}
+	return all
+}

@@ -1,0 +1,42 @@
+package publish
+
+import (
+	"testing"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+func TestADoubtLastsUntilTheRunsThatWereOpenAtTheStartAreOver(t *testing.T) {
+	var d Doubt
+	for i, open := range [][]string{{"a", "b"}, {"b", "c"}, {"c"}} {
+		if !d.stands() || !d.mayEnd(open) {
+			t.Fatalf("it has ended before inquiry %d", i)
+		}
+		if d.note(open); d.mayEnd(open) {
+			t.Errorf("it would repeat inquiry %d for nothing", i)
+		}
+	}
+	if d.stands() {
+		t.Error("a run that began later keeps it up")
+	}
+}
+
+func TestWhichRepliesConfirmTheLatestVersion(t *testing.T) {
+	level, voted := &pb.Recollection{InstalledVersion: 5}, &pb.Recollection{InstalledVersion: 5, Prepared: []*pb.Holding{{}}}
+	for name, c := range map[string]struct {
+		replies Recollections
+		want    bool
+	}{
+		"one that has not voted":   {Recollections{"a": level}, true},
+		"one that has voted":       {Recollections{"a": voted}, false},
+		"all, who have voted":      {Recollections{"a": voted, "b": voted}, true},
+		"one of them is ahead":     {Recollections{"a": voted, "b": {InstalledVersion: 6}}, false},
+		"one that is leaving":      {Recollections{"a": {InstalledVersion: 5, Leaving: true}}, false},
+		"one that was restored":    {Recollections{"a": {InstalledVersion: 5, Restored: true}}, false},
+		"one that is not a member": {Recollections{"c": level}, false},
+	} {
+		if got := c.replies.Confirm(5, []string{"a", "b"}); got != c.want {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package coordinatorserver
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/publish"
+)
+
+// longestDoubt is how long a read waits for the areas. It leaves time to say why the replica is unavailable.
+const longestDoubt = 2500 * time.Millisecond
+
+var errInDoubt = fmt.Errorf("%w: this coordinator has one replica, and since it started no area has confirmed that its disk "+
+	"has the latest version. If the disk is an older copy, restore it as a backup", store.ErrUnavailable)
+
+// doubt keeps a coordinator of one replica from naming the latest version until the areas have confirmed it: see
+// publish.Doubt. It lasts from the start of the process.
+type doubt struct {
+	settled context.Context
+	settle  context.CancelFunc
+}
+
+func newDoubt(replicas int) doubt {
+	settled, settle := context.WithCancel(context.Background())
+	if replicas > 1 {
+		settle()
+	}
+	return doubt{settled, settle}
+}
+
+func (d doubt) await(ctx context.Context) error {
+	if d.settled.Err() != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, longestDoubt)
+	defer cancel()
+	select {
+	case <-d.settled.Done():
+		return nil
+	case <-ctx.Done():
+		return errInDoubt
+	}
+}
+
+// recollect takes a report if it replies to settleDoubt. A Recovery's questions are not for this, and no order has their sequence.
+func (s *session) recollect(area string, report *pb.Report) bool {
+	_, reconciled := s.machine.(*coordinator.Leader)
+	taken := reconciled && report.GetRecollection() != nil && report.Sequence == 0 && report.Epoch == s.epoch
+	if taken {
+		s.recollections[area] = report.GetRecollection()
+	}
+	return taken
+}
+
+// settleDoubt asks the areas what they hold, until that confirms the ledger or the term ends.
+func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
+	if _, reconciled := s.machine.(*coordinator.Leader); !reconciled {
+		return
+	}
+	if s.epoch == 1 { // The group has just been founded, and has no earlier life to have forgotten.
+		b.doubt.settle()
+	}
+	for pause := machine.TickInterval; b.doubt.settled.Err() == nil && machine.AwaitBeat(s.ctx, pause); {
+		var replies publish.Recollections
+		s.loop.Do(func() { replies = maps.Clone(s.recollections) }) // first, or they could know of a version since the read
+		base, err := ledger.LatestBase(s.ctx)
+		if err != nil {
+			continue
+		}
+		latest, members := base.Version.GetNumber(), base.Areas()
+		if len(members) == 0 {
+			members = b.node.Credentials.Areas()
+		}
+		if replies.Confirm(latest, members) {
+			b.doubt.settle()
+			return
+		}
+		if len(replies) > 0 { // The areas disagree, which can last.
+			pause = time.Second
+		}
+		s.loop.Do(func() {
+			for _, area := range members {
+				s.send(area, &pb.Instruction{Epoch: s.epoch, Body: &pb.Instruction_Recall{Recall: &pb.Recall{AfterVersion: latest}}})
+			}
+		})
+	}
+}

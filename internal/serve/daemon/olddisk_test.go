@@ -1,0 +1,90 @@
+package daemon_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	pb "tieline/internal/gen/tieline/v1"
+	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/platform/replica/replicatest"
+	"tieline/internal/protocol/coordinator"
+	"tieline/internal/testonly/toy"
+)
+
+// loneGroups is a cluster of groups of one that has published two versions. One group's disk was copied after the first.
+type loneGroups struct {
+	*cluster
+	members map[string]replicatest.Member // by area
+	copied  string
+}
+
+func startLoneGroups(t *testing.T, copiedArea string) loneGroups {
+	t.Parallel()
+	grid, c := toy.Grid("north", "south"), loneGroups{members: map[string]replicatest.Member{}, copied: t.TempDir()}
+	c.cluster = serveCluster(t, coordinator.ADMM, 1, grid.Areas, func(m replicatest.Member) { c.members[m.Area] = m })
+	c.load(grid)
+	for _, key := range []string{"first", "second"} {
+		run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: key, Deadline: fiveMinutes}))
+		for _, gateway := range c.gateways {
+			if seen := must(call(t.Context(), gateway, atGateway.GetSchedule, &pb.GetScheduleRequest{}))(t); seen.Schedule.Version != run.Version {
+				t.Fatalf("after %v a gateway has %v", run, seen)
+			}
+		}
+		if key == "first" {
+			c.halt(copiedArea)
+			must(0, os.CopyFS(c.copied, os.DirFS(c.members[copiedArea].DataDir)))(t)
+			c.resume(copiedArea)
+		}
+	}
+	return c
+}
+
+func (c loneGroups) halt(area string) { c.stop[[2]string{area, c.members[area].Name}]() }
+
+func (c loneGroups) resume(area string) {
+	c.serve([]replicatest.Member{c.members[area]}, coordinator.ADMM, func(replicatest.Member) {})
+}
+
+func (c loneGroups) rollBack(area string) {
+	c.halt(area)
+	must(0, os.RemoveAll(c.members[area].DataDir))(c)
+	must(0, os.CopyFS(c.members[area].DataDir, os.DirFS(c.copied)))(c)
+	c.resume(area)
+}
+
+func TestALoneGatewayOnAnOldDiskDoesNotServeAnOldVersionAsTheLatest(t *testing.T) {
+	c := startLoneGroups(t, "north")
+	north := c.gateways["north"]
+	c.halt("")
+	c.rollBack("north")
+	must(call(t.Context(), north, atGateway.GetSchedule, &pb.GetScheduleRequest{Version: 1}))(t)
+	if seen, err := north.clients[0].GetSchedule(t.Context(), &pb.GetScheduleRequest{}); err == nil {
+		t.Fatalf("it serves version %d", seen.Schedule.Version)
+	}
+	c.resume("")
+	if seen := must(call(t.Context(), north, atGateway.GetSchedule, &pb.GetScheduleRequest{}))(t); seen.Schedule.Version != 2 {
+		t.Fatalf("it serves version %d", seen.Schedule.Version)
+	}
+	c.halt("") // It has asked once, and so it answers alone again.
+	must(north.clients[0].GetSchedule(t.Context(), &pb.GetScheduleRequest{}))(t)
+}
+
+func TestALoneCoordinatorOnAnOldDiskDoesNotServeAnOldVersionAsTheLatest(t *testing.T) {
+	c, getSchedule := startLoneGroups(t, ""), api.CoordinatorServiceClient.GetSchedule
+	c.halt("south") // One area is enough to confirm a disk.
+	c.halt("")
+	c.resume("")
+	if seen := must(call(t.Context(), c.coordinator, getSchedule, &pb.GetScheduleRequest{}))(t); seen.Schedule.Version != 2 {
+		t.Fatalf("it serves version %d", seen.Schedule.Version)
+	}
+
+	c.rollBack("")
+	must(call(t.Context(), c.coordinator, getSchedule, &pb.GetScheduleRequest{Version: 1}))(t)
+	for _, version := range []uint64{0, 2} {
+		seen, err := c.coordinator.clients[0].GetSchedule(t.Context(), &pb.GetScheduleRequest{Version: version})
+		if err == nil || !strings.Contains(err.Error(), "older copy") {
+			t.Errorf("asked for version %d, it gives %v and %v", version, seen, err)
+		}
+	}
+}
