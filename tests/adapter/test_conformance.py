@@ -2,9 +2,12 @@ import re
 from pathlib import Path
 
 import pytest
+from tieline.area.engines.own.conformance import examine
+from tieline.area.model.inputs import AreaInputs
 from tieline.study import load_study
 
 from tests.adapter.example import EXAMPLE, engines_study, example_study, faults
+from tests.adapter.outsiders.study import write_study
 from tests.cluster.rig import tieline
 
 
@@ -100,3 +103,23 @@ def test_the_command_needs_no_other_areas_file(
     assert done.status == 1
     assert "WRONG  It exports when that pays" in done.stdout
     tieline("conform", tmp_path, "town").assert_bad_input("town.json", "solver")
+
+
+@pytest.mark.parametrize(
+    ("fields", "words"),
+    [
+        ({"gap": 0.05}, "It gives no bound"),
+        ({"gap": 0.5, "bound": True}, "from the optimum"),
+        ({"gap": 0, "bound": True}, ""),
+    ],
+)
+def test_an_engine_that_may_be_too_poor_for_a_run_is_not_passed_in_silence(
+    fields: dict[str, object], words: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    write_study(tmp_path, ["class"] * 2, 39, units=5, periods=4, **fields)  # type: ignore[arg-type]
+    monkeypatch.setattr("random.randrange", lambda _: 0)
+    examination = examine(AreaInputs.from_study(load_study(tmp_path), "class-0"))
+    list(examination.findings())
+    assert [words in warning for warning in examination.warnings()] == [True] * bool(words)
+    monkeypatch.setattr(examination, "seconds", lambda: {"whole": 40})
+    assert "does not fit a deadline" in list(examination.warnings())[-1]

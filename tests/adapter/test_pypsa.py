@@ -146,6 +146,24 @@ def test_a_closed_tie_needs_no_bus(folder: Path) -> None:
         parse_area("here", brief, loaded.area_json["here"])
 
 
+@pytest.mark.parametrize("minutes", [[0, 15, 30, 45, 60, 75], [0, 30, 60, 150, 180, 210]])
+def test_snapshots_must_be_one_period_apart(minutes: list[int], tmp_path: Path) -> None:
+    n = pypsa.Network()
+    times = pd.Timestamp("2030-01-01") + pd.to_timedelta(minutes, "min")
+    n.set_snapshots(times, default_snapshot_weightings=HOURS)
+    n.add("Bus", "d")
+    with pytest.raises(InputError, match=r"here\.json: snapshots: .* follows"):
+        study(tmp_path, n)
+
+
+@pytest.mark.parametrize("bus", ["b", "d"])
+def test_flows_that_pypsa_divides_by_resistance_are_refused(bus: str, tmp_path: Path) -> None:
+    n = network()
+    n.buses.loc[bus, "carrier"] = "electricity"
+    with pytest.raises(InputError, match="carrier is not AC"):
+        study(tmp_path, n)
+
+
 def test_what_cannot_be_checked_is_refused(tmp_path: Path) -> None:
     n = network()
     n.storage_units["cyclic_state_of_charge"] = True

@@ -36,6 +36,9 @@ _THOROUGH = (
     "mip_heuristic_run_root_reduced_cost",
 )
 ABSENT = -1  # in a series, a variable that the model leaves out, and which counts as zero
+# The most by which a row gives way to the past's rounding: for each unit of its coefficients, and
+# in all. The checks allow 0.005.
+_GIVE, _MOST_GIVE = 2e-5, 0.002
 
 
 @dataclass(frozen=True)
@@ -74,6 +77,7 @@ class MatrixArea:
     # A search for whole numbers ends at this proven relative gap, or after this time.
     mip_gap: float
     time_limit_s: float
+    has_past: bool = False  # whether some of its numbers come from a published plan
 
 
 class MatrixModel:
@@ -84,6 +88,59 @@ class MatrixModel:
         self._programs: dict[bool, _ChargedProgram] = {}
 
     def solve(self, request: Request) -> Solution | None:
+        if request.ignore_costs:
+            costless = replace(self._area.matrix, costs=np.zeros_like(self._matrix.costs))
+            model = MatrixModel(replace(self._area, matrix=costless))
+            return model.solve(replace(request, ignore_costs=False))
+        solution = self._solve(request)
+        if solution is None and self._area.has_past and (eased := self._eased(request)):
+            self._area, self._matrix = replace(self._area, matrix=eased), eased.with_fewer_rows()
+            self._programs.clear()
+            solution = self._solve(request)
+        return solution
+
+    def _eased(self, request: Request) -> Matrix | None:
+        """Move the rows' limits as little as lets the request be met, if rounding explains it.
+
+        A published plan is rounded, so its past may overdraw a budget by a millionth. A standing
+        allowance would not do: the optimum would spend it, and leave none for the next run.
+        """
+        area, matrix = self._area, self._area.matrix
+        count, size = len(matrix.row_lower), len(matrix.costs)
+        most = np.minimum(_GIVE * (1 + abs(matrix.rows).sum(axis=1)), _MOST_GIVE)
+        identity = sparse.eye_array(count)
+        elastic = replace(
+            matrix,
+            costs=np.append(np.zeros(size), np.full(2 * count, area.typical_price / _GIVE)),
+            lower=np.append(matrix.lower, np.zeros(2 * count)),
+            upper=np.concatenate([matrix.upper, most, most]),
+            rows=sparse.csr_array(sparse.hstack([matrix.rows, identity, -identity])),
+        )
+        free = [
+            charge._replace(blocks=[(low, high, 0.0) for low, high, _ in charge.blocks])
+            for charge in request.charges
+        ]
+        found = MatrixModel(replace(area, matrix=elastic))._optimum(replace(request, charges=free))
+        if found is None:
+            return None
+        below, above = found[0][size : size + 2 * count].reshape(2, count).clip(min=0)
+        return replace(
+            matrix, row_lower=matrix.row_lower - below, row_upper=matrix.row_upper + above
+        )
+
+    def _solve(self, request: Request) -> Solution | None:
+        if (found := self._optimum(request)) is None:
+            return None
+        values = np.append(found[0][: len(self._matrix.costs)], 0)  # the last is for ABSENT
+        return Solution(
+            exports_mw={tie: values[row] for tie, row in self._area.exports.items()},
+            plan={name: values[row] for name, row in self._area.series.items()},
+            cost=float(self._matrix.costs @ values[:-1]),
+            gap=found[1],
+        )
+
+    def _optimum(self, request: Request) -> tuple[Floats, float] | None:
+        """Every variable's value, and the gap."""
         # The optimum at plain prices is far from that near the targets, so each keeps its basis.
         plain = all(len({price for *_, price in charge.blocks}) <= 1 for charge in request.charges)
         if plain not in self._programs or not self._programs[plain].fits(request.charges):
@@ -92,16 +149,9 @@ class MatrixModel:
         try:
             self._fix(program, request)
             searches = request.whole and self._matrix.integers.size
-            values, gap = self._search(program) if searches else (program.solve().values, 0)
+            return self._search(program) if searches else (program.solve().values, 0)
         except InfeasibleError:
             return None
-        values = np.append(values[: len(self._matrix.costs)], 0)  # the last is for ABSENT
-        return Solution(
-            exports_mw={tie: values[row] for tie, row in self._area.exports.items()},
-            plan={name: values[row] for name, row in self._area.series.items()},
-            cost=float(self._matrix.costs @ values[:-1]),
-            gap=gap,
-        )
 
     def _fix(self, program: Program, request: Request) -> None:
         integers = self._matrix.integers

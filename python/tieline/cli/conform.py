@@ -47,10 +47,14 @@ def conform(
                 words, *output = finding.fault.splitlines()  # a program's output is left as it is
                 print(textwrap.indent("\n".join([*textwrap.wrap(words, 85), *output]), " " * 9))
     conforms, seconds = all(finding.passed for finding in findings), examination.seconds()
+    warnings = list(examination.warnings()) if conforms else []
     if as_json:
         checks = [asdict(finding) for finding in findings]
-        print(json.dumps({"conforms": conforms, "checks": checks, "seconds": seconds}))
+        report = {"conforms": conforms, "checks": checks, "seconds": seconds}
+        print(json.dumps(report | {"warnings": warnings}))
     elif conforms:
+        for warning in warnings:
+            print(textwrap.fill(f"Warning: {warning}", 94, subsequent_indent=" " * 9))
         relaxed = f", and a relaxed one {seconds['relaxed']:.2g} s" if seconds["relaxed"] else ""
         pace = f"A complete plan takes {seconds['whole']:.2g} s{relaxed}."
         print(f"The engine of {area} can take part in a run. {pace}")

@@ -142,6 +142,8 @@ class Request:
     whole: bool  # the other decisions must be 0 or 1; if not, they may be anything between
     # Only for a solver that has a `network`. A charge may name one of these in place of a tie.
     market_flows: Mapping[str, WeightedSum] = field(default_factory=dict)
+    # Only for a solver that `can_ignore_costs`: minimise the blocks' costs alone.
+    ignore_costs: bool = False
 
 
 @dataclass(frozen=True)
@@ -205,6 +207,9 @@ class Solver(Engine):
 
     can_relax: bool = True
     """If False, only whole plans are asked for, as of any other engine."""
+
+    can_ignore_costs: bool = False
+    """If it obeys a request's `ignore_costs`, a proof that no agreement exists assumes nothing."""
 
     @abstractmethod
     def solve(self, request: Request) -> Solution | None:

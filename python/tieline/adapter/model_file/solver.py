@@ -41,13 +41,18 @@ class ModelFile(Model):
 class ModelFileSolver(Solver):
     """In an intraday run the variables of past periods keep their published values."""
 
+    can_ignore_costs = True
+
     def __init__(self, area: Area) -> None:
         self._area, self._file = area, ModelFile.from_document(area.file)
         file, self.typical_price = self._file, self._file.typical_price
         self.has_network = not file.single_bus
         self.time_limit_s = max(self.time_limit_s, file.time_limit_s)
         self._named = read_model(file.model_file, file.packed_model, file.period_pattern)
-        self._whole = self._series()
+        numbers, horizon = self._numbers(), area.from_period + area.periods
+        # A file with a `start` is first read before anybody knows which horizon it is for.
+        end = horizon if area.start else len(numbers)
+        self._whole, self._later_numbers = self._series(numbers[:end]), numbers[end:]
         self._open = {name: row[area.from_period :] for name, row in self._whole.items()}
         # A tie that the file does not name is closed, and a variable that it lacks counts as zero.
         closed = np.full(area.periods, ABSENT)
@@ -84,9 +89,9 @@ class ModelFileSolver(Solver):
     def cost(self, dispatch: Dispatch) -> float:
         return float(self._matrix.costs @ self._values(dispatch))
 
-    def _series(self) -> dict[str, Ints]:
-        """Each series over the model's periods. A variable of no period is in all of them."""
-        periods, named = self._numbers(), self._named
+    def _series(self, periods: range) -> dict[str, Ints]:
+        """Each series over these periods. A variable of none of them is in all of them."""
+        named = self._named
         series = {
             name: np.array([variables.get(number, ABSENT) for number in periods])
             for name, variables in named.numbered.items()
@@ -111,9 +116,10 @@ class ModelFileSolver(Solver):
                 raise FieldError(reason + suggestion(name, numbered), "exports", tie)
             if (other := tie_of.setdefault(name, tie)) != tie:
                 raise FieldError(f"{name!r} is already the export on {other!r}", "exports", tie)
-            first = min(numbered[name]) if first is None else first
-            # A file with a `start` is first read before anybody knows which horizon it is for.
-            count = len(numbered[name]) if self._file.start and not area.start else count
+            if first is None:
+                first = min(numbered[name])
+                if self._file.start:  # It may go on beyond the horizon.
+                    count = max(len(numbered[name]), count if area.start else 0)
             if sorted(numbered[name]) != list(range(first, first + count)):
                 reason = f"must have a variable for each of {count} periods, numbered from {first}"
                 raise FieldError(f"{name!r} {reason}", "exports", tie)
@@ -167,10 +173,14 @@ class ModelFileSolver(Solver):
         for tie in self._file.exports.keys() - {*area.ties}:  # the grid has lost this tie
             fixed[self._open[self._file.exports[tie]]] = True
         fixed, values = fixed[:-1], values[:-1]
+        # Later periods cost nothing and trade freely, so they only show that their rows can be met.
+        costs = np.where(fixed, 0, matrix.costs)
+        for variables in self._named.numbered.values():
+            costs[[variables[n] for n in self._later_numbers if n in variables]] = 0
         binds = abs(matrix.rows) @ (self._periods >= start) > 0 if start else np.True_
         return replace(
             matrix,
-            costs=np.where(fixed, 0, matrix.costs),
+            costs=costs,
             lower=np.where(fixed, values, matrix.lower),
             upper=np.where(fixed, values, matrix.upper),
             row_lower=np.where(binds, matrix.row_lower, -np.inf),
@@ -181,9 +191,8 @@ class ModelFileSolver(Solver):
     @cached_property
     def _model(self) -> MatrixModel:
         searches = self._file.mip_gap, self._file.time_limit_s
-        return MatrixModel(
-            MatrixArea(self._matrix, self._exports, self._open, self.typical_price, *searches)
-        )
+        area = MatrixArea(self._matrix, self._exports, self._open, self.typical_price, *searches)
+        return MatrixModel(replace(area, has_past=self._area.from_period > 0))
 
     def _values(self, dispatch: Dispatch) -> Floats:
         """Every variable, with the exports as the neighbours will see them."""

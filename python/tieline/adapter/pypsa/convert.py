@@ -1,8 +1,9 @@
 """From a `pypsa.Network` to an area's file."""
 
 import json
-from collections.abc import Mapping
-from datetime import UTC, datetime
+from collections.abc import Iterable, Mapping
+from datetime import UTC, datetime, timedelta
+from itertools import pairwise
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -55,13 +56,17 @@ def write_area(
     hours = np.unique(
         network.snapshot_weightings[["objective", "stores", *["generators"] * has_budgets]]
     )
-    dc_buses = network.buses.index[network.buses.carrier == "DC"]
+    # PyPSA divides flows by resistance on any other carrier, even on one called "electricity".
+    not_ac = network.buses.index[network.buses.carrier != "AC"]
+    ends = (branches[["bus0", "bus1"]] for branches in (network.lines, network.transformers))
     for field, used in {
         "investment_periods": network.has_periods,
         "scenarios": network.has_scenarios,
         "processes": not network.processes.empty,
         "snapshot_weightings that differ": len(hours) > 1,
-        "lines between DC buses": network.lines.bus0.isin(dc_buses).any(),
+        "lines and transformers at buses whose carrier is not AC": any(
+            buses.isin(list(not_ac)).any(axis=None) for buses in ends
+        ),
         "piecewise curves": any(
             not curves.empty for c in network.components for curves in c.piecewise.values()
         ),
@@ -74,12 +79,24 @@ def write_area(
     if has_budgets:
         named = network.carriers.columns.intersection(network.global_constraints.carrier_attribute)
         document["carriers"] = network.carriers[named].fillna(0).to_dict("index")
-    if isinstance(first := network.snapshots[0], datetime):
-        document["start"] = time_text(first.replace(tzinfo=UTC))  # PyPSA's times have no zone
+    if start := _start(network.snapshots, timedelta(hours=float(hours[0])), str(path)):
+        document["start"] = time_text(start)
     source = Source(str(path), json.dumps(document | keys).encode())
     periods = len(network.snapshots)
     parse(lambda file: NetworkFile.read(Area(file, [*tie_bus], periods, 0, hours[0], {})), source)
     write_whole(Path(path), source.content)
+
+
+def _start(snapshots: Iterable[Any], period: timedelta, file: str) -> datetime | None:
+    """The first snapshot's time, if they are times. They must then be one period apart."""
+    times = [getattr(snapshot, "start_time", snapshot) for snapshot in snapshots]
+    if not isinstance(first := times[0], datetime):
+        return None
+    for earlier, later in pairwise(times):
+        if abs(later - earlier - period) > timedelta(seconds=1):
+            reason = f"{later} follows {earlier}, but their snapshot_weightings say {period}"
+            raise InputError(file, "snapshots", reason)
+    return first.astimezone(UTC) if first.tzinfo else first.replace(tzinfo=UTC)
 
 
 def _members(network: "pypsa.Network", kind: str) -> dict[str, dict[str, Any]]:

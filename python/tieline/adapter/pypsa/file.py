@@ -176,14 +176,6 @@ COMPONENTS = {
 _COUNTED_SERIES = {"generators": "p", "storage_units": "state_of_charge", "stores": "e"}
 
 
-def level_at_start(series: str, store: Component, area: Area) -> float:
-    """A store's level when the file's first period begins: as published, or else as stated."""
-    past = area.past.get(series, ())
-    if len(past) > area.from_period:
-        return float(past[-area.from_period - 1])
-    return store.e_initial if isinstance(store, Store) else dict(store)["state_of_charge_initial"]
-
-
 class NetworkFile(Model):
     """The whole file."""
 

@@ -6,6 +6,7 @@ from scipy import sparse
 from tieline.adapter import Area
 from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea
 from tieline.adapter.pypsa.file import COMPONENTS, NetworkFile
+from tieline.adapter.pypsa.history import History
 from tieline.adapter.pypsa.network import build_network
 
 # PyPSA's variables that make up the plan.
@@ -20,9 +21,11 @@ PLANNED = {
 _UNLIMITED_MW = 1e7  # the charges hold the ties' limits
 
 
-def matrix_area(area: Area, file: NetworkFile, typical_price: float) -> MatrixArea:
+def matrix_area(
+    area: Area, file: NetworkFile, history: History, typical_price: float
+) -> MatrixArea:
     """Have PyPSA build its model, with a generator that consumes each tie's export."""
-    network = build_network(file, area)
+    network = build_network(file, area, history)
     exporters, buses = list(map(_exporter, area.ties)), [file.tie_bus[tie] for tie in area.ties]
     network.add("Generator", exporters, bus=buses, p_nom=_UNLIMITED_MW, p_min_pu=-1, sign=-1)
     # PyPSA refuses a network in which nothing has a cost.
@@ -49,7 +52,8 @@ def matrix_area(area: Area, file: NetworkFile, typical_price: float) -> MatrixAr
         row_upper=np.where(matrices.sense == ">", np.inf, matrices.b),
         integers=np.array(statuses, dtype=np.int64).ravel(),
     )
-    return MatrixArea(matrix, exports, series, typical_price, file.mip_gap, file.time_limit_s)
+    searches = file.mip_gap, file.time_limit_s
+    return MatrixArea(matrix, exports, series, typical_price, *searches, bool(area.past))
 
 
 def _exporter(tie: str) -> str:

@@ -15,8 +15,8 @@ from tieline.adapter.pypsa.file import (
     NetworkFile,
     StorageUnit,
     Store,
-    level_at_start,
 )
+from tieline.adapter.pypsa.history import PLANNED, History
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
 
@@ -29,8 +29,8 @@ Excesses = Iterator[tuple[str, Floats]]
 class Rules:
     """Checks and prices one dispatch."""
 
-    def __init__(self, area: Area, file: NetworkFile, dispatch: Dispatch) -> None:
-        self._area, self._file, self._dispatch = area, file, dispatch
+    def __init__(self, area: Area, file: NetworkFile, history: History, dispatch: Dispatch) -> None:
+        self._area, self._file, self._history, self._dispatch = area, file, history, dispatch
         self._plan, self._hours = dispatch.plan, file.snapshot_hours
 
     def violations(self) -> Iterator[str]:
@@ -73,17 +73,20 @@ class Rules:
         yield from self._balances()
         yield from self._power_flow()
         for name, constraint in self._file.global_constraints.items():
-            yield f"global_constraints/{name} is broken", self._over_budget(constraint)
+            yield f"global_constraints/{name} is broken", self._over_budget(name, constraint)
+        if PLANNED in self._plan:  # Later runs rely on the counters, so none may be out of date.
+            for name, counter in self._history.counters(self._plan).items():
+                yield f"the counter {name} is wrong", np.abs(self._plan.get(name, 0) - counter)
 
-    def _over_budget(self, constraint: GlobalConstraint) -> Floats:
+    def _over_budget(self, name: str, constraint: GlobalConstraint) -> Floats:
         """It falls due in the last period."""
-        area, used, rounding = self._area, 0.0, 0.0
+        area, used, rounding = self._area, self._history.spent[name], 0.0
         for series, component, weight in self._file.counted(constraint):
             if isinstance(component, Generator):
-                past_mw = np.asarray(area.past.get(series, []))[::-1][: area.from_period]
-                used += weight * self._hours * (past_mw.sum() + self._plan[series].sum())
+                used += weight * self._hours * self._plan[series].sum()
             else:
-                used += weight * (level_at_start(series, component, area) - self._plan[series][-1])
+                level_mwh = self._history.level_before(series, component)
+                used += weight * (level_mwh - self._plan[series][-1])
             rounding += abs(weight) * _ROUNDING_MWH
         over = used - constraint.constant
         excess = {"<=": over, "==": abs(over), ">=": -over}[constraint.sense] - rounding
@@ -113,15 +116,13 @@ class Rules:
         yield f"{item} cuts its minimum up or down time short", early[-periods:]
 
     def _status(self, name: str, generator: Generator) -> Floats:
-        """From its last switch before the file's first period, through the past, to the end."""
+        """From its last switch before the open periods, as far as that matters, to the end."""
         if not generator.committable:
             return np.ones(self._area.periods + 1)
-        if generator.down_time_before:
-            before = [1] + [0] * generator.down_time_before
-        else:
-            before = [0] + [1] * generator.up_time_before
-        series = f"generators/{name}/status"
-        return np.concatenate([before, self._area.past.get(series, []), self._plan[series]])
+        periods = self._history.periods_on(name, generator)
+        held = min(abs(periods), max(generator.min_up_time, generator.min_down_time, 1))
+        before = [float(periods < 0)] + [float(periods > 0)] * held
+        return np.concatenate([before, self._plan[f"generators/{name}/status"]])
 
     def _storage_unit(self, item: str, unit: StorageUnit) -> Excesses:
         level = f"{item}/state_of_charge"
@@ -146,7 +147,7 @@ class Rules:
 
     def _energy(self, level: str, initial_mwh: float, loss: Floats, gain_mw: Floats) -> Excesses:
         kept = (1 - loss) ** self._hours
-        if level not in self._area.past:
+        if level not in self._history.latest:
             kept[0] = 1  # PyPSA takes an initial level to have had its loss already
         kept_mwh = self._previous(level, initial_mwh) * kept
         error_mwh = self._plan[level] - kept_mwh - gain_mw * self._hours
@@ -197,7 +198,7 @@ class Rules:
 
     def _previous(self, series: str, initial: float) -> Floats:
         """Each period's value in the period before."""
-        return np.append(self._area.past.get(series, [initial])[-1], self._plan[series][:-1])
+        return np.append(self._history.latest.get(series, initial), self._plan[series][:-1])
 
 
 def _ramp(running_pu: Floats, switching_pu: float | None, lower: Floats, higher: Floats) -> Floats:

@@ -1,6 +1,7 @@
 """The adapter itself. Reading and checking need no PyPSA, which takes seconds to import."""
 
 from collections.abc import Iterable
+from dataclasses import replace
 from importlib import import_module
 from importlib.util import find_spec
 from typing import TYPE_CHECKING
@@ -9,6 +10,7 @@ import numpy as np
 
 from tieline.adapter import Area, Dispatch, Line, Network, Request, Solution, Solver
 from tieline.adapter.pypsa.file import NetworkFile
+from tieline.adapter.pypsa.history import History
 from tieline.adapter.pypsa.rules import Rules
 from tieline.study.errors import FieldError
 
@@ -19,15 +21,21 @@ if TYPE_CHECKING:
 class PypsaSolver(Solver):
     """PyPSA writes the model, HiGHS solves it, and `Rules` checks the result."""
 
+    can_ignore_costs = True
+
     def __init__(self, area: Area) -> None:
         if not find_spec("pypsa"):
             raise FieldError("needs PyPSA: install tieline[pypsa]", "solver")
         self._area, self._file = area, NetworkFile.read(area)
+        self._history = History(self._file, area)
         self.has_network = len(self._file.buses) > 1
         self._model: MatrixModel | None = None
         generators = self._file.generators
         self.decisions = [f"generators/{n}/status" for n, g in generators.items() if g.committable]
         prices = [price for g in generators.values() if (price := np.abs(g.marginal_cost).mean())]
+        # Networks often give wind and sun a token cost, such as 0.01, to settle their order.
+        least = min(1, max(prices, default=0) / 500)
+        prices = [price for price in prices if price >= least]
         self.typical_price = float(np.median(prices or [1])) * area.period_hours
 
     def solve(self, request: Request) -> Solution | None:
@@ -35,8 +43,11 @@ class PypsaSolver(Solver):
             from tieline.adapter.matrix import MatrixModel
             from tieline.adapter.pypsa.model import matrix_area
 
-            self._model = MatrixModel(matrix_area(self._area, self._file, self.typical_price))
-        return self._model.solve(request)
+            area = matrix_area(self._area, self._file, self._history, self.typical_price)
+            self._model = MatrixModel(area)
+        if (solution := self._model.solve(request)) is None:
+            return None
+        return replace(solution, plan={**solution.plan, **self._history.counters(solution.plan)})
 
     def network(self) -> Network:
         file, area = self._file, self._area
@@ -53,10 +64,10 @@ class PypsaSolver(Solver):
         return Network(lines, buses)
 
     def violations(self, dispatch: Dispatch) -> Iterable[str]:
-        return Rules(self._area, self._file, dispatch).violations()
+        return Rules(self._area, self._file, self._history, dispatch).violations()
 
     def cost(self, dispatch: Dispatch) -> float:
-        return Rules(self._area, self._file, dispatch).cost()
+        return Rules(self._area, self._file, self._history, dispatch).cost()
 
     @classmethod
     def warm_up(cls) -> None:

@@ -56,6 +56,8 @@ class _Call:
 
 
 class BidConformance(Examination):
+    calls_in_a_run = 25
+
     def __init__(self, inputs: AreaInputs) -> None:
         brief = deepcopy(inputs.brief)
         for tie in brief.ties:  # In a run it is the coordinator that keeps the ramps.
@@ -72,6 +74,14 @@ class BidConformance(Examination):
     def seconds(self) -> dict[str, float | None]:
         taken = [call.seconds for call in self._calls]
         return {"relaxed": None, "whole": float(np.median(taken)) if taken else None}
+
+    def _widest_gap(self) -> float | None:
+        shares = [
+            (call.objective_of(call) - bound) / max(call.stake(), self._price)
+            for call in self._calls
+            if (bound := call.answer.bound) is not None and call.objective_of(call) < np.inf
+        ]
+        return max(shares, default=None)
 
     def _checks(self) -> tuple[Checks, Checks]:
         basics: Checks = {

@@ -45,6 +45,8 @@ class _Call:
 
 
 class Conformance(Examination):
+    calls_in_a_run = 12
+
     def __init__(self, inputs: AreaInputs) -> None:
         self._meshed, brief = inputs, deepcopy(inputs.brief)
         for tie in brief.ties:  # Market flows have a check of their own.
@@ -76,6 +78,10 @@ class Conformance(Examination):
             return float(np.median(taken)) if taken else None
 
         return {"relaxed": median(integral=False), "whole": median(integral=True)}
+
+    def _widest_gap(self) -> float:
+        answers = (call.answer for call in self._calls)
+        return max((a.gap / max(_stake(a), self._price) for a in answers), default=0)
 
     def _exports_at(self, price: float) -> Floats:
         return self._at(price).exports_mw
@@ -240,5 +246,8 @@ class Conformance(Examination):
         return answer
 
     def _noise(self, *answers: OwnAnswer) -> float:
-        stake = sum(abs(a.cost) + abs(a.objective - a.cost) for a in answers)
-        return _NOISE_SHARE * stake + NEAR_MW * self._price
+        return _NOISE_SHARE * sum(map(_stake, answers)) + NEAR_MW * self._price
+
+
+def _stake(answer: OwnAnswer) -> float:
+    return abs(answer.cost) + abs(answer.objective - answer.cost)

@@ -5,6 +5,8 @@ priced, never imposed. So each request has a solution if the first has, and the 
 notion of shortfall. journal/own-solver.md has the measurements.
 """
 
+from contextlib import suppress
+
 import numpy as np
 
 from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum
@@ -18,6 +20,8 @@ from tieline.common.engine_error import EngineError
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import FREE, Fixings, Terms, prices_only
 from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, Task
+
+_DEARER_STILL = 1000
 
 
 class NoPlanError(InfeasibleAreaError):
@@ -75,10 +79,22 @@ class OwnEngine:
         return Bounds(found, max(found - gap, whole - whole_gap))
 
     def least_exports(self, direction: Floats, shortfall_price: float) -> float:
-        """The solver cannot be told to forget its costs, so a very high price outweighs them."""
+        """If the solver cannot be told to forget its costs, a very high price outweighs them."""
+        solver, fixings = self._model.solver, self._model.nothing_fixed()
+
+        def least(price: float, answer: OwnAnswer) -> float:
+            return float(np.vdot(direction, answer.exports_mw)) - answer.gap / price
+
+        if solver.can_ignore_costs:
+            terms = prices_only((price := solver.typical_price) * direction, 0)
+            return least(price, self._solve(terms, fixings, ignore_costs=True))
         terms = prices_only(shortfall_price * direction, 0)
-        answer = self._solve(terms, self._model.nothing_fixed())
-        return float(np.vdot(direction, answer.exports_mw)) - answer.gap / shortfall_price
+        found = least(shortfall_price, self._solve(terms, fixings))
+        # Its typical price may say little of its dearest. Not every solver copes with this one.
+        with suppress(EngineError, NoSolutionError):
+            terms = prices_only((price := _DEARER_STILL * shortfall_price) * direction, 0)
+            found = min(found, least(price, self._model.solve(terms, fixings)))
+        return found
 
     def fix(
         self,
@@ -155,9 +171,11 @@ class OwnEngine:
         """Every decision of the best integral solution under these fixings."""
         return self._solve(terms, fixings, integral=True).on.astype(np.int8)
 
-    def _solve(self, terms: Terms, fixings: Fixings, *, integral: bool = False) -> OwnAnswer:
+    def _solve(
+        self, terms: Terms, fixings: Fixings, *, integral: bool = False, ignore_costs: bool = False
+    ) -> OwnAnswer:
         try:
-            answer = self._model.solve(terms, fixings, integral=integral)
+            answer = self._model.solve(terms, fixings, integral=integral, ignore_costs=ignore_costs)
         except NoSolutionError:
             if (fixings != FREE).any():
                 raise

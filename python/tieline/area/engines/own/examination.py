@@ -26,6 +26,8 @@ from tieline.study import InputError
 SELLING, BUYING = 100.0, -100.0
 NEAR_MW = 0.1
 _TAMPERING_MW = 1.0
+_WIDE_GAP_SHARE = 0.01  # of the money at stake
+_USUAL_DEADLINE_S = 900
 
 Check = Callable[[], Iterator[str]]
 Checks = dict[str, tuple[str, Check]]
@@ -44,6 +46,8 @@ class Finding:
 
 class Examination(ABC):
     """Examines one area's engine on that area's own file and ties."""
+
+    calls_in_a_run: int  # for whole plans, on a hard day
 
     def __init__(self, inputs: AreaInputs) -> None:
         self._inputs = inputs
@@ -65,6 +69,28 @@ class Examination(ABC):
             fault = _first_fault(check) if sound else ""
             yield Finding(name, promise, not fault if sound else None, fault)
             sound = sound and not (fault and name in basics)
+
+    def warnings(self) -> Iterator[str]:
+        """After the checks: what may keep a run from converging in time, though it is no fault."""
+        if (share := self._widest_gap()) is None:
+            yield (
+                "It gives no bound, so nothing shows how near the optimum its plans are. With "
+                "engines that stop at a gap of a few percent, a run may not converge in time."
+            )
+        elif share > _WIDE_GAP_SHARE:
+            yield (
+                f"It stops up to {share:.1%} from the optimum. With a gap of over "
+                f"{_WIDE_GAP_SHARE:.0%}, a run may not converge in time."
+            )
+        if (whole_s := self.seconds()["whole"] or 0) * self.calls_in_a_run > _USUAL_DEADLINE_S:
+            yield (
+                f"A plan takes {whole_s:,.0f} s, and a run may need {self.calls_in_a_run} or more. "
+                f"That does not fit a deadline of {_USUAL_DEADLINE_S // 60} minutes."
+            )
+
+    @abstractmethod
+    def _widest_gap(self) -> float | None:
+        """As a share of the money at stake, or None if the engine never says."""
 
     @abstractmethod
     def seconds(self) -> dict[str, float | None]:

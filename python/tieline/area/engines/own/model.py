@@ -68,14 +68,17 @@ class OwnModel:
     def nothing_fixed(self) -> Fixings:
         return np.full((len(self.solver.decisions), self.periods), FREE, np.int8)
 
-    def solve(self, terms: Terms, fixings: Fixings, *, integral: bool = False) -> OwnAnswer:
+    def solve(
+        self, terms: Terms, fixings: Fixings, *, integral: bool = False, ignore_costs: bool = False
+    ) -> OwnAnswer:
         decisions, ties = list(self.solver.decisions), [tie.name for tie in self.ties]
         fixed = [
             (decisions[row], period, int(fixings[row, period]))
             for row, period in np.argwhere(fixings != FREE).tolist()
         ]
         curves = bid_curves_for(self.ties, terms, self._market_flows)
-        request = Request(curves, fixed, integral and len(fixed) < fixings.size, self._market_flows)
+        whole = integral and len(fixed) < fixings.size
+        request = Request(curves, fixed, whole, self._market_flows, ignore_costs)
         with interrupted_if_hung(self.solver.time_limit_s):
             solution = self.solver.solve(request)
         if solution is None:

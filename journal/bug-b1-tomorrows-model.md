@@ -1,0 +1,13 @@
+# B1: tomorrow's model file stopped today's runs
+
+**State:** fixed.
+
+**How it showed.** An LP or MPS model had to end where the horizon did, so once tomorrow's was loaded, every intraday run was refused.
+
+**Cause.** The adapter had no meaning for periods beyond the horizon.
+
+**Fix.** A model with a `start` may go on. Its later variables cost nothing, and their rows still hold. We did not drop those rows, because a budget over both days would have gone with them.
+
+**Test.** `test_a_model_that_covers_tomorrow_serves_today`.
+
+**Cost.** The whole model is solved in each request, and each later variable is a series of the plan, since the check needs its value.

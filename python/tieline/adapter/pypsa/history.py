@@ -1,0 +1,164 @@
+"""What a plan must remember for later runs, and what a run takes from that.
+
+A run is given at most one horizon of its past, with zeros where a component did not exist. Budgets
+and minimum times reach further back, so a plan has counters beside PyPSA's own series.
+"""
+
+from collections.abc import Iterator, Mapping
+from hashlib import sha256
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from tieline.adapter import Area
+from tieline.adapter.pypsa.file import Component, Generator, GlobalConstraint, NetworkFile, Store
+from tieline.area.model.assemble import DECIMALS
+from tieline.common.arrays import Bools, Floats
+from tieline.study.errors import FieldError
+
+PLANNED = "history/periods/planned"  # Plans of earlier builds have no counters, and so not this.
+_LEVELS = {"storage_units": "state_of_charge", "stores": "e"}
+_FOR_EVER = 1_000_000  # periods
+
+
+class History:
+    """The past of one run, as it bears on the components of today's file."""
+
+    def __init__(self, file: NetworkFile, area: Area) -> None:
+        self._file, self._area = file, area
+        self._length = max(map(len, area.past.values()), default=0)
+        # The latest output or level of each component that is not new.
+        self.latest: dict[str, float] = {}
+        for kind, attribute in ({"generators": "p"} | _LEVELS).items():
+            for name in getattr(file, kind):
+                if self._existed(series := f"{kind}/{name}/{attribute}")[-1:].any():
+                    self.latest[series] = float(self._values(series)[-1])
+        self._planned = self._last(PLANNED) or self._length
+        # How much of each budget the file's periods before the open ones have used.
+        self.spent = {name: self._spent(name) for name in file.global_constraints}
+
+    def level_before(self, series: str, store: Component) -> float:
+        return self.latest.get(series, _stated_level(store))
+
+    def periods_on(self, name: str, generator: Generator) -> int:
+        """For how long it has been on before the first open period, or off if that is negative."""
+        item = f"generators/{name}"
+        counted = int(self._last(_counter("periods_on", item)))
+        if not generator.committable:
+            return max(counted, 1)
+        if counted:
+            return counted
+        stated = -generator.down_time_before or generator.up_time_before or -_FOR_EVER
+        if f"{item}/p" not in self.latest:
+            return stated
+        return int(_counted_on(stated, self._area.past.get(f"{item}/status", [1]))[-1])
+
+    def counters(self, plan: Mapping[str, ArrayLike]) -> dict[str, Floats]:
+        """Those of a plan, calculated from its numbers as they will be published."""
+        area, file, steps = self._area, self._file, np.arange(1.0, self._area.periods + 1)
+        ones, counters = np.ones(area.periods), {PLANNED: self._planned + steps}
+        for name, generator in file.generators.items():
+            status = plan[f"generators/{name}/status"] if generator.committable else ones
+            before = self.periods_on(name, generator)
+            counters[_counter("periods_on", f"generators/{name}")] = _counted_on(before, status)
+        for kind, attribute in _LEVELS.items():
+            for item in (f"{kind}/{name}" for name in getattr(file, kind)):
+                counters[_counter("exists", item)] = ones
+                counters[_counter("level", item)] = np.asarray(plan[f"{item}/{attribute}"], float)
+        for name, constraint in file.global_constraints.items():
+            use = np.zeros(area.periods)
+            for series, component, weight in file.counted(constraint):
+                values = np.asarray(plan[series], float).round(DECIMALS)
+                if isinstance(component, Generator):
+                    use += weight * file.snapshot_hours * values
+                else:
+                    use -= weight * np.diff(values, prepend=self.level_before(series, component))
+            item = f"global_constraints/{name}"
+            counters[_counter("use", item)] = use
+            counters[_counter("used", item)] = self.spent[name] + use.cumsum()
+            counters[_counter("counted", item)] = area.from_period + steps
+        return counters | dict(self._of_absent(counters))
+
+    def _of_absent(self, present: Mapping[str, Floats]) -> Iterator[tuple[str, Floats]]:
+        """While the file lacks them, a generator is off and a store keeps its level."""
+        zeros = np.zeros(self._area.periods)
+        for series in sorted(self._area.past.keys() - present.keys()):
+            kind, last = series.rpartition("/")[0], self._last(series)
+            if kind == "history/periods_on" and last:
+                yield series, _counted_on(int(last), zeros)
+            elif kind in ("history/exists", "history/level"):
+                yield series, zeros + last
+            elif kind.startswith("history/") and self._past(series).any():
+                yield series, zeros  # A series that a plan lacks loses its past.
+
+    def _spent(self, name: str) -> float:
+        item, count = f"global_constraints/{name}", self._area.from_period
+        periods = self._past(_counter("counted", item))
+        use = np.where(
+            periods > 0,
+            self._past(_counter("use", item)),
+            self._use(self._file.global_constraints[name]),
+        )
+        # A total serves only if it was counted from the period at which today's file begins.
+        in_file = np.arange(count - self._length, count) + 1
+        if (totals := np.flatnonzero((periods == in_file) & (in_file > 0))).size:
+            return float(
+                self._past(_counter("used", item))[totals[-1]] + use[totals[-1] + 1 :].sum()
+            )
+        if min(count, self._planned) > self._length:
+            raise FieldError(
+                f"counts from the file's start, but its use is known only for the last "
+                f"{self._length} periods. Begin the file within those, with what was then left",
+                "global_constraints",
+                name,
+            )
+        return float(use[in_file > 0].sum())
+
+    def _use(self, constraint: GlobalConstraint) -> Floats:
+        """In each past period, by today's components, for periods whose plan did not count it."""
+        use = np.zeros(self._length)
+        for series, component, weight in self._file.counted(constraint):
+            if isinstance(component, Generator):
+                use += weight * self._file.snapshot_hours * self._past(series)
+            else:
+                stated = _stated_level(component)
+                levels = np.where(self._existed(series), self._values(series), stated)
+                use -= weight * np.diff(levels, prepend=stated)
+        return use
+
+    def _existed(self, series: str) -> Bools:
+        item = series.rpartition("/")[0]
+        marked = (self._past(_counter("periods_on", item)) != 0) | (
+            self._past(_counter("exists", item)) != 0
+        )
+        return np.where(self._past(PLANNED) > 0, marked, series in self._area.past)
+
+    def _values(self, series: str) -> Floats:
+        """A past output or level. A store had its level even while the file lacked it."""
+        item = series.rpartition("/")[0]
+        is_kept = self._past(_counter("exists", item)) != 0
+        return np.where(is_kept, self._past(_counter("level", item)), self._past(series))
+
+    def _past(self, series: str) -> Floats:
+        values = self._area.past.get(series, np.zeros(0))
+        return np.concatenate([np.zeros(self._length - len(values)), values])
+
+    def _last(self, series: str) -> float:
+        values = self._area.past.get(series, np.zeros(0))
+        return float(values[-1]) if len(values) else 0.0
+
+
+def _counter(kind: str, item: str) -> str:
+    """Its name omits the component's, so that whoever picks series by name gets PyPSA's alone."""
+    return f"history/{kind}/{sha256(item.encode()).hexdigest()[:16]}"
+
+
+def _stated_level(store: Component) -> float:
+    return store.e_initial if isinstance(store, Store) else dict(store)["state_of_charge_initial"]
+
+
+def _counted_on(before: int, status: ArrayLike) -> Floats:
+    counts = [before]
+    for on in (np.asarray(status) > 0.5).tolist():
+        counts.append(max(counts[-1], 0) + 1 if on else min(counts[-1], 0) - 1)
+    return np.array(counts[1:], dtype=float)
