@@ -20,10 +20,12 @@ type history struct {
 	*bench
 	backup   storetest.Memory
 	versions []publish.Base
+	// unaware lists the areas that have yet to hear of the last decision.
+	unaware []string
 }
 
 func newHistory(t testing.TB) *history {
-	h := &history{bench: newBench(t)}
+	h := &history{bench: newBench(t), unaware: []string{"west"}}
 	must(t, h.LoadGrid(t.Context(), toy.Grid("rogue", "south", "west")))
 	h.lead()
 	for number := uint64(1); number <= 3; number++ {
@@ -42,14 +44,14 @@ func (h *history) version(number uint64) publish.Base {
 	return base
 }
 
-// memoryOf is an honest area's reply to a Recall. The west has yet to hear of the last decision.
+// memoryOf is an honest area's reply to a Recall.
 func (h *history) memoryOf(area string, after uint64) *pb.Recollection {
 	memory := &pb.Recollection{HighestEpoch: 1}
 	for _, base := range h.versions {
 		ties, version := publish.TiesOf(area, base.Basis.Grid), proto.CloneOf(base.Version)
 		version.Flows = publish.FlowsOn(ties, version.Flows)
 		holding := &pb.Holding{Version: version, Ties: ties}
-		if area == "west" && version.Number == 3 {
+		if slices.Contains(h.unaware, area) && version.Number == 3 {
 			version.Number, memory.Prepared = 0, []*pb.Holding{holding}
 		} else if memory.InstalledVersion = version.Number; version.Number > after {
 			memory.Installed = append(memory.Installed, holding)
@@ -137,4 +139,21 @@ var lies = map[string]func(*pb.Recollection){
 func forge(version *pb.Version) {
 	version.Flows[0].Mw[0]++
 	version.Key.Digest = publish.Digest(version.Flows)
+}
+
+// All three areas prepared plans for a third version, and its run was refused just before the coordinator was lost.
+func TestOneAreaCannotHaveARefusedRunCommitted(t *testing.T) {
+	h := newHistory(t)
+	lie := h.memoryOf("rogue", 1)
+	clear(h.store)
+	maps.Copy(h.store, h.backup)
+	h.store[store.RestoredKey] = store.Entry{Key: store.RestoredKey}
+	h.unaware = []string{"south", "west"}
+	h.recover(lie)
+
+	third, err := publish.Ledger{Store: store.Reconciled(h.store)}.Base(t.Context(), 3)
+	if err == nil && proto.Equal(third.Version.Key, h.versions[2].Version.Key) {
+		t.Skip("known issue S13: after a restore, one area's word commits plans that all had prepared")
+	}
+	t.Fatal("known issue S13 is gone: make this an ordinary test")
 }

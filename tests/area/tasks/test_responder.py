@@ -5,6 +5,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 from tieline.area.engines.builtin_engine import BuiltinEngine
 from tieline.area.engines.search_settings import SearchSettings
@@ -123,6 +124,27 @@ def test_an_area_that_has_not_consented_makes_no_offer() -> None:
     job = Job(task=Task(offer=offering()), state=fix(50).state)
     answer = responder(consents=False).answer(job).answer
     assert answer == Answer(status=Answer.STATUS_SOLVED, no_solver_call=True)
+
+
+def residual_at_no_price(export_mw: float) -> float:
+    exporting = ask(price=PriceTask(terms=terms(export_mw)))
+    return ask(exporting, bound=BoundTask(multipliers=[0] * PERIODS)).answer.residual
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue S13: at multipliers of zero, a residual is most of an area's cost",
+)
+def test_a_residual_does_not_give_away_the_cost() -> None:
+    assert residual_at_no_price(50) < 0.4 * PERIODS * 50 * 10
+
+
+def test_multipliers_alone_give_away_as_much_as_such_a_residual() -> None:
+    """They are the slope of the cost, so they add up to it along a path of exports."""
+    answers = [ask(price=PriceTask(terms=terms(mw))).answer for mw in range(0, 51, 10)]
+    prices, exports_mw = [-sum(a.multipliers) for a in answers], [a.exports_mw[0] for a in answers]
+    assert np.trapezoid(prices, exports_mw) == pytest.approx(residual_at_no_price(50), rel=0.11)
 
 
 def test_two_plans_with_the_same_rounded_residual_can_still_be_ranked() -> None:
