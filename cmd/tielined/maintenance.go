@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tieline/internal/host/store"
+	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/durable"
 	"tieline/internal/platform/replica"
@@ -17,8 +19,8 @@ import (
 func maintenanceCommands() []*cobra.Command {
 	return []*cobra.Command{
 		nodeCommand("init CONFIG", "Create an empty store. Do this only once, before a new group's first start", found),
-		nodeCommand("backup CONFIG FILE", "Write a backup of the running group to a file", backup),
-		nodeCommand("restore CONFIG FILE", "Restore a stopped group from a backup. Do this on one replica only", restore),
+		withArchiveFlag(nodeCommand("backup CONFIG FILE", "Write a backup of the running group to a file", backup)),
+		withArchiveFlag(nodeCommand("restore CONFIG FILE", "Restore a stopped group from a backup. Do this on one replica only", restore)),
 		nodeCommand("override CONFIG", "Let waiting replicas continue without members that are permanently lost", override),
 	}
 }
@@ -39,6 +41,18 @@ func nodeCommand(use, short string, run func(*cobra.Command, *config.Node, []str
 	}
 }
 
+const withoutArchive = "without-archive"
+
+func withArchiveFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().Bool(withoutArchive, false, "leave out the versions that have moved to the archive")
+	return command
+}
+
+func includesArchive(command *cobra.Command) bool {
+	without, _ := command.Flags().GetBool(withoutArchive) // The flag exists.
+	return !without
+}
+
 func found(_ *cobra.Command, node *config.Node, _ []string) error { return replica.Found(node) }
 
 // backup replaces the file only with a whole backup.
@@ -46,7 +60,15 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 	path := args[0]
 	var source rejoin.Report
 	err := durable.Replace(path, func(file *os.File) (err error) {
-		source, err = replica.Backup(command.Context(), node, file)
+		source, err = replica.Backup(command.Context(), node, file, func(copied store.Store) error {
+			if !includesArchive(command) {
+				return nil
+			}
+			if err := archive.Pack(command.Context(), copied, node, file); err != nil {
+				return fmt.Errorf("the archive: %w. To back up the store alone, add --%s", err, withoutArchive)
+			}
+			return nil
+		})
 		return err
 	})
 	if err != nil {
@@ -59,14 +81,29 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 	return nil
 }
 
-func restore(_ *cobra.Command, node *config.Node, args []string) error {
+func restore(command *cobra.Command, node *config.Node, args []string) error {
 	file, err := os.Open(args[0])
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := replica.Restore(node, file); err != nil {
+	state, archived, err := archive.Split(file)
+	if err != nil {
+		return fmt.Errorf("restoring %s: the backup cannot be read: %w", args[0], err)
+	}
+	if includesArchive(command) {
+		err = archive.CheckPacked(archived, node)
+	}
+	if err == nil {
+		err = replica.Restore(node, state)
+	}
+	if err != nil {
 		return fmt.Errorf("restoring %s: %w", args[0], err)
+	}
+	if includesArchive(command) {
+		if err := archive.Unpack(archived, node); err != nil {
+			return fmt.Errorf("restoring the archive from %s: %w. Empty %s before you try again", args[0], err, node.DataDir)
+		}
 	}
 	return nil
 }

@@ -1,9 +1,10 @@
 """An area's own page, in a real browser."""
 
 import json
+from base64 import b64decode, b64encode
 
 import pytest
-from playwright.sync_api import Page, expect
+from playwright.sync_api import Page, Route, expect
 
 from tests.cluster.rig import NORTH, PERIODS, write_json
 from tests.page.browser import IN_BROWSER, number, region
@@ -42,3 +43,16 @@ def test_an_operator_sees_its_plan_without_the_coordinator(room: Room, page: Pag
         version = room.run().json()["version"]
         expect(page.locator(".top")).to_contain_text(f"version {version}")
         expect(region(page, "Shortages")).to_contain_text("Load shed: none")
+
+
+def test_an_own_solvers_plan_shows_no_generation_or_demand(room: Room, page: Page) -> None:
+    def without_units(route: Route) -> None:
+        reply = route.fetch().json()
+        plan = json.loads(b64decode(reply["json"])) | {"thermal": {}, "renewable": {}}
+        route.fulfill(json=reply | {"json": b64encode(json.dumps(plan).encode()).decode()})
+
+    page.route("**/GetPlan", without_units)
+    page.goto(room.link("--gateway", "--area", NORTH))
+    figures = region(page, "Plan").locator("dd")
+    expect(figures).to_contain_text(["not known", "not known", "MW", "MW"])
+    page.unroute_all(behavior="ignoreErrors")

@@ -268,3 +268,15 @@ def test_a_wide_gap_and_physical_flows_are_shown(room: Room, page: Page) -> None
     assert [number(cells(page, tie).nth(column)) for column in (1, 2)] == [40, 43]
     expect(cells(page, other).nth(2)).to_have_text("\N{EN DASH}")
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_an_outage_that_a_restore_lost_leaves_the_page(room: Room, page: Page) -> None:
+    def before_the_restore(route: Route) -> None:
+        lost = {"gridRevision": "1000000", "outages": [{"tie": "lost-tie"}]}
+        route.fulfill(json=route.fetch().json() | lost)
+
+    page.route("**/ListTieOutages", before_the_restore)
+    page.goto(room.links()[0])
+    expect(region(page, "Tie outages")).to_contain_text("lost-tie")
+    page.unroute_all(behavior="ignoreErrors")
+    expect(page.get_by_text("lost-tie")).to_have_count(0)

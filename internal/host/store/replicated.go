@@ -10,6 +10,9 @@ const MaxChangeBytes = 16 << 20
 // has reconciled the group with the others. All keys under "replica/" are reserved.
 const RestoredKey = "replica/restored"
 
+// UnreconciledKey says why a restored group cannot be reconciled, if it has found a reason.
+const UnreconciledKey = "replica/unreconciled"
+
 // The errors of a replicated Store.
 var (
 	// ErrUnavailable is wrapped, with the reason, by a replica that has not

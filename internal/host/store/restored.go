@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 )
 
@@ -23,8 +24,12 @@ func (r *reconciled) check(ctx context.Context) error {
 		return nil
 	}
 	var restored bool
-	if err := Read(ctx, r.Store, Has(RestoredKey, &restored)); err != nil {
+	var reason []byte
+	if err := Read(ctx, r.Store, Has(RestoredKey, &restored), Bytes(UnreconciledKey, &reason)); err != nil {
 		return err
+	}
+	if restored && reason != nil {
+		return fmt.Errorf("%w: %s", ErrNotReconciled, reason)
 	}
 	if restored {
 		return ErrNotReconciled

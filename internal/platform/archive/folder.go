@@ -33,6 +33,8 @@ func (f Folder) path(key string) string {
 // readPatience leaves a replica time to say that it is unavailable, within the 4 s that a call has.
 const readPatience = 3 * time.Second
 
+var errDamaged = errors.New("damaged")
+
 // writable is W_OK of access(2).
 const writable = 2
 
@@ -94,7 +96,7 @@ func (f Folder) read(key string) (publish.File, error) {
 		_, err = fmt.Sscanf(reader.Comment, "%s %q", &found.Serial, &found.Owner)
 	}
 	if err != nil {
-		return publish.File{}, fmt.Errorf("%s is damaged: %w", file.Name(), err)
+		return publish.File{}, fmt.Errorf("%s is %w: %w", file.Name(), errDamaged, err)
 	}
 	return found, nil
 }

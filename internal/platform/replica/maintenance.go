@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"tieline/internal/host/store"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/replica/disk"
 	"tieline/internal/platform/replica/rejoin"
@@ -26,8 +27,9 @@ func Found(node *config.Node) error {
 
 // Backup writes the state of the node's group, and returns the report of the
 // member that gave it. Only a leader's is sure to hold every acknowledged write;
-// without a leader it is the latest state among the members that answer.
-func Backup(ctx context.Context, node *config.Node, w io.Writer) (rejoin.Report, error) {
+// without a leader it is the latest state among the members that answer. Each
+// of `then` may read that state once it has been written and checked.
+func Backup(ctx context.Context, node *config.Node, w io.Writer, then ...func(store.Store) error) (rejoin.Report, error) {
 	group := newPeers(node)
 	var source rejoin.Report
 	survey, failedCalls := group.survey(ctx, reportPath, group.all(), rejoin.Survey.HasLeader)
@@ -51,11 +53,18 @@ func Backup(ctx context.Context, node *config.Node, w io.Writer) (rejoin.Report,
 		return source, err
 	}
 	defer transfer.Close()
-	if err := disk.CheckTransfer(io.TeeReader(transfer, w), filepath.Dir(node.DataDir)); err != nil {
+	var afterwards error // which says nothing against the source's disk
+	look := func(image disk.Image) error {
+		for _, use := range then {
+			afterwards = errors.Join(afterwards, image.View(use))
+		}
+		return nil
+	}
+	if err := disk.CheckTransfer(io.TeeReader(transfer, w), filepath.Dir(node.DataDir), look); err != nil {
 		group.complain(ctx, source.Member, err)
 		return source, fmt.Errorf("copying from %s: %w", source.Member, err)
 	}
-	return source, nil
+	return source, afterwards
 }
 
 // Restore writes a backup to the empty data directory of one member of a stopped

@@ -57,3 +57,11 @@ func endsIn(tie *pb.Tie, areas []string) bool {
 func without(areas, others []string) []string {
 	return slices.DeleteFunc(slices.Clone(areas), func(area string) bool { return slices.Contains(others, area) })
 }
+
+// GridKey is written whenever the grid in force changes.
+const GridKey = gridKey
+
+// Needed returns the areas that a run from period 0 would wait for, given the grid in force, which may be nil.
+func (l *Leader) Needed(grid *pb.Grid) []string {
+	return union(grid.GetAreas(), without(l.latest.Areas(), grid.GetFormerAreas()))
+}

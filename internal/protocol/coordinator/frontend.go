@@ -255,7 +255,7 @@ func (d Frontend) fixShape(ctx context.Context, grid *pb.Grid, revision uint64, 
 			if latest.Version.Number == 0 {
 				grid = leaveOut(grid, without(grid.Areas, shape.Areas))
 			}
-			if gone := without(shape.Areas, union(grid.Areas, grid.FormerAreas)); len(gone) > 0 && inForce == revision {
+			if gone := without(shape.Areas, union(grid.Areas, grid.FormerAreas, latest.Areas())); len(gone) > 0 && inForce == revision {
 				return nil, machine.InputErrorf("grid.json: areas: %q must stay, because the first run had them", gone)
 			} else if len(gone) > 0 {
 				return nil, errGridReplaced

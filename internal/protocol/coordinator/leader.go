@@ -70,7 +70,9 @@ type Leader struct {
 	// latest is the latest version that this leader knows of. Its Version is nil until the ledger
 	// has been read.
 	latest publish.Base
-	runs   []*run
+	// heard is the last version that this leader knows an area to have installed.
+	heard uint64
+	runs  []*run
 	// lastCommitted is the last run that committed in this term, or nil.
 	lastCommitted *pb.Run
 	// confirmed is zero until the group has confirmed a time in this term. See timeOfDay.
@@ -129,6 +131,7 @@ func (l *Leader) Receive(area string, report *pb.Report) {
 	}
 	if receipt := report.GetReceipt(); receipt != nil {
 		l.noteWorkers(area, receipt)
+		l.noteInstalled(receipt)
 	}
 	for _, r := range l.runs {
 		order := r.orders.find(area, func(open *pb.Instruction) bool { return open.Sequence == report.Sequence })

@@ -11,7 +11,7 @@ import (
 
 // An area answers reads alone because no version can commit without it. So it leaves in two steps. First
 // its gateway gives up answering alone, and says so in its inquiries. Only then may a grid be loaded that
-// lacks it. An area that has been expelled cannot say anything, and need not: the promises no longer cover it.
+// lacks it. An area that has been expelled cannot say anything, and stops answering alone as soon as it is turned away.
 
 // Inquire answers an area's inquiry, once it has stored the news that the area is leaving.
 func (d Frontend) Inquire(ctx context.Context, area string, inquiry *pb.Inquiry) (*pb.Decisions, error) {
@@ -52,4 +52,21 @@ func missingFrom(grid *pb.Grid, version publish.Base) []string {
 // union is sorted, and has no area twice.
 func union(lists ...[]string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}
+
+// takeBack corrects a restored grid that has an area as leaving or gone, although it has since returned with
+// a new store, and so answers reads alone again.
+func takeBack(ctx context.Context, ledger publish.Ledger, areas publish.Recollections) error {
+	latest, err := ledger.LatestBase(ctx)
+	if err != nil {
+		return err
+	}
+	staying := slices.DeleteFunc(slices.Clone(latest.Areas()), func(area string) bool { return areas[area] == nil || areas[area].Leaving })
+	note := filesNote("an area that had left has returned since the backup")
+	return Frontend{Ledger: ledger}.reviseGrid(ctx, note, nil, func(grid *pb.Grid) (*pb.Grid, error) {
+		if grid != nil {
+			grid.LeavingAreas, grid.FormerAreas = without(grid.LeavingAreas, staying), without(grid.FormerAreas, staying)
+		}
+		return grid, nil
+	})
 }

@@ -102,7 +102,7 @@ func (r *Recovery) step(ctx context.Context, replies publish.Recollections) func
 	if highest >= r.Epoch {
 		err = r.RaiseEpoch(ctx, min(highest, r.Epoch+longestEpochJump))
 	} else if err = passSlots(ctx, r.Ledger, r.Clock); err == nil {
-		err = r.Ledger.Recover(ctx, r.latest, replies, r.founders, r.Clock)
+		err = r.Ledger.Recover(ctx, r.latest, replies, r.founders, r.Clock, func(ctx context.Context) error { return takeBack(ctx, r.Ledger, replies) })
 	}
 	if err != nil {
 		r.Log.Warn("cannot reconcile the ledger", "error", err)

@@ -44,6 +44,8 @@ type Leader struct {
 	agenda             *pb.Instruction
 	runs               []*run
 	pool               pool.Pool
+	// installed is a number of versions that the area is known to have.
+	installed uint64
 	// began is the time of the first Tick.
 	began time.Time
 	// firstAgendaAt is when the first agenda of the present epoch came, and agendaAt when the latest did.
@@ -115,8 +117,11 @@ func (l *Leader) Receive(instruction *pb.Instruction) {
 		l.takeOrder(instruction)
 	case *pb.Instruction_Decisions:
 		l.errand(func(ctx context.Context) func() {
-			err := l.Area.ApplyNews(ctx, body.Decisions)
-			return func() { l.warn("cannot apply a decision", err) }
+			installed, err := l.Area.ApplyNews(ctx, body.Decisions)
+			return func() {
+				l.warn("cannot apply a decision", err)
+				l.noteInstalled(installed)
+			}
 		})
 	}
 }
@@ -150,7 +155,6 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 		return
 	}
 	agenda := instruction.GetAgenda()
-	receipt := &pb.Receipt{Ahead: l.lostVersion != nil, NoWorker: l.lacksWorkers(), FilesUnconfirmed: l.confirmation.awaited}
 	if earlier := l.agenda.GetAgenda(); agenda.LatestVersion != earlier.GetLatestVersion() || !slices.Equal(agenda.OpenRuns, earlier.GetOpenRuns()) {
 		l.following.Hasten()
 	}
@@ -163,16 +167,35 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 	})
 	for _, r := range l.runs {
 		l.withdrawUnlisted(r, instruction)
+	}
+	l.sendReceipt()
+	l.follow(l.agenda)
+	l.pool.Rank(agenda)
+	l.pool.Dispatch()
+}
+
+// sendReceipt replies to the latest agenda. It may do so again.
+func (l *Leader) sendReceipt() {
+	receipt := &pb.Receipt{
+		Ahead: l.lostVersion != nil, NoWorker: l.lacksWorkers(), FilesUnconfirmed: l.confirmation.awaited, InstalledVersion: new(l.installed),
+	}
+	for _, r := range l.runs {
 		for _, b := range r.branches {
 			if b.unanswered() && b.order.Epoch == l.epoch {
 				receipt.OrdersInHand = append(receipt.OrdersInHand, b.order.Sequence)
 			}
 		}
 	}
-	l.Send(&pb.Report{Epoch: instruction.Epoch, Sequence: instruction.Sequence, Body: &pb.Report_Receipt{Receipt: receipt}})
-	l.follow(l.agenda)
-	l.pool.Rank(agenda)
-	l.pool.Dispatch()
+	l.Send(&pb.Report{Epoch: l.agenda.Epoch, Sequence: l.agenda.Sequence, Body: &pb.Report_Receipt{Receipt: receipt}})
+}
+
+// noteInstalled tells the coordinator of a new version at once, since its clients are waiting for that.
+func (l *Leader) noteInstalled(version uint64) {
+	if version > l.installed {
+		if l.installed = version; l.agenda.GetEpoch() == l.epoch && l.agenda != nil {
+			l.sendReceipt()
+		}
+	}
 }
 
 func (l *Leader) endRuns(isOver func(*run) bool) {
@@ -198,6 +221,9 @@ func (l *Leader) follow(instruction *pb.Instruction) {
 		err := l.Area.Follow(ctx, agenda)
 		if errors.Is(err, publish.ErrAhead) {
 			return func() { l.noteLostVersion(epoch, err) }
+		}
+		if err == nil {
+			return func() { l.noteInstalled(agenda.LatestVersion) }
 		}
 		return func() { l.warn("cannot catch up with the coordinator", err) }
 	}))

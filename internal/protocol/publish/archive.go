@@ -46,7 +46,11 @@ type Archive struct {
 	Area string
 }
 
-var errNoShelf = errors.New("this replica's file names none")
+var (
+	// errArchive marks the failure of a read that the store itself could have answered.
+	errArchive = errors.New("the archive")
+	errNoShelf = errors.New("this replica's file names none")
+)
 
 // Read implements store.Store. What is archived never changes, so it belongs in any snapshot.
 func (a Archive) Read(ctx context.Context, spans []store.Span) ([][]store.Entry, error) {
@@ -56,7 +60,7 @@ func (a Archive) Read(ctx context.Context, spans []store.Span) ([][]store.Entry,
 	}
 	var gone *extent
 	for i, span := range spans {
-		if len(found[i]) > 0 || span.Prefix || !archivable(span.Key) {
+		if len(found[i]) > 0 || span.Prefix || !Archivable(span.Key) {
 			continue
 		}
 		if gone == nil {
@@ -67,7 +71,7 @@ func (a Archive) Read(ctx context.Context, spans []store.Span) ([][]store.Entry,
 		}
 		if gone.covers(span.Key) {
 			if found[i], err = a.fetch(ctx, span.Key, *gone); err != nil {
-				return nil, fmt.Errorf("the archive: %w", err)
+				return nil, fmt.Errorf("%w: %w", errArchive, err)
 			}
 		}
 	}
@@ -89,7 +93,8 @@ func (a Archive) fetch(ctx context.Context, key string, gone extent) ([]store.En
 	return []store.Entry{{Key: key, Value: file.Value}}, err
 }
 
-func archivable(key string) bool {
+// Archivable reports whether a key is of a kind that leaves the store.
+func Archivable(key string) bool {
 	kind, name, _ := strings.Cut(key, "/")
 	return name != "" && len(name) < 64 && (kind == "version" || kind == "basis" || kind == "plan" || kind == "run")
 }

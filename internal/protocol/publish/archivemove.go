@@ -32,7 +32,7 @@ func (a Archive) Fingerprint(keys []string) (string, error) {
 	}
 	sum := sha256.New()
 	for _, key := range keys {
-		if !archivable(key) {
+		if !Archivable(key) {
 			return "", fmt.Errorf("%.100q is never archived", key)
 		}
 		file, err := a.Shelf.Get(key)
@@ -159,8 +159,8 @@ func (a Archive) existing(version *pb.Version, gone extent) (File, error) {
 	if err == nil {
 		err = proto.Unmarshal(file.Value, &other)
 	}
-	// A void version gives way to the original, on a shelf that has the group's earlier ones.
-	if err == nil && !proto.Equal(&other, version) && !(version.Void && gone.versions > 0) {
+	// A void version gives way to the original, on a shelf that has the group's earlier ones. So does an unread one.
+	if err == nil && !sameVersion(&other, version) && !version.Unread && !(version.Void && gone.versions > 0) {
 		err = fmt.Errorf("it already has another version %d", version.Number)
 	}
 	return file, err

@@ -145,7 +145,13 @@ func (a Area) Schedule(ctx context.Context, number uint64) (*pb.Schedule, error)
 	if err != nil {
 		return nil, err
 	}
-	return readSchedule(ctx, a.Store, number)
+	var version *pb.Version
+	if number > 0 {
+		if version, err = a.version(ctx, number); err != nil {
+			return nil, err
+		}
+	}
+	return scheduleOf(number, version)
 }
 
 // Plan reads the area's plan for a version, or for 0 the latest, and gives the version's number.

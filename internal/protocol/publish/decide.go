@@ -64,11 +64,11 @@ func (l Ledger) commit(ctx context.Context, run *pb.Run, proposal *records.Propo
 	base := proposal.Key.BaseVersion
 	number := base + 1
 	run.Outcome, run.Version, run.LatestVersion = pb.Run_OUTCOME_COMMITTED, number, number
-	version := &pb.Version{Number: number, Key: proposal.Key, Flows: proposal.Flows}
+	version := &pb.Version{Number: number, Key: proposal.Key, Flows: proposal.Flows, Origin: originOf(run)}
 	return l.decide(ctx, &records.Run{Run: run, Key: proposal.Key}, base,
 		store.Record(versionKey(number), version),
 		store.Record(basisKey(number), proposal.Basis),
-		store.Counter(latestKey, number))
+		store.Counter(latestKey, number), store.Counter(UnheardKey, number))
 }
 
 // Refuse decides against a run, and returns the outcome: this call's, or that of whoever decided

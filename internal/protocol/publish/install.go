@@ -51,6 +51,9 @@ func (a Area) SharesHistory(ctx context.Context) bool {
 // catchUp installs every version committed before the call, and returns the last reply.
 func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Runs: fitInquiry(s.joined), Leaving: s.leaving}
+	if len(s.prepared) == 0 || s.restored { // Otherwise the next version may have a plan to claim.
+		inquiry.Archived = pb.Inquiry_ARCHIVED_SKIP_UNREADABLE
+	}
 	for {
 		decisions, err := a.Inquire(ctx, inquiry)
 		if err != nil {
@@ -67,7 +70,10 @@ func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 			a.Doubt.note(decisions.OpenRuns)
 			return decisions, nil
 		}
-		inquiry = &pb.Inquiry{InstalledVersion: installed, Runs: inquiry.Runs}
+		inquiry = &pb.Inquiry{InstalledVersion: installed, Runs: inquiry.Runs, Archived: pb.Inquiry_ARCHIVED_SKIP_UNREADABLE}
+		if slices.ContainsFunc(decisions.Versions, (*pb.Version).GetUnread) { // An archive that hangs takes seconds to fail.
+			inquiry.Archived = pb.Inquiry_ARCHIVED_SKIP_ALL
+		}
 	}
 }
 

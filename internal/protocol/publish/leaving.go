@@ -21,3 +21,13 @@ func (a Area) Leave(ctx context.Context) error {
 	_, err := a.Latest(ctx)
 	return err
 }
+
+// TurnedAway is for an area whose certificates the coordinator has refused. It may have been expelled, after
+// which versions can commit without it. So it does not answer alone until it has taken part in another.
+func (a Area) TurnedAway(ctx context.Context) error {
+	s, err := a.standing(ctx)
+	if err == nil && s.member {
+		_, err = a.Store.Write(ctx, store.Change{Put: []store.Entry{{Key: founderInDoubtKey}}, Delete: []store.Span{store.Key(memberKey)}})
+	}
+	return err
+}

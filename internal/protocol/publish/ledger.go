@@ -88,8 +88,8 @@ func closing(run string) []store.Span {
 
 // Submitted returns the run that the request's key started, whatever else the request says.
 func (l Ledger) Submitted(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run, error) {
-	var id []byte
-	if err := store.Read(ctx, l.Store, store.Bytes(keyPrefix+request.Key, &id)); err != nil {
+	var id []byte // A recovered key comes second, since the backup may have it for an earlier run that published nothing.
+	if err := store.Read(ctx, l.Store, store.Bytes(keyPrefix+request.Key, &id), store.Bytes(recoveredKey(keyed(request.Key)), &id)); err != nil {
 		return nil, err
 	}
 	return l.Run(ctx, string(id))

@@ -13,19 +13,18 @@ import (
 
 // ApplyNews is Apply for decisions that the area did not ask for. An installed version stays for good, so news adds only
 // one that the area has itself voted for. Any other, as after a restore, comes with the area's next inquiry.
-func (a Area) ApplyNews(ctx context.Context, news *pb.Decisions) error {
+func (a Area) ApplyNews(ctx context.Context, news *pb.Decisions) (installed uint64, err error) {
 	believed := &pb.Decisions{LatestVersion: news.GetLatestVersion(), Endings: news.GetEndings()}
 	for _, version := range news.GetVersions() {
 		var plan *records.Prepared
 		if err := store.Read(ctx, a.Store, store.One(preparedKey(version.Key), &plan)); err != nil {
-			return err
+			return 0, err
 		}
 		voted := plan.GetHolding().GetVersion()
 		sameFlow := func(a, b *pb.Flow) bool { return proto.Equal(a, b) }
-		if byVote(version) && !version.Absent && proto.Equal(voted.GetKey(), version.Key) && slices.EqualFunc(voted.GetFlows(), version.Flows, sameFlow) {
+		if byVote(version) && !version.Absent && !version.Unread && proto.Equal(voted.GetKey(), version.Key) && slices.EqualFunc(voted.GetFlows(), version.Flows, sameFlow) {
 			believed.Versions = append(believed.Versions, version)
 		}
 	}
-	_, err := a.Apply(ctx, believed)
-	return err
+	return a.Apply(ctx, believed)
 }

@@ -47,7 +47,16 @@ func (t Recollections) newest(after uint64) (uint64, error) {
 // in the ledger, and `known` is the last of those that is not void. `members` are from membersAfter.
 func (t Recollections) version(number uint64, known Base, members []string) (Base, error) {
 	areas := t.areas()
-	witness := areas[slices.IndexFunc(areas, func(area string) bool { return installed(t[area], number) != nil })]
+	first := slices.IndexFunc(areas, func(area string) bool { return installed(t[area], number) != nil })
+	if first < 0 { // Only areas that have it unread know of it.
+		if i := slices.IndexFunc(areas, func(area string) bool {
+			return !t[area].Restored && slices.Contains(members, area) && !unread(t[area], number)
+		}); i >= 0 {
+			return Base{}, fmt.Errorf("%w: %s knows nothing of version %d", ErrContradiction, areas[i], number)
+		}
+		return void(number), nil
+	}
+	witness := areas[first]
 	claim := heading(installed(t[witness], number).Version)
 	var parts []*pb.Holding
 	var present []string
@@ -60,7 +69,7 @@ func (t Recollections) version(number uint64, known Base, members []string) (Bas
 		case !agrees && !member && installed(t[area], number) == nil: // Only a member must know of it.
 			unaware++
 			continue
-		case agrees && absent && !(member && byVote(claim)):
+		case !member && unread(t[area], number), agrees && absent && !(member && byVote(claim)):
 			continue
 		case !agrees || absent:
 			return Base{}, fmt.Errorf("%w: %s and %s differ on version %d", ErrContradiction, witness, area, number)
@@ -97,8 +106,13 @@ func (t Recollections) version(number uint64, known Base, members []string) (Bas
 	return void(number), nil // Both ends of a tie have lost their disks too.
 }
 
+// unread reports whether an area has only the number of a version.
+func unread(memory *pb.Recollection, number uint64) bool {
+	return slices.ContainsFunc(memory.Installed, func(h *pb.Holding) bool { return h.Version.Number == number && h.Version.Unread })
+}
+
 func installed(memory *pb.Recollection, number uint64) *pb.Holding {
-	if i := slices.IndexFunc(memory.Installed, func(h *pb.Holding) bool { return h.Version.Number == number }); i >= 0 {
+	if i := slices.IndexFunc(memory.Installed, func(h *pb.Holding) bool { return h.Version.Number == number && !h.Version.Unread }); i >= 0 {
 		return memory.Installed[i]
 	}
 	return nil
@@ -122,7 +136,7 @@ func corroborate(memory *pb.Recollection, claim, known *pb.Version) (part *pb.Ho
 		}
 	}
 	switch {
-	case memory.Restored:
+	case memory.Restored || unread(memory, claim.Number):
 		return nil, true
 	case committed: // A blank plan stands for a vote that the area may have forgotten: see reconcile.
 		return nil, voted && slices.ContainsFunc(memory.Prepared, func(plan *pb.Holding) bool { return plan.Version == nil })

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -18,6 +19,9 @@ import (
 // The area may also have forgotten a plan that it prepared for a run that is still open. A blank
 // one takes its place, so that the area does not answer alone until that run is decided.
 func (a Area) reconcile(ctx context.Context, s standing) error {
+	if err := a.checkHistory(ctx, s.installed); err != nil {
+		return explain(ctx, a.Store, err)
+	}
 	decisions, err := a.catchUp(ctx, s)
 	if err != nil {
 		return err
@@ -52,6 +56,9 @@ func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error
 	if err != nil {
 		return nil, err
 	}
+	if recollection.Earlier, err = a.lastHeadings(ctx, min(after, recollection.InstalledVersion)); err != nil {
+		return nil, err
+	}
 	for _, plan := range prepared {
 		recollection.Prepared = append(recollection.Prepared, &pb.Holding{Version: plan.Holding.GetVersion(), Ties: plan.Holding.GetTies()})
 	}
@@ -73,10 +80,17 @@ func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error
 
 // Recover rebuilds the versions after `latest` in a ledger that was restored from a backup, from
 // its archive and every area's reply to a Recall. It removes the RestoredKey, unless the areas have more to tell.
-// The founders are the areas of the first run, if the backup knows them.
-func (l Ledger) Recover(ctx context.Context, latest uint64, areas Recollections, founders []string, now clock.Source) error {
+// The founders are the areas of the first run, if the backup knows them. `last` is called just before the key is removed.
+func (l Ledger) Recover(ctx context.Context, latest uint64, areas Recollections, founders []string, now clock.Source, last func(context.Context) error) error {
+	return explain(ctx, l.Store, l.recover(ctx, latest, areas, founders, now, last))
+}
+
+func (l Ledger) recover(ctx context.Context, latest uint64, areas Recollections, founders []string, now clock.Source, last func(context.Context) error) error {
 	newest, err := areas.newest(latest)
 	if err != nil {
+		return err
+	}
+	if withdrawn, err := l.compareHistory(ctx, latest, areas); err != nil || withdrawn {
 		return err
 	}
 	for next := latest + 1; ; next++ {
@@ -103,6 +117,9 @@ func (l Ledger) Recover(ctx context.Context, latest uint64, areas Recollections,
 	if err := l.RefuseOpenRuns(ctx, func(*pb.Run) bool { return true }, refusal, now); err != nil {
 		return err
 	}
+	if err := last(ctx); err != nil {
+		return err
+	}
 	_, err = l.Store.Write(ctx, reconciled())
 	return err
 }
@@ -122,8 +139,11 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recolle
 	if err != nil {
 		return err
 	}
+	version.Origin = cmp.Or(version.Origin, areas.origin(number))
 	if len(open) == 0 {
-		return l.append(ctx, appending(base))
+		change := appending(base)
+		change.Put = append(change.Put, rebuiltRun(base)...)
+		return l.append(ctx, change)
 	}
 	run := open[0].Run
 	read, err := now(ctx)
@@ -131,7 +151,10 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recolle
 		return err
 	}
 	run.Decided, run.Flows, run.GapBound = timestamppb.New(read.Latest), version.Flows, math.Inf(1)
-	run.Held, run.NoGapBound = version.Key.Held, "it was lost when the coordinator was restored from a backup"
+	run.Held, run.NoGapBound = version.Key.Held, lostInRestore
+	if version.Origin != nil {
+		run.Decided = fromUnixMS(version.Origin.DecidedUnixMs)
+	}
 	_, err = l.commit(ctx, run, &records.Proposal{Key: version.Key, Flows: version.Flows, Basis: base.Basis})
 	return err
 }
@@ -180,7 +203,7 @@ func membersAfter(known Base, founders []string) []string {
 
 func repeat(known Base, number uint64) Base {
 	old := known.Version
-	return Base{Version: &pb.Version{Number: number, Key: old.Key, Flows: old.Flows, Repeats: old.Number}, Basis: known.Basis}
+	return Base{Version: &pb.Version{Number: number, Key: old.Key, Flows: old.Flows, Repeats: old.Number, Origin: old.Origin}, Basis: known.Basis}
 }
 
 func void(number uint64) Base {

@@ -100,7 +100,7 @@ func (l Ledger) Committed(ctx context.Context, before uint64, limit int) ([]*pb.
 // maker returns the run that committed a version, or a stand-in if a restore made the version.
 func maker(version *pb.Version, run *pb.Run) *pb.Run {
 	if run.GetVersion() != version.Number {
-		return &pb.Run{Version: version.Number, Held: version.Key.GetHeld()}
+		return standIn(version)
 	}
 	return run
 }

@@ -50,7 +50,7 @@ func (l Ledger) isOpen(ctx context.Context, run string) (open bool) {
 // sharesHistory reports whether a shelf has the same version as the ledger, and so is no other group's.
 func sharesHistory(read shelfReader, version *pb.Version) bool {
 	var archived pb.Version
-	return version.Number == 0 || read(versionKey(version.Number), &archived) && proto.Equal(&archived, version)
+	return version.Number == 0 || read(versionKey(version.Number), &archived) && sameVersion(&archived, version)
 }
 
 // allow reports whether no area's recollection rules out an archived version, which follows `known`.

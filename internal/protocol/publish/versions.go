@@ -61,19 +61,21 @@ func (l Ledger) Schedule(ctx context.Context, number uint64) (*pb.Schedule, erro
 			return nil, err
 		}
 	}
-	return readSchedule(ctx, l.Store, number)
+	var version *pb.Version
+	if number > 0 {
+		if err := store.Read(ctx, l.Store, store.One(versionKey(number), &version)); err != nil {
+			return nil, err
+		}
+	}
+	return scheduleOf(number, version)
 }
 
-// readSchedule reads a version at the coordinator or in an area. A version is one record that
+// scheduleOf presents a version that has been read at the coordinator or in an area. A version is one record that
 // never changes, so no reader can see a mix of two.
-func readSchedule(ctx context.Context, s store.Store, number uint64) (*pb.Schedule, error) {
-	if number == 0 {
+func scheduleOf(number uint64, version *pb.Version) (*pb.Schedule, error) {
+	switch {
+	case number == 0:
 		return &pb.Schedule{}, nil
-	}
-	var version *pb.Version
-	switch err := store.Read(ctx, s, store.One(versionKey(number), &version)); {
-	case err != nil:
-		return nil, err
 	case version == nil:
 		return nil, fmt.Errorf("version %d: %w", number, ErrNotFound)
 	case version.Void:
@@ -92,13 +94,8 @@ func (l Ledger) Decisions(ctx context.Context, area string, inquiry *pb.Inquiry)
 	if err != nil {
 		return nil, err
 	}
-	bases := make([]Base, nextVersions(inquiry.InstalledVersion, agenda.LatestVersion))
-	var queries []store.Query
-	for i := range bases {
-		number := inquiry.InstalledVersion + uint64(i) + 1
-		queries = append(queries, store.One(versionKey(number), &bases[i].Version), store.One(basisKey(number), &bases[i].Basis))
-	}
-	if err := store.Read(ctx, l.Store, queries...); err != nil {
+	bases, err := l.nextBases(ctx, inquiry, nextVersions(inquiry.InstalledVersion, agenda.LatestVersion))
+	if err != nil {
 		return nil, err
 	}
 	decisions := &pb.Decisions{LatestVersion: agenda.LatestVersion, OpenRuns: agenda.OpenRuns}
@@ -112,13 +109,31 @@ func (l Ledger) Decisions(ctx context.Context, area string, inquiry *pb.Inquiry)
 	return decisions, err
 }
 
+// nextBases reads up to `count` versions after an inquiry's.
+func (l Ledger) nextBases(ctx context.Context, inquiry *pb.Inquiry, count uint64) ([]Base, error) {
+	archived, err := l.archivedBases(ctx, inquiry, count)
+	if err != nil && len(archived) > 0 {
+		return archived, nil // They may be all that is wanted.
+	} else if err != nil {
+		return nil, err
+	}
+	bases := make([]Base, count)
+	var queries []store.Query
+	for i := copy(bases, archived); i < len(bases); i++ {
+		number := inquiry.InstalledVersion + uint64(i) + 1
+		queries = append(queries, store.One(versionKey(number), &bases[i].Version), store.One(basisKey(number), &bases[i].Basis))
+	}
+	return bases, store.Read(ctx, l.Store, queries...)
+}
+
+// endings needs no archive, which has no what-ifs.
 func (l Ledger) endings(ctx context.Context, over []string) (endings []*pb.Decisions_Ending, err error) {
 	for ids := range slices.Chunk(over, runsPerRead) {
 		outcomes, queries := make([]*records.Run, len(ids)), make([]store.Query, len(ids))
 		for i, id := range ids {
 			queries[i] = store.One(runPrefix+id, &outcomes[i]) // It stays nil for a run that has been pruned.
 		}
-		if err := store.Read(ctx, l.Store, queries...); err != nil {
+		if err := store.Read(ctx, unshelved(l.Store), queries...); err != nil {
 			return nil, err
 		}
 		for i, id := range ids {
@@ -133,7 +148,7 @@ func News(record *records.Run, ties []*pb.Tie) *pb.Decisions {
 	run := record.Run
 	news := &pb.Decisions{LatestVersion: run.LatestVersion, Endings: []*pb.Decisions_Ending{ending(run.Id, record)}}
 	if run.Outcome == pb.Run_OUTCOME_COMMITTED {
-		news.Versions = []*pb.Version{{Number: run.Version, Key: record.Key, Flows: FlowsOn(ties, run.Flows)}}
+		news.Versions = []*pb.Version{{Number: run.Version, Key: record.Key, Flows: FlowsOn(ties, run.Flows), Origin: originOf(run)}}
 	}
 	return news
 }

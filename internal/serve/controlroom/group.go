@@ -3,6 +3,8 @@ package controlroom
 import (
 	"net/http"
 
+	"connectrpc.com/connect"
+
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/host/clock"
@@ -54,6 +56,6 @@ func NewGroup(replica Replica) *Group {
 }
 
 // API returns the path of a service, and a handler for callers whose certificate has been admitted.
-func API(service api.ControlRoomServiceHandler) (string, http.Handler) {
-	return api.NewControlRoomServiceHandler(service, rpc.Options(maxRequestBytes), Redacted())
+func API(service api.ControlRoomServiceHandler, more ...connect.HandlerOption) (string, http.Handler) {
+	return api.NewControlRoomServiceHandler(service, rpc.Options(maxRequestBytes), connect.WithHandlerOptions(more...), Redacted())
 }

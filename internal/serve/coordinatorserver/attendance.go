@@ -32,7 +32,9 @@ func (s *session) hear(gateway identity.Identity, report *pb.Report) {
 
 // attendance returns this replica's epoch if it leads, and what it can see of each area.
 func (b *border) attendance() (epoch uint64, areas []*pb.GetHealthResponse_Area) {
-	for _, name := range b.node.Credentials.Areas() {
+	names := b.node.Credentials.Areas()
+	b.ifLeading(func(s *session) { names = s.areas(names) })
+	for _, name := range names {
 		areas = append(areas, b.gatewayReplicas.addWarnings(&pb.GetHealthResponse_Area{Name: name, Gateways: b.gatewayReplicas.describe(name)}))
 	}
 	b.ifLeading(func(s *session) {
@@ -42,6 +44,31 @@ func (b *border) attendance() (epoch uint64, areas []*pb.GetHealthResponse_Area)
 		}
 	})
 	return epoch, areas
+}
+
+// areas adds to those that are admitted the ones that runs need all the same, such as one that was expelled.
+func (s *session) areas(admitted []string) []string {
+	if leader, reconciled := s.machine.(*coordinator.Leader); reconciled {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(admitted, leader.Needed(s.grid)))))
+	}
+	return admitted
+}
+
+// followGrid keeps the session's grid current.
+func (s *session) followGrid(changed <-chan struct{}, frontend coordinator.Frontend) {
+	for retry := (<-chan time.Time)(nil); ; {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-changed:
+		case <-retry:
+		}
+		if grid, err := frontend.Grid(s.ctx); err != nil {
+			retry = time.After(time.Second)
+		} else {
+			s.loop.Do(func() { s.grid = grid })
+		}
+	}
 }
 
 func (s *session) describe(area *pb.GetHealthResponse_Area) {

@@ -59,6 +59,8 @@ type session struct {
 	turnedAway *rpc.Mismatches
 	// recollections has the replies to settleDoubt.
 	recollections publish.Recollections
+	// grid is the one in force, for the health report. It may be nil.
+	grid *pb.Grid
 }
 
 type stream struct {
@@ -91,6 +93,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	b.mu.Unlock()
 
 	go b.keeper.Keep(ctx, term)
+	go s.followGrid(b.replica.Watch(ctx, coordinator.GridKey), coordinator.Frontend{Ledger: publish.Ledger{Store: term}})
 	go s.watch(b.replica.Watch(ctx, publish.OpenPrefix))
 	go b.settleDoubt(s, publish.Ledger{Store: archive.Behind(term, b.node)})
 	present := presence.Register{Host: s.loop, Store: term, Epoch: term.Epoch}

@@ -71,7 +71,7 @@ func (s *Service) Gauges(gauge monitor.Gauge) {
 	leads := false
 	s.border.ifLeading(func(current *session) {
 		leads = true
-		current.gauges(gauge, s.node.Credentials.Areas())
+		current.gauges(gauge, current.areas(s.node.Credentials.Areas()))
 	})
 	gauge("leader", "Whether this replica leads its group.", monitor.Flag(leads))
 	gauge("clock_disputed", "Whether other replicas' clocks disagree with this one's, and no majority agrees.", monitor.Flag(s.clock.Disputed() != nil))

@@ -10,8 +10,8 @@ import (
 // Page serves the control room to browsers.
 func (s *Service) Page() http.Handler {
 	calls := http.NewServeMux()
-	calls.Handle(api.NewControlRoomServiceHandler(s.room, controlroom.PageOptions()))
-	calls.Handle(api.NewCoordinatorServiceHandler(s, controlroom.PageOptions()))
+	calls.Handle(api.NewControlRoomServiceHandler(s.room, controlroom.PageOptions(), s.withholding()))
+	calls.Handle(api.NewCoordinatorServiceHandler(s, controlroom.PageOptions(), s.withholding()))
 	return s.room.Page(controlroom.Site{
 		Front: "room.html", Policy: policy, Calls: calls,
 		Reads: []string{

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -85,6 +86,8 @@ type Service struct {
 	clock    *clock.Watch
 	border   *border
 	room     *controlroom.Service
+	// heard is a version that an area is known to have.
+	heard atomic.Uint64
 	// Submissions of either kind have their own lane, so that neither waits for the other.
 	publishingLane, whatIfLane *rpc.Lane
 }
@@ -118,7 +121,7 @@ func newSubmissionLane() *rpc.Lane { return rpc.NewLane(1, submissionsPerSecond,
 // Handler serves the clients and the gateways, over gRPC and plain JSON.
 func (s *Service) Handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(api.NewCoordinatorServiceHandler(s, rpc.Options(maxRequestBytes), controlroom.Redacted()))
+	mux.Handle(api.NewCoordinatorServiceHandler(s, rpc.Options(maxRequestBytes), s.withholding(), controlroom.Redacted()))
 	// Most of an order repeats itself. On a lossy line TCP's window shrinks to a few packets, and an
 	// order that overflows it costs another round trip: see journal/many-machines.md.
 	mux.Handle(api.NewBorderServiceHandler(s.border, rpc.Options(maxRequestBytes),
@@ -126,7 +129,7 @@ func (s *Service) Handler() http.Handler {
 	_, inquiries := api.NewBorderServiceHandler(s.border, rpc.Options(maxInquiryBytes))
 	mux.Handle(api.BorderServiceInquireProcedure, inquiries)
 	mux.Handle(api.BorderServiceLocateProcedure, inquiries)
-	mux.Handle(controlroom.API(s.room))
+	mux.Handle(controlroom.API(s.room, s.withholding()))
 	return policy.Guard("", &s.border.mismatches, mux)
 }
 

@@ -66,6 +66,7 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	ls.current.Store(&session{loop, leader, uplink, term.Epoch})
 	defer ls.current.Store(nil)
 	go ls.keeper.Keep(ctx, term)
+	go uplink.heedRefusals(ctx, leader.Area)
 	wait := uplink.attend(ctx, func(instruction *pb.Instruction) { loop.Do(func() { leader.Receive(instruction) }) })
 	present := presence.Register{Host: loop, Store: term, Epoch: term.Epoch}
 	err = loop.Run(func() {

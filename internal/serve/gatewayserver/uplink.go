@@ -98,10 +98,12 @@ type uplink struct {
 	// outboxes has one for each stream on which an instruction has come, which only a leader's do.
 	outboxes  []atomic.Pointer[rpc.Outbox[pb.Report]]
 	lastHeard atomic.Pointer[time.Time]
+	// refused signals that a replica has not accepted the gateway's certificate.
+	refused chan struct{}
 }
 
 func (g *coordinatorGroup) newUplink() *uplink {
-	return &uplink{coordinatorGroup: g, outboxes: make([]atomic.Pointer[rpc.Outbox[pb.Report]], len(g.replicas)+1)}
+	return &uplink{coordinatorGroup: g, refused: make(chan struct{}, 1), outboxes: make([]atomic.Pointer[rpc.Outbox[pb.Report]], len(g.replicas)+1)}
 }
 
 // send reaches every replica that believes it leads. Each ignores the reports for other epochs.
@@ -157,6 +159,7 @@ func (u *uplink) keepRouted(ctx context.Context, receive func(*pb.Instruction)) 
 func (u *uplink) keepOpen(ctx context.Context, i int, open opener, receive func(*pb.Instruction)) {
 	for lastCode := connect.Code(0); ctx.Err() == nil; time.Sleep(redialPause) {
 		err := u.stream(ctx, i, open, receive)
+		u.noteRefusal(err)
 		if i < len(u.replicas) {
 			u.noteMismatch(i, err) // A coordinator of protocol 1 has no probe to turn away.
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -80,4 +81,25 @@ func TestAnArchiveThatTheAreasContradictIsNotBelieved(t *testing.T) {
 	restore()
 	s.runFor(restoreTakes + 3*time.Second)
 	s.wantLatest(1, s.groups()...)
+}
+
+func TestAnAreaJoinsAlthoughAnArchivedVersionCannotBeRead(t *testing.T) {
+	s := newStory(t, 1)
+	archivedSinceBackup(s, s.coordinator)
+	const lost = "version/000000000002"
+	file := s.coordinator.shelf[lost]
+	delete(s.coordinator.shelf, lost)
+
+	yonder := s.admit("yonder")
+	s.grow()
+	s.wantTies(s.wantCommitted(s.submit(dayAhead(time.Minute)), 41), 3)
+	s.do(func() {
+		if schedule, err := s.schedule(yonder, 2); err == nil || errors.Is(err, publish.ErrNotFound) {
+			t.Errorf("the version that cannot be read is %v, %v", schedule, err)
+		}
+		if schedule, err := s.schedule(yonder, 3); !schedule.GetAbsent() {
+			t.Errorf("the one after it is %v, %v", schedule, err)
+		}
+	})
+	s.coordinator.shelf[lost] = file
 }

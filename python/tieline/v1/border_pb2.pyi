@@ -1413,6 +1413,7 @@ class Receipt(_message.Message):
     NO_WORKER_FIELD_NUMBER: _builtins.int
     FILES_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     UPGRADE_FIELD_NUMBER: _builtins.int
+    INSTALLED_VERSION_FIELD_NUMBER: _builtins.int
     ahead: _builtins.bool
     """The area has seen a later epoch than the agenda's, or has a version that the ledger lacks. It
     learnt both from a coordinator, so this says nothing of its own.
@@ -1425,6 +1426,8 @@ class Receipt(_message.Message):
     """Set if the area has no worker because their protocol is not the gateway's. That is a fact about
     the software that is installed, and says nothing of the area's model.
     """
+    installed_version: _builtins.int
+    """The area has installed at least so many versions. Earlier releases do not say."""
     @_builtins.property
     def orders_in_hand(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     def __init__(
@@ -1435,12 +1438,15 @@ class Receipt(_message.Message):
         no_worker: _builtins.bool = ...,
         files_unconfirmed: _builtins.bool = ...,
         upgrade: Global___Receipt.Upgrade.ValueType = ...,
+        installed_version: _builtins.int | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_installed_version", b"_installed_version", "installed_version", b"installed_version"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand", "upgrade", b"upgrade"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_installed_version", b"_installed_version", "ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "installed_version", b"installed_version", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand", "upgrade", b"upgrade"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__installed_version: _TypeAlias = _typing.Literal["installed_version"]  # noqa: Y015
+    _WhichOneofArgType__installed_version: _TypeAlias = _typing.Literal["_installed_version", b"_installed_version"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__installed_version) -> _WhichOneofReturnType__installed_version | None: ...
 
 Global___Receipt: _TypeAlias = Receipt  # noqa: Y015
 
@@ -1517,12 +1523,31 @@ class Inquiry(_message.Message):
 
     DESCRIPTOR: _descriptor.Descriptor
 
+    class _Archived:
+        ValueType = _typing.NewType("ValueType", _builtins.int)
+        V: _TypeAlias = ValueType  # noqa: Y015
+
+    class _ArchivedEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Inquiry._Archived.ValueType], _builtins.type):
+        DESCRIPTOR: _descriptor.EnumDescriptor
+        ARCHIVED_UNSPECIFIED: Inquiry._Archived.ValueType  # 0
+        ARCHIVED_SKIP_UNREADABLE: Inquiry._Archived.ValueType  # 1
+        ARCHIVED_SKIP_ALL: Inquiry._Archived.ValueType  # 2
+
+    class Archived(_Archived, metaclass=_ArchivedEnumTypeWrapper):
+        """Archived says which of the versions in the coordinator's archive the area can do without."""
+
+    ARCHIVED_UNSPECIFIED: Inquiry.Archived.ValueType  # 0
+    ARCHIVED_SKIP_UNREADABLE: Inquiry.Archived.ValueType  # 1
+    ARCHIVED_SKIP_ALL: Inquiry.Archived.ValueType  # 2
+
     INSTALLED_VERSION_FIELD_NUMBER: _builtins.int
     RUNS_FIELD_NUMBER: _builtins.int
     LEAVING_FIELD_NUMBER: _builtins.int
+    ARCHIVED_FIELD_NUMBER: _builtins.int
     installed_version: _builtins.int
     leaving: _builtins.bool
     """The area no longer answers reads alone, so it may be taken out of the grid."""
+    archived: Global___Inquiry.Archived.ValueType
     @_builtins.property
     def runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     def __init__(
@@ -1531,10 +1556,11 @@ class Inquiry(_message.Message):
         installed_version: _builtins.int = ...,
         runs: _abc.Iterable[_builtins.str] | None = ...,
         leaving: _builtins.bool = ...,
+        archived: Global___Inquiry.Archived.ValueType = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["installed_version", b"installed_version", "leaving", b"leaving", "runs", b"runs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["archived", b"archived", "installed_version", b"installed_version", "leaving", b"leaving", "runs", b"runs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1614,6 +1640,8 @@ class Version(_message.Message):
     VOID_FIELD_NUMBER: _builtins.int
     REPEATS_FIELD_NUMBER: _builtins.int
     ABSENT_FIELD_NUMBER: _builtins.int
+    UNREAD_FIELD_NUMBER: _builtins.int
+    ORIGIN_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     void: _builtins.bool
     """The number may have been used before the coordinator was restored. It has no content."""
@@ -1621,10 +1649,18 @@ class Version(_message.Message):
     """The earlier version whose flows and plans this one has, after a void one."""
     absent: _builtins.bool
     """The area had no part in this version, because it had yet to join, or had left."""
+    unread: _builtins.bool
+    """The coordinator passed over this version, which is in its archive, and has given only its number.
+    `absent` is set too, for earlier releases. The area asks again whenever somebody wants the version.
+    """
     @_builtins.property
     def key(self) -> Global___PlanKey: ...
     @_builtins.property
     def flows(self) -> _containers.RepeatedCompositeFieldContainer[Global___Flow]: ...
+    @_builtins.property
+    def origin(self) -> Global___Origin:
+        """Earlier releases did not record it."""
+
     def __init__(
         self,
         *,
@@ -1634,14 +1670,60 @@ class Version(_message.Message):
         void: _builtins.bool = ...,
         repeats: _builtins.int = ...,
         absent: _builtins.bool = ...,
+        unread: _builtins.bool = ...,
+        origin: Global___Origin | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "origin", b"origin"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "key", b"key", "number", b"number", "repeats", b"repeats", "void", b"void"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "repeats", b"repeats", "unread", b"unread", "void", b"void"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Version: _TypeAlias = Version  # noqa: Y015
+
+@_typing.final
+class Origin(_message.Message):
+    """Origin is what the areas remember of a version's run, for a coordinator that has been restored."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    KEY_DIGEST_HIGH_FIELD_NUMBER: _builtins.int
+    KEY_DIGEST_LOW_FIELD_NUMBER: _builtins.int
+    FROM_PERIOD_FIELD_NUMBER: _builtins.int
+    SUBMITTED_UNIX_MS_FIELD_NUMBER: _builtins.int
+    DEADLINE_UNIX_MS_FIELD_NUMBER: _builtins.int
+    DECIDED_UNIX_MS_FIELD_NUMBER: _builtins.int
+    SLOT_UNIX_MS_FIELD_NUMBER: _builtins.int
+    DAY_AHEAD_SLOT_FIELD_NUMBER: _builtins.int
+    key_digest_high: _builtins.int
+    """The first 128 bits of the SHA-256 of the run's idempotency key, or 0 if it had none."""
+    key_digest_low: _builtins.int
+    from_period: _builtins.int
+    submitted_unix_ms: _builtins.int
+    deadline_unix_ms: _builtins.int
+    decided_unix_ms: _builtins.int
+    slot_unix_ms: _builtins.int
+    """When its slot opened, or 0 if the timetable did not start it."""
+    day_ahead_slot: _builtins.bool
+    def __init__(
+        self,
+        *,
+        key_digest_high: _builtins.int = ...,
+        key_digest_low: _builtins.int = ...,
+        from_period: _builtins.int = ...,
+        submitted_unix_ms: _builtins.int = ...,
+        deadline_unix_ms: _builtins.int = ...,
+        decided_unix_ms: _builtins.int = ...,
+        slot_unix_ms: _builtins.int = ...,
+        day_ahead_slot: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["day_ahead_slot", b"day_ahead_slot", "deadline_unix_ms", b"deadline_unix_ms", "decided_unix_ms", b"decided_unix_ms", "from_period", b"from_period", "key_digest_high", b"key_digest_high", "key_digest_low", b"key_digest_low", "slot_unix_ms", b"slot_unix_ms", "submitted_unix_ms", b"submitted_unix_ms"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Origin: _TypeAlias = Origin  # noqa: Y015
 
 @_typing.final
 class Recall(_message.Message):
@@ -1678,6 +1760,7 @@ class Recollection(_message.Message):
     PREPARED_FIELD_NUMBER: _builtins.int
     RESTORED_FIELD_NUMBER: _builtins.int
     LEAVING_FIELD_NUMBER: _builtins.int
+    EARLIER_FIELD_NUMBER: _builtins.int
     highest_epoch: _builtins.int
     installed_version: _builtins.int
     restored: _builtins.bool
@@ -1692,6 +1775,12 @@ class Recollection(_message.Message):
     def prepared(self) -> _containers.RepeatedCompositeFieldContainer[Global___Holding]:
         """The undecided plans, which would all follow `installed_version`."""
 
+    @_builtins.property
+    def earlier(self) -> _containers.RepeatedCompositeFieldContainer[Global___Version]:
+        """The last two versions that it has up to the one asked for, without their flows. They show whether
+        the backup has the same history.
+        """
+
     def __init__(
         self,
         *,
@@ -1701,10 +1790,11 @@ class Recollection(_message.Message):
         prepared: _abc.Iterable[Global___Holding] | None = ...,
         restored: _builtins.bool = ...,
         leaving: _builtins.bool = ...,
+        earlier: _abc.Iterable[Global___Version] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "leaving", b"leaving", "prepared", b"prepared", "restored", b"restored"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["earlier", b"earlier", "highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "leaving", b"leaving", "prepared", b"prepared", "restored", b"restored"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

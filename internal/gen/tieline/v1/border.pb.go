@@ -398,6 +398,56 @@ func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28, 0}
 }
 
+// Archived says which of the versions in the coordinator's archive the area can do without.
+type Inquiry_Archived int32
+
+const (
+	Inquiry_ARCHIVED_UNSPECIFIED     Inquiry_Archived = 0
+	Inquiry_ARCHIVED_SKIP_UNREADABLE Inquiry_Archived = 1
+	Inquiry_ARCHIVED_SKIP_ALL        Inquiry_Archived = 2
+)
+
+// Enum value maps for Inquiry_Archived.
+var (
+	Inquiry_Archived_name = map[int32]string{
+		0: "ARCHIVED_UNSPECIFIED",
+		1: "ARCHIVED_SKIP_UNREADABLE",
+		2: "ARCHIVED_SKIP_ALL",
+	}
+	Inquiry_Archived_value = map[string]int32{
+		"ARCHIVED_UNSPECIFIED":     0,
+		"ARCHIVED_SKIP_UNREADABLE": 1,
+		"ARCHIVED_SKIP_ALL":        2,
+	}
+)
+
+func (x Inquiry_Archived) Enum() *Inquiry_Archived {
+	p := new(Inquiry_Archived)
+	*p = x
+	return p
+}
+
+func (x Inquiry_Archived) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Inquiry_Archived) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_v1_border_proto_enumTypes[6].Descriptor()
+}
+
+func (Inquiry_Archived) Type() protoreflect.EnumType {
+	return &file_tieline_v1_border_proto_enumTypes[6]
+}
+
+func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Inquiry_Archived.Descriptor instead.
+func (Inquiry_Archived) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31, 0}
+}
+
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
 type Tie struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2911,9 +2961,11 @@ type Receipt struct {
 	FilesUnconfirmed bool `protobuf:"varint,4,opt,name=files_unconfirmed,json=filesUnconfirmed,proto3" json:"files_unconfirmed,omitempty"`
 	// Set if the area has no worker because their protocol is not the gateway's. That is a fact about
 	// the software that is installed, and says nothing of the area's model.
-	Upgrade       Receipt_Upgrade `protobuf:"varint,10,opt,name=upgrade,proto3,enum=tieline.v1.Receipt_Upgrade" json:"upgrade,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Upgrade Receipt_Upgrade `protobuf:"varint,10,opt,name=upgrade,proto3,enum=tieline.v1.Receipt_Upgrade" json:"upgrade,omitempty"`
+	// The area has installed at least so many versions. Earlier releases do not say.
+	InstalledVersion *uint64 `protobuf:"varint,21,opt,name=installed_version,json=installedVersion,proto3,oneof" json:"installed_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -2979,6 +3031,13 @@ func (x *Receipt) GetUpgrade() Receipt_Upgrade {
 		return x.Upgrade
 	}
 	return Receipt_UPGRADE_UNSPECIFIED
+}
+
+func (x *Receipt) GetInstalledVersion() uint64 {
+	if x != nil && x.InstalledVersion != nil {
+		return *x.InstalledVersion
+	}
+	return 0
 }
 
 type LocateRequest struct {
@@ -3131,7 +3190,8 @@ type Inquiry struct {
 	InstalledVersion uint64                 `protobuf:"varint,1,opt,name=installed_version,json=installedVersion,proto3" json:"installed_version,omitempty"`
 	Runs             []string               `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
 	// The area no longer answers reads alone, so it may be taken out of the grid.
-	Leaving       bool `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving       bool             `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Archived      Inquiry_Archived `protobuf:"varint,21,opt,name=archived,proto3,enum=tieline.v1.Inquiry_Archived" json:"archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3185,6 +3245,13 @@ func (x *Inquiry) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *Inquiry) GetArchived() Inquiry_Archived {
+	if x != nil {
+		return x.Archived
+	}
+	return Inquiry_ARCHIVED_UNSPECIFIED
 }
 
 // Decisions are facts: once true they stay true, whoever sent them and whenever they arrive.
@@ -3269,7 +3336,12 @@ type Version struct {
 	// The earlier version whose flows and plans this one has, after a void one.
 	Repeats uint64 `protobuf:"varint,5,opt,name=repeats,proto3" json:"repeats,omitempty"`
 	// The area had no part in this version, because it had yet to join, or had left.
-	Absent        bool `protobuf:"varint,6,opt,name=absent,proto3" json:"absent,omitempty"`
+	Absent bool `protobuf:"varint,6,opt,name=absent,proto3" json:"absent,omitempty"`
+	// The coordinator passed over this version, which is in its archive, and has given only its number.
+	// `absent` is set too, for earlier releases. The area asks again whenever somebody wants the version.
+	Unread bool `protobuf:"varint,21,opt,name=unread,proto3" json:"unread,omitempty"`
+	// Earlier releases did not record it.
+	Origin        *Origin `protobuf:"bytes,22,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3346,6 +3418,123 @@ func (x *Version) GetAbsent() bool {
 	return false
 }
 
+func (x *Version) GetUnread() bool {
+	if x != nil {
+		return x.Unread
+	}
+	return false
+}
+
+func (x *Version) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// Origin is what the areas remember of a version's run, for a coordinator that has been restored.
+type Origin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 128 bits of the SHA-256 of the run's idempotency key, or 0 if it had none.
+	KeyDigestHigh   uint64 `protobuf:"fixed64,1,opt,name=key_digest_high,json=keyDigestHigh,proto3" json:"key_digest_high,omitempty"`
+	KeyDigestLow    uint64 `protobuf:"fixed64,2,opt,name=key_digest_low,json=keyDigestLow,proto3" json:"key_digest_low,omitempty"`
+	FromPeriod      uint32 `protobuf:"varint,3,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
+	SubmittedUnixMs int64  `protobuf:"varint,4,opt,name=submitted_unix_ms,json=submittedUnixMs,proto3" json:"submitted_unix_ms,omitempty"`
+	DeadlineUnixMs  int64  `protobuf:"varint,5,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`
+	DecidedUnixMs   int64  `protobuf:"varint,6,opt,name=decided_unix_ms,json=decidedUnixMs,proto3" json:"decided_unix_ms,omitempty"`
+	// When its slot opened, or 0 if the timetable did not start it.
+	SlotUnixMs    int64 `protobuf:"varint,7,opt,name=slot_unix_ms,json=slotUnixMs,proto3" json:"slot_unix_ms,omitempty"`
+	DayAheadSlot  bool  `protobuf:"varint,8,opt,name=day_ahead_slot,json=dayAheadSlot,proto3" json:"day_ahead_slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Origin) GetKeyDigestHigh() uint64 {
+	if x != nil {
+		return x.KeyDigestHigh
+	}
+	return 0
+}
+
+func (x *Origin) GetKeyDigestLow() uint64 {
+	if x != nil {
+		return x.KeyDigestLow
+	}
+	return 0
+}
+
+func (x *Origin) GetFromPeriod() uint32 {
+	if x != nil {
+		return x.FromPeriod
+	}
+	return 0
+}
+
+func (x *Origin) GetSubmittedUnixMs() int64 {
+	if x != nil {
+		return x.SubmittedUnixMs
+	}
+	return 0
+}
+
+func (x *Origin) GetDeadlineUnixMs() int64 {
+	if x != nil {
+		return x.DeadlineUnixMs
+	}
+	return 0
+}
+
+func (x *Origin) GetDecidedUnixMs() int64 {
+	if x != nil {
+		return x.DecidedUnixMs
+	}
+	return 0
+}
+
+func (x *Origin) GetSlotUnixMs() int64 {
+	if x != nil {
+		return x.SlotUnixMs
+	}
+	return 0
+}
+
+func (x *Origin) GetDayAheadSlot() bool {
+	if x != nil {
+		return x.DayAheadSlot
+	}
+	return false
+}
+
 // Recall asks, for a coordinator restored from a backup, what the area has after a version.
 // It can do no harm, so it is answered in any epoch.
 type Recall struct {
@@ -3357,7 +3546,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3558,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3571,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -3404,14 +3593,17 @@ type Recollection struct {
 	// The area has been restored from a backup too, and may have forgotten some.
 	Restored bool `protobuf:"varint,5,opt,name=restored,proto3" json:"restored,omitempty"`
 	// As in Inquiry. Versions may have committed without the area.
-	Leaving       bool `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The last two versions that it has up to the one asked for, without their flows. They show whether
+	// the backup has the same history.
+	Earlier       []*Version `protobuf:"bytes,21,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3615,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3628,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -3481,6 +3673,13 @@ func (x *Recollection) GetLeaving() bool {
 	return false
 }
 
+func (x *Recollection) GetEarlier() []*Version {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
 // Holding is the public side of a plan that an area has stored.
 type Holding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3492,7 +3691,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3703,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3716,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -3545,7 +3744,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3756,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +3798,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +3810,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3875,18 +4074,20 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x17CAUSE_FILES_UNCONFIRMED\x10\a\x12\x14\n" +
 	"\x10CAUSE_STORE_FULL\x10\n" +
 	"\x12\x14\n" +
-	"\x10CAUSE_NO_CONSENT\x10\x1e\"\x94\x02\n" +
+	"\x10CAUSE_NO_CONSENT\x10\x1e\"\xdc\x02\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
 	"\tno_worker\x18\x03 \x01(\bR\bnoWorker\x12+\n" +
 	"\x11files_unconfirmed\x18\x04 \x01(\bR\x10filesUnconfirmed\x125\n" +
 	"\aupgrade\x18\n" +
-	" \x01(\x0e2\x1b.tieline.v1.Receipt.UpgradeR\aupgrade\"L\n" +
+	" \x01(\x0e2\x1b.tieline.v1.Receipt.UpgradeR\aupgrade\x120\n" +
+	"\x11installed_version\x18\x15 \x01(\x04H\x00R\x10installedVersion\x88\x01\x01\"L\n" +
 	"\aUpgrade\x12\x17\n" +
 	"\x13UPGRADE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fUPGRADE_WORKERS\x10\x01\x12\x13\n" +
-	"\x0fUPGRADE_GATEWAY\x10\x02\"\xa2\x01\n" +
+	"\x0fUPGRADE_GATEWAY\x10\x02B\x14\n" +
+	"\x12_installed_version\"\xa2\x01\n" +
 	"\rLocateRequest\x121\n" +
 	"\x14certificate_expiring\x18\x01 \x01(\bR\x13certificateExpiring\x12#\n" +
 	"\rstore_filling\x18\x02 \x01(\bR\fstoreFilling\x12\x1d\n" +
@@ -3898,11 +4099,16 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\busual_ms\x18\x02 \x01(\rR\ausualMs\x12\x19\n" +
 	"\bworst_ms\x18\x03 \x01(\rR\aworstMs\x12\x1f\n" +
 	"\vcard_serial\x18\x04 \x01(\x04R\n" +
-	"cardSerial\"d\n" +
+	"cardSerial\"\xf9\x01\n" +
 	"\aInquiry\x12+\n" +
 	"\x11installed_version\x18\x01 \x01(\x04R\x10installedVersion\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\tR\x04runs\x12\x18\n" +
-	"\aleaving\x18\x03 \x01(\bR\aleaving\"\x87\x02\n" +
+	"\aleaving\x18\x03 \x01(\bR\aleaving\x128\n" +
+	"\barchived\x18\x15 \x01(\x0e2\x1c.tieline.v1.Inquiry.ArchivedR\barchived\"Y\n" +
+	"\bArchived\x12\x18\n" +
+	"\x14ARCHIVED_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18ARCHIVED_SKIP_UNREADABLE\x10\x01\x12\x15\n" +
+	"\x11ARCHIVED_SKIP_ALL\x10\x02\"\x87\x02\n" +
 	"\tDecisions\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12/\n" +
 	"\bversions\x18\x02 \x03(\v2\x13.tieline.v1.VersionR\bversions\x126\n" +
@@ -3910,23 +4116,37 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\topen_runs\x18\x04 \x03(\tR\bopenRuns\x1aM\n" +
 	"\x06Ending\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x121\n" +
-	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xb6\x01\n" +
+	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xfa\x01\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x12\n" +
 	"\x04void\x18\x04 \x01(\bR\x04void\x12\x18\n" +
 	"\arepeats\x18\x05 \x01(\x04R\arepeats\x12\x16\n" +
-	"\x06absent\x18\x06 \x01(\bR\x06absent\"-\n" +
+	"\x06absent\x18\x06 \x01(\bR\x06absent\x12\x16\n" +
+	"\x06unread\x18\x15 \x01(\bR\x06unread\x12*\n" +
+	"\x06origin\x18\x16 \x01(\v2\x12.tieline.v1.OriginR\x06origin\"\xbd\x02\n" +
+	"\x06Origin\x12&\n" +
+	"\x0fkey_digest_high\x18\x01 \x01(\x06R\rkeyDigestHigh\x12$\n" +
+	"\x0ekey_digest_low\x18\x02 \x01(\x06R\fkeyDigestLow\x12\x1f\n" +
+	"\vfrom_period\x18\x03 \x01(\rR\n" +
+	"fromPeriod\x12*\n" +
+	"\x11submitted_unix_ms\x18\x04 \x01(\x03R\x0fsubmittedUnixMs\x12(\n" +
+	"\x10deadline_unix_ms\x18\x05 \x01(\x03R\x0edeadlineUnixMs\x12&\n" +
+	"\x0fdecided_unix_ms\x18\x06 \x01(\x03R\rdecidedUnixMs\x12 \n" +
+	"\fslot_unix_ms\x18\a \x01(\x03R\n" +
+	"slotUnixMs\x12$\n" +
+	"\x0eday_ahead_slot\x18\b \x01(\bR\fdayAheadSlot\"-\n" +
 	"\x06Recall\x12#\n" +
-	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xfa\x01\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xa9\x02\n" +
 	"\fRecollection\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12+\n" +
 	"\x11installed_version\x18\x02 \x01(\x04R\x10installedVersion\x121\n" +
 	"\tinstalled\x18\x03 \x03(\v2\x13.tieline.v1.HoldingR\tinstalled\x12/\n" +
 	"\bprepared\x18\x04 \x03(\v2\x13.tieline.v1.HoldingR\bprepared\x12\x1a\n" +
 	"\brestored\x18\x05 \x01(\bR\brestored\x12\x18\n" +
-	"\aleaving\x18\x06 \x01(\bR\aleaving\"]\n" +
+	"\aleaving\x18\x06 \x01(\bR\aleaving\x12-\n" +
+	"\aearlier\x18\x15 \x03(\v2\x13.tieline.v1.VersionR\aearlier\"]\n" +
 	"\aHolding\x12-\n" +
 	"\aversion\x18\x01 \x01(\v2\x13.tieline.v1.VersionR\aversion\x12#\n" +
 	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties*\xb5\x01\n" +
@@ -3960,8 +4180,8 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_border_proto_rawDescData
 }
 
-var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
@@ -3969,111 +4189,116 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(Answer_Status)(0),       // 3: tieline.v1.Answer.Status
 	(Decline_Cause)(0),       // 4: tieline.v1.Decline.Cause
 	(Receipt_Upgrade)(0),     // 5: tieline.v1.Receipt.Upgrade
-	(*Tie)(nil),              // 6: tieline.v1.Tie
-	(*Flow)(nil),             // 7: tieline.v1.Flow
-	(*Brief)(nil),            // 8: tieline.v1.Brief
-	(*Task)(nil),             // 9: tieline.v1.Task
-	(*Terms)(nil),            // 10: tieline.v1.Terms
-	(*QuoteTask)(nil),        // 11: tieline.v1.QuoteTask
-	(*PriceTask)(nil),        // 12: tieline.v1.PriceTask
-	(*BoundTask)(nil),        // 13: tieline.v1.BoundTask
-	(*CertifyTask)(nil),      // 14: tieline.v1.CertifyTask
-	(*FixTask)(nil),          // 15: tieline.v1.FixTask
-	(*OfferTask)(nil),        // 16: tieline.v1.OfferTask
-	(*NetBids)(nil),          // 17: tieline.v1.NetBids
-	(*SettleTask)(nil),       // 18: tieline.v1.SettleTask
-	(*ConfirmTask)(nil),      // 19: tieline.v1.ConfirmTask
-	(*KeepTask)(nil),         // 20: tieline.v1.KeepTask
-	(*PlanTask)(nil),         // 21: tieline.v1.PlanTask
-	(*TransitTask)(nil),      // 22: tieline.v1.TransitTask
-	(*SurveyTask)(nil),       // 23: tieline.v1.SurveyTask
-	(*CheckTask)(nil),        // 24: tieline.v1.CheckTask
-	(*Answer)(nil),           // 25: tieline.v1.Answer
-	(*PlanKey)(nil),          // 26: tieline.v1.PlanKey
-	(*Instruction)(nil),      // 27: tieline.v1.Instruction
-	(*Agenda)(nil),           // 28: tieline.v1.Agenda
-	(*Order)(nil),            // 29: tieline.v1.Order
-	(*HoldQuestion)(nil),     // 30: tieline.v1.HoldQuestion
-	(*Prepare)(nil),          // 31: tieline.v1.Prepare
-	(*Report)(nil),           // 32: tieline.v1.Report
-	(*Decline)(nil),          // 33: tieline.v1.Decline
-	(*Receipt)(nil),          // 34: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 35: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 36: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 37: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 38: tieline.v1.Decisions
-	(*Version)(nil),          // 39: tieline.v1.Version
-	(*Recall)(nil),           // 40: tieline.v1.Recall
-	(*Recollection)(nil),     // 41: tieline.v1.Recollection
-	(*Holding)(nil),          // 42: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 43: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 44: tieline.v1.Decisions.Ending
+	(Inquiry_Archived)(0),    // 6: tieline.v1.Inquiry.Archived
+	(*Tie)(nil),              // 7: tieline.v1.Tie
+	(*Flow)(nil),             // 8: tieline.v1.Flow
+	(*Brief)(nil),            // 9: tieline.v1.Brief
+	(*Task)(nil),             // 10: tieline.v1.Task
+	(*Terms)(nil),            // 11: tieline.v1.Terms
+	(*QuoteTask)(nil),        // 12: tieline.v1.QuoteTask
+	(*PriceTask)(nil),        // 13: tieline.v1.PriceTask
+	(*BoundTask)(nil),        // 14: tieline.v1.BoundTask
+	(*CertifyTask)(nil),      // 15: tieline.v1.CertifyTask
+	(*FixTask)(nil),          // 16: tieline.v1.FixTask
+	(*OfferTask)(nil),        // 17: tieline.v1.OfferTask
+	(*NetBids)(nil),          // 18: tieline.v1.NetBids
+	(*SettleTask)(nil),       // 19: tieline.v1.SettleTask
+	(*ConfirmTask)(nil),      // 20: tieline.v1.ConfirmTask
+	(*KeepTask)(nil),         // 21: tieline.v1.KeepTask
+	(*PlanTask)(nil),         // 22: tieline.v1.PlanTask
+	(*TransitTask)(nil),      // 23: tieline.v1.TransitTask
+	(*SurveyTask)(nil),       // 24: tieline.v1.SurveyTask
+	(*CheckTask)(nil),        // 25: tieline.v1.CheckTask
+	(*Answer)(nil),           // 26: tieline.v1.Answer
+	(*PlanKey)(nil),          // 27: tieline.v1.PlanKey
+	(*Instruction)(nil),      // 28: tieline.v1.Instruction
+	(*Agenda)(nil),           // 29: tieline.v1.Agenda
+	(*Order)(nil),            // 30: tieline.v1.Order
+	(*HoldQuestion)(nil),     // 31: tieline.v1.HoldQuestion
+	(*Prepare)(nil),          // 32: tieline.v1.Prepare
+	(*Report)(nil),           // 33: tieline.v1.Report
+	(*Decline)(nil),          // 34: tieline.v1.Decline
+	(*Receipt)(nil),          // 35: tieline.v1.Receipt
+	(*LocateRequest)(nil),    // 36: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 37: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 38: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 39: tieline.v1.Decisions
+	(*Version)(nil),          // 40: tieline.v1.Version
+	(*Origin)(nil),           // 41: tieline.v1.Origin
+	(*Recall)(nil),           // 42: tieline.v1.Recall
+	(*Recollection)(nil),     // 43: tieline.v1.Recollection
+	(*Holding)(nil),          // 44: tieline.v1.Holding
+	(*Agenda_OpenOrder)(nil), // 45: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil), // 46: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
-	6,  // 1: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
-	7,  // 2: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
-	11, // 3: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
-	12, // 4: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
-	13, // 5: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
-	14, // 6: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
-	15, // 7: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	18, // 8: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	19, // 9: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	20, // 10: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	21, // 11: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	22, // 12: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
-	23, // 13: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	24, // 14: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	16, // 15: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	10, // 16: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	10, // 17: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	7,  // 1: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
+	8,  // 2: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
+	12, // 3: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	13, // 4: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	14, // 5: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	15, // 6: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	16, // 7: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	19, // 8: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	20, // 9: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	21, // 10: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	22, // 11: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	23, // 12: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
+	24, // 13: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	25, // 14: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	17, // 15: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	11, // 16: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	11, // 17: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
 	2,  // 18: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	17, // 19: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	10, // 20: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	10, // 21: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	10, // 22: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	18, // 19: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	11, // 20: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	11, // 21: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	11, // 22: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
 	3,  // 23: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	28, // 24: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	29, // 25: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	38, // 26: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	40, // 27: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	43, // 28: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	8,  // 29: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	9,  // 30: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	31, // 31: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	30, // 32: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	26, // 33: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	7,  // 34: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	34, // 35: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	25, // 36: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	29, // 24: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	30, // 25: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	39, // 26: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	42, // 27: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	45, // 28: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	9,  // 29: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	10, // 30: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	32, // 31: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	31, // 32: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	27, // 33: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	8,  // 34: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	35, // 35: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	26, // 36: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
 	0,  // 37: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	41, // 38: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	33, // 39: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	43, // 38: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	34, // 39: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
 	4,  // 40: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
 	5,  // 41: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	39, // 42: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	44, // 43: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	26, // 44: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	7,  // 45: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	42, // 46: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	42, // 47: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	39, // 48: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	6,  // 49: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	26, // 50: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	32, // 51: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	32, // 52: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	35, // 53: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	37, // 54: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	27, // 55: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	27, // 56: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	36, // 57: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	38, // 58: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	55, // [55:59] is the sub-list for method output_type
-	51, // [51:55] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	6,  // 42: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	40, // 43: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	46, // 44: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	27, // 45: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	8,  // 46: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	41, // 47: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	44, // 48: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	44, // 49: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	40, // 50: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	40, // 51: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	7,  // 52: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	27, // 53: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	33, // 54: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	33, // 55: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	36, // 56: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	38, // 57: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	28, // 58: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	28, // 59: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	37, // 60: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	39, // 61: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	58, // [58:62] is the sub-list for method output_type
+	54, // [54:58] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -4116,13 +4341,14 @@ func file_tieline_v1_border_proto_init() {
 		(*Report_Recollection)(nil),
 		(*Report_Decline)(nil),
 	}
+	file_tieline_v1_border_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   39,
+			NumEnums:      7,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

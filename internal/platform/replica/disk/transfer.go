@@ -44,14 +44,21 @@ func readTransfer(r io.Reader, database io.Writer) (Log, error) {
 }
 
 // CheckTransfer reads a transfer, and checks it as Receive would, in a temporary file in a folder.
-func CheckTransfer(r io.Reader, folder string) error {
+// If it is sound, each of `then` may look at it.
+func CheckTransfer(r io.Reader, folder string, then ...func(Image) error) error {
 	file, err := os.CreateTemp(folder, unchecked)
 	if err != nil {
 		return err
 	}
 	log, err := readTransfer(r, file)
+	var image Image
 	if err == nil {
-		_, err = assemble(file.Name(), log)
+		image, err = assemble(file.Name(), log)
+	}
+	for _, look := range then {
+		if err == nil {
+			err = look(image)
+		}
 	}
 	return errors.Join(err, file.Close(), os.Remove(file.Name()))
 }

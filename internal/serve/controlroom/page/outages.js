@@ -11,9 +11,15 @@ import { when } from "./words.js";
 
 const NO_RUN_STARTS = "This starts no run. The schedule changes with the next one.";
 
+/** Replies are ordered by their requests, and not by revision, which a restore takes back. */
+let [asked, shown] = [0, 0];
+
 export async function readOutages() {
+  const turn = ++asked;
   const listed = await callCoordinator("ListTieOutages");
-  if (revisionOf(listed) >= revisionOf(state.outages)) update({ outages: listed });
+  if (turn < shown) return;
+  shown = turn;
+  update({ outages: listed });
 }
 
 const revisionOf = (listed) => Number(listed?.gridRevision ?? 0);

@@ -30,7 +30,10 @@ export function readPlan(area, schedule, { json, inputs }) {
   const periods = (units[0]?.mw ?? ties[0]?.exportMw ?? [0]).length;
   const series = (read) => Array.from({ length: periods }, (_, t) => read(t));
   const shortage = (mw) => series((t) => (mw?.[t] >= LEAST_SHORTAGE_MW ? mw[t] : 0));
-  const generationMw = series((t) => sum(units.map(({ mw }) => mw[t])));
+  // An area's own solver lists no units, so its generation and demand are not known.
+  const generationMw = series((t) =>
+    units.length ? sum(units.map(({ mw }) => mw[t])) : Number.NaN,
+  );
   const exportMw = series((t) => sum(ties.map((tie) => tie.exportMw[t])));
   const shedMw = shortage(plan.shed_mw);
   return {
@@ -54,7 +57,7 @@ export function planView(plan) {
   );
   const sheds = plan.shedMw.some(Boolean);
   const figure = (name, mw) =>
-    html`<div><dt class="muted">${name}</dt><dd>${whole(mw)} MW</dd></div>`;
+    html`<div><dt class="muted">${name}</dt><dd>${Number.isNaN(mw) ? "not known" : `${whole(mw)} MW`}</dd></div>`;
   return html`
     <section class="card plan" aria-label="Plan">
       <header><h2>Plan</h2><ul class="legend">
@@ -63,9 +66,9 @@ export function planView(plan) {
       <dl>${figure("Demand", plan.demandMw[period])} ${figure("Generation", plan.generationMw[period])}
         ${figure("Net export", plan.exportMw[period])} ${figure("Load shed", plan.shedMw[period])}</dl>
       <line-chart .chart=${chart(plan, period, sheds)}></line-chart>
-      ${periodBars(plan, period, plan.generationMw, "flowing")}
+      ${periodBars(plan, period, plan.units.length ? plan.generationMw : plan.exportMw.map(Math.abs), "flowing")}
     </section>
-    <div class="ties">${unitTable(plan, period)} ${tieTable(plan, period)}</div>`;
+    <div class="ties">${plan.units.length ? unitTable(plan, period) : nothing} ${tieTable(plan, period)}</div>`;
 }
 
 function chart(plan, period, sheds) {

@@ -45,6 +45,11 @@ def market_document(schedule: ScheduleData, area: str, codes: Codes) -> str:
 def _check(schedule: ScheduleData) -> None:
     if schedule.version is None:
         raise BadRequestError("a what-if is not in force, and so has no market document")
+    if not schedule.decided.timestamp():
+        raise BadRequestError(
+            f"the market document of version {schedule.version} cannot be written again: its time "
+            "and kind were lost when the coordinator was restored from a backup"
+        )
     if schedule.period_minutes % 1 or schedule.time_of(0).timestamp() % 60:
         raise BadRequestError("a market document needs periods that start on whole minutes")
 

@@ -1,0 +1,122 @@
+package archive
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"strings"
+
+	"tieline/internal/host/store"
+	"tieline/internal/platform/config"
+	"tieline/internal/protocol/publish"
+)
+
+// A backup is the store as one gzip stream. If versions have left the store, their files follow as a second one.
+
+// packed is a file in a backup.
+type packed struct {
+	Key, Owner string
+	Value      []byte
+}
+
+// Pack adds to a backup all that has left the store of which it is a copy.
+func Pack(ctx context.Context, copied store.Store, node *config.Node, backup io.Writer) error {
+	var stream *gzip.Writer
+	var files *gob.Encoder
+	err := Behind(copied, node).Walk(ctx, func(key string, file publish.File) error {
+		if stream == nil {
+			stream = gzip.NewWriter(backup)
+			files = gob.NewEncoder(stream)
+		}
+		return files.Encode(packed{key, file.Owner, file.Value})
+	})
+	if err != nil || stream == nil {
+		return err
+	}
+	return stream.Close()
+}
+
+// Split returns the two parts of a backup. The second may be empty.
+func Split(backup io.ReaderAt) (state, archived *io.SectionReader, err error) {
+	whole := io.NewSectionReader(backup, 0, math.MaxInt64)
+	buffered := bufio.NewReader(whole)
+	stream, err := gzip.NewReader(buffered)
+	if err != nil {
+		return nil, nil, err
+	}
+	stream.Multistream(false)
+	if _, err := io.Copy(io.Discard, stream); err != nil {
+		return nil, nil, err
+	}
+	read, _ := whole.Seek(0, io.SeekCurrent) // It cannot fail.
+	end := read - int64(buffered.Buffered())
+	return io.NewSectionReader(backup, 0, end), io.NewSectionReader(backup, end, math.MaxInt64-end), nil
+}
+
+func eachPacked(archived *io.SectionReader, node *config.Node, visit func(Folder, packed) error) error {
+	stream, err := gzip.NewReader(io.NewSectionReader(archived, 0, archived.Size()))
+	if err == io.EOF {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if node.Archive == nil {
+		return errors.New("it has archived versions, and this replica's file names no archive for them")
+	}
+	for files := gob.NewDecoder(stream); ; {
+		var file packed
+		if err := files.Decode(&file); err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if !publish.Archivable(file.Key) {
+			return fmt.Errorf("%.100q is never archived", file.Key)
+		}
+		if err := visit(Folder(node.Archive.Dir), file); err != nil {
+			return err
+		}
+	}
+}
+
+// CheckPacked changes nothing. It fails if a backup's files are damaged, or are not of the node's archive.
+func CheckPacked(archived *io.SectionReader, node *config.Node) error {
+	return eachPacked(archived, node, func(folder Folder, file packed) error {
+		there, err := folder.Get(file.Key)
+		otherOwner := there.Owner != "" && file.Owner != "" && there.Owner != file.Owner
+		rebuilt := strings.HasPrefix(file.Key, "basis/") || strings.HasPrefix(file.Key, "run/") // by an earlier restore, perhaps
+		switch {
+		case errors.Is(err, fs.ErrNotExist), errors.Is(err, errDamaged):
+			return nil
+		case err == nil && (otherOwner || !rebuilt && !bytes.Equal(there.Value, file.Value)):
+			return fmt.Errorf("it belongs to another group than the archive: %s differs", folder.path(file.Key))
+		}
+		return err
+	})
+}
+
+// Unpack gives the node's archive those of a backup's files that it lacks. A damaged one is moved aside.
+func Unpack(archived *io.SectionReader, node *config.Node) error {
+	return eachPacked(archived, node, func(folder Folder, file packed) error {
+		switch _, err := folder.Get(file.Key); {
+		case errors.Is(err, errDamaged):
+			if err := os.Rename(folder.path(file.Key), folder.path(file.Key)+".damaged"); err != nil {
+				return err
+			}
+		case !errors.Is(err, fs.ErrNotExist):
+			return err
+		}
+		if err := os.MkdirAll(string(folder), 0o700); err != nil {
+			return err
+		}
+		return folder.Put(file.Key, file.Owner, file.Value)
+	})
+}

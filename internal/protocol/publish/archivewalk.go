@@ -1,0 +1,62 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+)
+
+// Walk visits the file of everything that has left the store, and fails if it cannot read one. It goes on
+// to the versions that are on the shelf and about to leave.
+func (a Archive) Walk(ctx context.Context, visit func(key string, file File) error) error {
+	var gone extent
+	err := store.Read(ctx, a.Store, gone.queries()...)
+	if err == nil && gone.versions > 0 {
+		err = a.checkNewest(ctx, gone)
+	}
+	for number := uint64(1); err == nil; number++ {
+		if number > gone.versions {
+			var own *pb.Version
+			if err := store.Read(ctx, a.Store, store.One(versionKey(number), &own)); err != nil || own == nil {
+				return err
+			}
+			if file, err := a.existing(own, gone); err != nil || file.Value == nil {
+				return nil
+			}
+		}
+		err = a.walkVersion(number, gone, visit)
+	}
+	return err
+}
+
+func (a Archive) walkVersion(number uint64, gone extent, visit func(key string, file File) error) error {
+	var version pb.Version
+	file, err := a.get(versionKey(number), gone)
+	if err == nil {
+		err = cmp.Or(proto.Unmarshal(file.Value, &version), visit(versionKey(number), file))
+	}
+	if err != nil {
+		return err
+	}
+	keys := []string{planKey(number)}
+	if a.Area == "" {
+		keys = []string{basisKey(number), runPrefix + version.Key.GetRun()}
+	}
+	for _, key := range keys {
+		if file, err = a.get(key, gone); err == nil {
+			err = visit(key, file)
+		} else if number > gone.versions || errors.Is(err, fs.ErrNotExist) && key != basisKey(number) {
+			continue // The store still has it, or it never existed: see fetch.
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,108 @@
+package publish
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+)
+
+// A backup lacks the runs that came after it. Each version therefore carries enough of its run to the
+// areas for a restored coordinator to honour its key, and to describe the version as before.
+
+// recoveredKeyPrefix is keyPrefix for the keys of which a restore has recovered only the digest.
+const recoveredKeyPrefix = "recovered-key/"
+
+const lostInRestore = "it was lost when the coordinator was restored from a backup"
+
+func originOf(run *pb.Run) *pb.Origin {
+	origin := keyed(run.Request.GetKey())
+	origin.FromPeriod, origin.DecidedUnixMs = run.Request.GetFromPeriod(), run.Decided.AsTime().UnixMilli()
+	origin.SubmittedUnixMs, origin.DeadlineUnixMs = run.Submitted.AsTime().UnixMilli(), run.Deadline.AsTime().UnixMilli()
+	if run.Slot != nil {
+		origin.SlotUnixMs, origin.DayAheadSlot = run.Slot.Opens.AsTime().UnixMilli(), run.Slot.Kind == pb.Slot_KIND_DAY_AHEAD
+	}
+	return origin
+}
+
+func keyed(key string) *pb.Origin {
+	if key == "" {
+		return &pb.Origin{}
+	}
+	digest := sha256.Sum256([]byte(key))
+	return &pb.Origin{KeyDigestHigh: binary.BigEndian.Uint64(digest[:]), KeyDigestLow: binary.BigEndian.Uint64(digest[8:])}
+}
+
+func recoveredKey(origin *pb.Origin) string {
+	return fmt.Sprintf("%s%016x%016x", recoveredKeyPrefix, origin.KeyDigestHigh, origin.KeyDigestLow)
+}
+
+func fromUnixMS(ms int64) *timestamppb.Timestamp { return timestamppb.New(time.UnixMilli(ms)) }
+
+// origin returns what the areas say of a version's run, or nil if they say nothing or do not agree.
+func (t Recollections) origin(number uint64) (agreed *pb.Origin) {
+	for _, area := range t.areas() {
+		if origin := installed(t[area], number).GetVersion().GetOrigin(); agreed == nil {
+			agreed = origin
+		} else if origin != nil && !proto.Equal(origin, agreed) {
+			return nil
+		}
+	}
+	for _, ms := range []int64{agreed.GetSubmittedUnixMs(), agreed.GetDeadlineUnixMs(), agreed.GetDecidedUnixMs(), agreed.GetSlotUnixMs()} {
+		if !fromUnixMS(ms).IsValid() {
+			return nil
+		}
+	}
+	return agreed
+}
+
+// standIn is what a version itself says of its run.
+func standIn(version *pb.Version) *pb.Run {
+	run, origin := &pb.Run{Version: version.Number, Held: version.Key.GetHeld()}, version.Origin
+	if origin == nil {
+		return run
+	}
+	run.Request = &pb.SubmitRunRequest{FromPeriod: origin.FromPeriod}
+	run.Submitted, run.Deadline, run.Decided = fromUnixMS(origin.SubmittedUnixMs), fromUnixMS(origin.DeadlineUnixMs), fromUnixMS(origin.DecidedUnixMs)
+	run.GapBound, run.NoGapBound = math.Inf(1), lostInRestore
+	if origin.SlotUnixMs != 0 {
+		run.Slot = &pb.Slot{Kind: pb.Slot_KIND_INTRADAY, Opens: fromUnixMS(origin.SlotUnixMs), Closes: run.Deadline}
+		if origin.DayAheadSlot {
+			run.Slot.Kind = pb.Slot_KIND_DAY_AHEAD
+		}
+	}
+	return run
+}
+
+// rebuiltRun returns the entries that stand for the run of a recovered version, and for its key.
+func rebuiltRun(base Base) []store.Entry {
+	version := base.Version
+	if version.Origin == nil || !byVote(version) {
+		return nil
+	}
+	run := standIn(version)
+	run.Id, run.Outcome, run.LatestVersion = version.Key.Run, pb.Run_OUTCOME_COMMITTED, version.Number
+	run.Flows, run.Start, run.PeriodMinutes = version.Flows, base.Basis.Grid.Start, base.Basis.Grid.PeriodMinutes
+	run.Progress = &pb.Progress{Stage: pb.Progress_STAGE_PUBLISH}
+	run.Warnings = []string{"this run was rebuilt after a restore of the coordinator, so its scenario, options and rounds are not known"}
+	entries := []store.Entry{store.Record(runPrefix+run.Id, &records.Run{Run: run, Key: version.Key})}
+	if version.Origin.KeyDigestHigh|version.Origin.KeyDigestLow != 0 {
+		entries = append(entries, store.Entry{Key: recoveredKey(version.Origin), Value: []byte(run.Id)})
+	}
+	return entries
+}
+
+// sameVersion overlooks the origins, which a restore may have lost.
+func sameVersion(a, b *pb.Version) bool {
+	a, b = proto.CloneOf(a), proto.CloneOf(b)
+	a.Origin, b.Origin = nil, nil
+	return proto.Equal(a, b)
+}

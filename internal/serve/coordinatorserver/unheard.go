@@ -1,0 +1,81 @@
+package coordinatorserver
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/publish"
+)
+
+// longestWithholding outlasts a failover, and leaves time to say that the replica is unavailable.
+const longestWithholding = 2500 * time.Millisecond
+
+// withholding holds back any response that shows a version which no area has yet: see publish.UnheardKey.
+func (s *Service) withholding() connect.HandlerOption {
+	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			response, err := next(ctx, request)
+			if err == nil {
+				err = s.awaitHeard(ctx, newestVersionIn(response.Any()))
+			}
+			if err != nil {
+				return nil, err
+			}
+			return response, nil
+		}
+	}))
+}
+
+// newestVersionIn overlooks the version that a refused run has kept, so that a refusal can always be read.
+func newestVersionIn(response any) (newest uint64) {
+	switch r := response.(type) {
+	case interface{ GetRun() *pb.Run }:
+		return r.GetRun().GetVersion()
+	case interface{ GetRuns() []*pb.Run }:
+		for _, run := range r.GetRuns() {
+			newest = max(newest, run.Version)
+		}
+	case *pb.GetScheduleResponse:
+		return r.Schedule.GetVersion()
+	case *pb.GetOverviewResponse:
+		return r.LatestVersion
+	case *pb.GetTimetableResponse:
+		for _, slot := range r.Slots {
+			if slot.State == pb.Slot_STATE_COMMITTED {
+				newest = max(newest, slot.Version)
+			}
+		}
+	}
+	return newest
+}
+
+func (s *Service) awaitHeard(ctx context.Context, version uint64) error {
+	if version <= s.heard.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, longestWithholding)
+	defer cancel()
+	for changed := s.replica.Watch(ctx, publish.UnheardKey); ; {
+		select { // A watch signals as it begins.
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: a version has been decided, and no area has confirmed yet that it knows", store.ErrUnavailable)
+		}
+		unheard, err := s.frontend.Ledger.Unheard(ctx)
+		if err != nil {
+			return err
+		}
+		if unheard != version {
+			s.heard.Store(version)
+			return nil
+		}
+		if s.replica.LedByEarlierRelease(ctx) { // It would never remove the key.
+			return nil
+		}
+	}
+}

@@ -1,0 +1,68 @@
+"""What a backup holds, what a restore gives back, and what an expelled area is shown as."""
+
+import shutil
+import subprocess
+from collections.abc import Iterator
+
+import pytest
+from tieline.client import Gateway, UnavailableError
+from tieline.operations.cluster import Cluster, processes
+
+from tests.cluster.rig import NORTH, Rig, tieline
+from tests.privacy import nodes
+from tests.waiting import eventually
+
+pytestmark = pytest.mark.xdist_group("backups")
+
+
+@pytest.fixture(scope="module")
+def rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
+    with Rig(tmp_path_factory.mktemp("backups"), 1, "--replicas", 1).running() as rig:
+        yield rig
+
+
+def test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents(rig: Rig) -> None:
+    cluster = Cluster.open(rig.folder)
+    replica, archive = cluster.replicas(None)[0], cluster.archive(None)
+    versions = [rig.commit(), rig.commit(), rig.commit()]
+    schedules = [rig.schedule("--version", version) for version in versions]
+    nodes.stop(replica)
+    nodes.configure(replica, archive={"dir": str(archive), "keep": 1})
+    rig.up()
+    eventually(lambda: list(archive.glob("version/*.gz"))[1:])
+    nodes.back_up(replica, backup := replica.folder / "backup")
+    intraday = rig.run("--from-period", 2, "--key", "once").json()["version"]
+    export = ("export", intraday, "--format", "iec", "--area", NORTH, "--start", "2030-01-01T00:00Z")
+    document = rig(*export).stdout
+
+    shutil.rmtree(archive)
+    (warning,) = eventually(lambda: rig("status", "--json").json()["warnings"])
+    assert "cannot use its archive" in warning
+    command = [processes.program("tielined"), "backup", replica.config, backup]
+    assert b"--without-archive" in subprocess.run(command, capture_output=True, check=False).stderr
+
+    nodes.restore(replica, backup)
+    rig.up()
+    assert rig("confirm").status == 0
+    assert [rig.schedule("--version", version) for version in versions] == schedules
+    assert "A18" in document
+    assert rig(*export).stdout == document
+    assert rig.run("--from-period", 2, "--key", "once").json()["version"] == intraday
+
+
+def test_an_expelled_area_is_an_obstacle_and_no_longer_answers_alone(rig: Rig) -> None:
+    rig.commit()
+    keys = rig.folder / "credentials/coordination"
+    assert tieline("party", "expel", keys, "--area", NORTH).status == 0
+    status = eventually(lambda: [d for d in [tieline("status", "--dir", keys, "--json")] if d.status])
+    assert any(NORTH in obstacle for obstacle in status[0].json(4)["obstacles"])
+
+    def is_in_doubt() -> bool:
+        try:
+            with Gateway(Cluster.open(rig.folder).endpoint(NORTH), 1.0) as gateway:
+                gateway.schedule()
+        except UnavailableError as error:
+            return "may have been committed" in str(error)
+        return False
+
+    eventually(is_in_doubt)
