@@ -25,5 +25,4 @@ the larger one, after which no run fitted. Each of those two writes now has a co
 **The past.** A run that keeps periods in which the area's ties carried power would need that area's plan, or a tie with one end. We refuse such
 a run and say what to do, which mirrors joining. Closing the ties a horizon earlier avoids it.
 
-**Not covered.** If an area returns with a new, empty store, and the coordinator is then restored from a backup taken while it was away, that
-backup's grid still has it as gone. Load the current grid after such a restore, instead of confirming the old one.
+An area that returns, and one that is expelled, are in [the entry on W13](bug-w13-returned-and-expelled-areas.md).

@@ -32,7 +32,16 @@ def test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents(ri
     eventually(lambda: list(archive.glob("version/*.gz"))[1:])
     nodes.back_up(replica, backup := replica.folder / "backup")
     intraday = rig.run("--from-period", 2, "--key", "once").json()["version"]
-    export = ("export", intraday, "--format", "iec", "--area", NORTH, "--start", "2030-01-01T00:00Z")
+    export = (
+        "export",
+        intraday,
+        "--format",
+        "iec",
+        "--area",
+        NORTH,
+        "--start",
+        "2030-01-01T00:00Z",
+    )
     document = rig(*export).stdout
 
     shutil.rmtree(archive)
@@ -54,7 +63,9 @@ def test_an_expelled_area_is_an_obstacle_and_no_longer_answers_alone(rig: Rig) -
     rig.commit()
     keys = rig.folder / "credentials/coordination"
     assert tieline("party", "expel", keys, "--area", NORTH).status == 0
-    status = eventually(lambda: [d for d in [tieline("status", "--dir", keys, "--json")] if d.status])
+    status = eventually(
+        lambda: [d for d in [tieline("status", "--dir", keys, "--json")] if d.status]
+    )
     assert any(NORTH in obstacle for obstacle in status[0].json(4)["obstacles"])
 
     def is_in_doubt() -> bool:

@@ -1,13 +1,16 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
+	"os"
 	"strings"
 
 	"tieline/internal/host/store"
 	"tieline/internal/platform/config"
+	"tieline/internal/platform/durable"
 	"tieline/internal/platform/replica/disk"
 )
 
@@ -67,4 +70,50 @@ func (r *Replica) reportedIdentity(log disk.Log) string {
 		return ""
 	}
 	return log.Identity(r.storedIdentity())
+}
+
+// A group of one has no other disk to compare its own with. So it notes its identity outside data_dir, as
+// long as it can write there, and until it is founded or restored again.
+
+func identityFile(node *config.Node) string { return node.TLS.Trust + ".group" }
+
+func forgetIdentity(node *config.Node) error {
+	if _, err := os.Stat(identityFile(node)); err != nil {
+		return nil
+	}
+	return os.Remove(identityFile(node))
+}
+
+func (r *Replica) rememberIdentity() {
+	if _, err := os.Stat(identityFile(r.node)); len(r.peers.others()) > 0 || err == nil {
+		return
+	}
+	identity := r.storedIdentity()
+	if identity == nil {
+		return
+	}
+	err := durable.Replace(identityFile(r.node), func(file *os.File) error {
+		_, err := file.Write(disk.Seal(disk.IdentityKey, identity))
+		return err
+	})
+	if err != nil {
+		r.log.Warn("cannot note the group's identity, so another group's disk would go unnoticed", "cause", err)
+	}
+}
+
+// checkOwnDisk refuses a disk that this replica can tell by itself to be another group's.
+func (r *Replica) checkOwnDisk() error {
+	identity := r.storedIdentity()
+	if err := checkParty(r.node, identity); err != nil {
+		return fmt.Errorf("this replica's disk cannot be used: %w", err)
+	}
+	if len(r.peers.others()) > 0 || identity == nil {
+		return nil
+	}
+	sealed, _ := os.ReadFile(identityFile(r.node))
+	if noted, err := disk.Unseal(disk.IdentityKey, sealed); err == nil && !bytes.Equal(noted, identity) {
+		return fmt.Errorf("this replica's disk belongs to another group than %s names: give it its own data_dir back, or restore a backup",
+			identityFile(r.node))
+	}
+	return nil
 }

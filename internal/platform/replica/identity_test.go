@@ -37,6 +37,21 @@ func TestAnotherGroupsDiskChangesNothing(t *testing.T) {
 	g.expect("version", "ours", stranger)
 }
 
+func TestAGroupOfOneKnowsAnotherGroupsDisk(t *testing.T) {
+	g, trial := startGroup(t, 1), &group{t: t}
+	trial.adopt(replicatest.Coordinator(t, g.authorities, 1))
+	trial.start(trial.members...)
+	for _, each := range []*group{g, trial} {
+		each.put("version", "1")
+		each.stop(each.members...)
+	}
+	lone := g.members[0]
+	wipe(t, lone.DataDir)
+	must(t, os.CopyFS(lone.DataDir, os.DirFS(trial.members[0].DataDir)))
+	g.start(lone)
+	g.awaitWaiting(lone, "belongs to another group")
+}
+
 func TestAnotherPartysBackupIsRefused(t *testing.T) {
 	g := startGroup(t, 1)
 	g.put("version", "1")

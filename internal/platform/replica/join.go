@@ -51,8 +51,8 @@ func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*et
 		}
 	}
 	r.inspectAgain()
-	if err := checkParty(r.node, r.storedIdentity()); err != nil {
-		return nil, r.wait(fmt.Errorf("this replica's disk cannot be used: %w", err))
+	if err := r.checkOwnDisk(); err != nil {
+		return nil, r.wait(err)
 	}
 	own := *r.held.Load()
 	evidence.Self, evidence.Stop = r.reportHeld(own), r.dir.RecordedStop()

@@ -153,6 +153,9 @@ func (r *Replica) claim(ctx context.Context) (Claim, error) {
 	}
 	claim := Claim{Epoch: previous.Epoch + 1, Leader: r.node.Name}
 	_, err = r.write(ctx, previous.stands(), store.Change{Put: append(r.naming(found[0]), claim.entry(), store.Counter(recentClaimKey, claim.Epoch))})
+	if err == nil {
+		r.rememberIdentity()
+	}
 	return claim, err
 }
 

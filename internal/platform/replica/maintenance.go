@@ -22,7 +22,10 @@ func Found(node *config.Node) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Found(), dir.Close())
+	if err = dir.Found(); err == nil {
+		err = forgetIdentity(node)
+	}
+	return errors.Join(err, dir.Close())
 }
 
 // Backup writes the state of the node's group, and returns the report of the
@@ -75,7 +78,10 @@ func Restore(node *config.Node, backup io.Reader) error {
 		return err
 	}
 	ours := func(identity []byte) error { return checkParty(node, identity) }
-	return errors.Join(dir.Restore(backup, time.Now(), ours), dir.Close())
+	if err = dir.Restore(backup, time.Now(), ours); err == nil {
+		err = forgetIdentity(node)
+	}
+	return errors.Join(err, dir.Close())
 }
 
 // Override tells the waiting members of the node's group to go on without the

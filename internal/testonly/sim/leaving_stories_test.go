@@ -110,3 +110,24 @@ func TestSchedulesWithAnAreaThatLeaves(t *testing.T) {
 		}
 	})
 }
+
+// An area cannot tell this from a cut link alone, during which it promises to go on answering.
+func TestAnAreaThatIsExpelledWhileItIsCutOffGivesNoOldVersionAsTheLatest(t *testing.T) {
+	s := newStory(t, 1)
+	s.commit(1, 1)
+	s.cutOff(s.west, 30*time.Second, 30*time.Second)
+	s.promises.left[s.west.area] = true
+	s.must(func() error {
+		frontend := s.frontend(&process{})
+		frontend.TrustedAreas = func() []string { return []string{"north", "south"} }
+		return frontend.LoadGrid(ctx, toy.Grid("north", "south"))
+	})
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 2)
+	var latest uint64
+	s.do(func() { latest, _ = s.gateway(s.west).Latest(ctx) })
+	s.runFor(40 * time.Second)
+	if latest != 1 {
+		t.Fatal("known issue W13 is gone: an area that is expelled while it is cut off no longer gives its last version as the latest")
+	}
+	t.Skip("known issue W13: an area that is expelled while it is cut off gives its last version as the latest until its link is back")
+}

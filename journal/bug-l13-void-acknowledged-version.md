@@ -1,0 +1,16 @@
+# L13: A restore could void an acknowledged version
+
+**State:** fixed.
+
+**How it showed.** All areas had prepared, the coordinator committed and told the client, and its disks were lost before any area heard. The restored coordinator had to give the number up.
+
+**Cause.** For a moment only the coordinator's disks knew a decision that a client had been told.
+
+**Fix.** The decision also marks its version as unheard. Gateways are told at once, and say in a receipt that they have installed it, after which the leader removes the mark. Until then any response that would show the
+version waits for up to 2.5 s, and then gives `unavailable`. A refusal stays readable, although it names the version that it kept.
+
+**Tests.** `TestAVersionIsUnheardUntilAnAreaHasInstalledIt`, `TestNoClientIsToldOfAVersionThatNoAreaHas`.
+
+**Cost.** A client hears of a commit one round trip to the quickest gateway and two writes later. If every gateway is lost between its vote and the decision, the coordinator shows neither the latest version, nor that run, nor a list that
+has it, until one is back. `Receipt.installed_version` repeats a number that the coordinator gave. It holds once the coordinator and all gateways have upgraded: an earlier gateway's receipt counts as a yes, and
+nothing is held back under an earlier leader. One area's word is taken, so the version can still be lost if that area is restored as well.

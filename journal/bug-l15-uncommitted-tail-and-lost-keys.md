@@ -1,0 +1,16 @@
+# L15: A restore could commit a decision that never was, and forget a key
+
+**State:** fixed.
+
+**How it showed.** In the simulator, a backup had a decision that never reached a majority, and the run was then cancelled. The restored coordinator served it as a version that no area had, or had with other flows.
+Separately, the key of a version newer than the backup published a second time.
+
+**Cause.** A backup keeps its log's tail, since without a leader that may hold acknowledged writes. And the areas knew nothing of keys.
+
+**Fix.** If the areas share the backup's previous version, and every member that kept its disks has another latest version, or has neither it nor a plan for it, the recovery withdraws that version and opens its run again.
+Each version now carries its *origin* to the areas: a digest of its key, its first open period and its times. The recovery rebuilds the run from that, if the areas agree on it.
+
+**Tests.** `TestADecisionThatWasOnlyInTheBackupsLogIsWithdrawn`, `TestARestoredCoordinatorKnowsTheKeysAndTimesOfItsVersions`.
+
+**Cost.** `Version.origin` crosses the border, with nothing that an operator cannot read in the run. Versions that an earlier release committed have none, so their keys are still lost. If the uncommitted decision is
+that of version 1, nothing shows that the backup is this system's, and it is refused as another group's. It has no committed version to lose.

@@ -1,0 +1,16 @@
+# W13: A returned or expelled area served an old version as the latest
+
+**State:** partly fixed. An area that is expelled while it is cut off cannot know, which has no fix that keeps the other promises.
+
+**How it showed.** (b) An area left, the coordinator was backed up, and the area returned with a new store. After a restore, a version committed without it. An expelled area went on showing its last version.
+
+**Cause.** The backup's grid had the area as gone. An area answers alone because no version can commit without it, and nothing told it otherwise.
+
+**Fix.** A recovery takes back every area of the latest version that does not itself say that it is leaving. A gateway whose certificate the coordinator refuses stores that it may no longer answer alone, until it has
+taken part in another version.
+
+**Tests.** `TestARestoredCoordinatorKeepsAnAreaThatHasReturnedSinceTheBackup`, `test_an_expelled_area_is_an_obstacle_and_no_longer_answers_alone`. `TestAnAreaThatIsExpelledWhileItIsCutOffGivesNoOldVersionAsTheLatest` shows what is left.
+
+**What is left.** An area that is cut off sees the same whether or not it has been expelled, and it promises to answer in the one case. A lease would take that promise from every area, and waiting for the area would make expelling useless.
+
+**Cost.** After any refusal of its certificate, a gateway needs the coordinator for the latest version until the next one commits.

@@ -1,0 +1,12 @@
+# W15: Status, the pages and a market document showed what was not so
+
+**State:** fixed.
+
+| | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| a | An expelled area stopped every run, while `status`, the page and the metrics looked healthy. | They listed only admitted areas. | They also list those that the grid or the latest version needs. | `test_an_expelled_area_is_an_obstacle_and_no_longer_answers_alone` |
+| b | An area with its own solver was shown a demand of −160 MW. | Demand is worked out from units, and its plan lists none. | Generation and demand are shown as not known. | `test_an_own_solvers_plan_shows_no_generation_or_demand` |
+| c | An open page kept an outage that a restore had lost. | It ignored lists with a lower revision. | Replies are ordered by their requests. | `test_an_outage_that_a_restore_lost_leaves_the_page` |
+| d | After a restore, an intraday version was exported as a day-ahead document of 1970, under the same mRID. | Its run was lost. | The run is rebuilt from [the version's origin](bug-l15-uncommitted-tail-and-lost-keys.md). Without one, the export is refused. | `test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents` |
+
+**Cost.** The leader reads the grid whenever it changes. An ordinary area without any unit is also shown "not known".
