@@ -47,7 +47,7 @@ def test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents(ri
     shutil.rmtree(archive)
     (warning,) = eventually(lambda: rig("status", "--json").json()["warnings"])
     assert "cannot use its archive" in warning
-    command = [processes.program("tielined"), "backup", replica.config, backup]
+    command = [str(processes.program("tielined")), "backup", str(replica.config), str(backup)]
     assert b"--without-archive" in subprocess.run(command, capture_output=True, check=False).stderr
 
     nodes.restore(replica, backup)

@@ -142,7 +142,10 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recolle
 	version.Origin = cmp.Or(version.Origin, areas.origin(number))
 	if len(open) == 0 {
 		change := appending(base)
-		change.Put = append(change.Put, rebuiltRun(base)...)
+		if rebuilt := rebuiltRun(base); rebuilt != nil { // The backup's log may end with a refusal that never reached a majority.
+			change.Put = append(change.Put, rebuilt...)
+			change.Delete = []store.Span{store.Key(spentPrefix + version.Key.Run), store.Key(refusedPrefix + version.Key.Run)}
+		}
 		return l.append(ctx, change)
 	}
 	run := open[0].Run
