@@ -9,7 +9,7 @@ virtual environment in the study and ran a `.pth` file that had come with it.
 
 **Fix.** `common/named_code.py` decides before anything is imported. A class is named if an option (`up --solver`) or a node's
 configuration gives it, or if each package on the way to its module is the very file that lies in a folder on `PYTHONPATH`. An
-empty entry there names nothing, nor does a folder's subfolder, nor a bare folder that shares its name with an installed module.
+empty entry there names nothing, nor does a study that lies below a named folder, nor a bare folder that shares its name with an installed module.
 `__main__` and paths of attributes are refused.
 
 Three libraries also obey a file in the current folder, which may be a study's. Numba's `.numba_config.yaml` can point its cache,

@@ -43,4 +43,4 @@ A second reader, who did not write `border.proto`, went through every field that
 ## Cost
 
 The gateway reads the area's files once more in each run. An area's consent is enforced once its own gateway has been upgraded: an
-older gateway with older workers still sends offers, and the coordinator cannot tell. Older workers reject a file that has the new field.
+older gateway with older workers still sends offers. An upgraded coordinator drops those on arrival, so they become nobody's bids. Older workers reject a file that has the new field.

@@ -62,6 +62,18 @@ def test_a_module_in_a_named_folder_is_used(
     assert load_study(example_study(tmp_path / "study", solver="our_engines.hydro:Valley"))
 
 
+def test_a_study_below_a_named_folder_is_not_a_package(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    study = example_study(tmp_path / "received", solver="received.areas.notes:Valley")
+    proof = plant(study / "areas" / "notes.py")
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    with pytest.raises(InputError, match="PYTHONPATH"):
+        load_study(study)
+    assert not proof.exists()
+
+
 def test_an_option_names_an_installed_module(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

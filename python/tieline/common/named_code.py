@@ -35,6 +35,9 @@ def _comes_from(folders: list[str], parts: list[str]) -> bool:
     places = [str(Path(folder, *parts[:-1]).absolute()) for folder in folders]
     if not (named := PathFinder.find_spec(parts[-1], places)):
         return False
+    # A study that was unpacked below a named folder is not part of what the user named.
+    if any(Path(place, parts[-1], "grid.json").exists() for place in places):
+        return False
     try:
         found = find_spec(".".join(parts))
     except (ImportError, ValueError):
