@@ -10,5 +10,4 @@
 
 **Test.** `TestAKeyWhoseTwinTookTheLastPlaceGetsThatRun`.
 
-**Cost.** One more read for a rejected submission. A copy that is accepted only after another was rejected still starts
-the run.
+**Cost.** One more read for a rejected submission. The reverse order is part of [L2](bug-l2-late-copies.md).

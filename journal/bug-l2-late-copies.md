@@ -17,7 +17,8 @@ which voids the earlier marks. [The API](../docs/api.md#changes) has the rule as
 A revision for each thing would not have been enough: it does not move for a request that changes nothing, it needs a
 tombstone for every deleted scenario, and it repeats after a restore.
 
-Three neighbours were mended too. A `DeleteScenario` that was held up after its write refused the runs of a scenario that
+Four neighbours were mended too. A copy of a rejected submission could start its run later, so a submission has an `id`
+beside its key, under which a rejection is stored. A `DeleteScenario` that was held up after its write refused the runs of a scenario that
 had been loaded again. Each copy of a `CreateLogin` made a login, and could push out somebody else's, so the client now
 draws the secret. And `tieline outage TIE` sent an empty request if the outage was already recorded.
 
@@ -27,8 +28,7 @@ restores. `tests/cluster/test_late_copies.py` delivers the Python client's own r
 
 **Cost.** Each change takes one more read. A request that changes nothing, or is rejected, now takes a write. A store
 holds up to 10,000 answers, and 1,000 digests of logins for each party. Of two simultaneous requests for one thing, the
-second now fails and says why. The fields `ticket`, `mark` and `secret` are new.
+second now fails and says why. The fields `ticket`, `mark`, `id` and `secret` are new.
 
-**Limits.** The rule holds once the client and every replica of the group have been upgraded. A run is known by its key
-alone, so a copy of a submission that was rejected can still be accepted later. A copy of a `CreateLogin` is recognised
-for that party's next 1,000 logins.
+**Limits.** The rule holds once the client and every replica of the group have been upgraded. A copy of a rejected
+submission is recognised for the next 1,000 rejections, and one of a `CreateLogin` for that party's next 1,000 logins.

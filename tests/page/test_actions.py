@@ -71,7 +71,9 @@ def test_a_tie_is_taken_out_for_the_next_run_and_put_back(room: Room, page: Page
     assert room.schedule()["flows"][tie][4:6] == [0, 0]
 
     press(page, "Put back…")
-    press(page, "Put it back")
+    with page.expect_request("**/ChangeTieOutages") as sent:
+        press(page, "Put it back")
+    assert '"ticket":{"mark":' in str(sent.value.post_data)
     expect(region(page, "Tie outages")).not_to_contain_text(tie)
     removed, added = room("audit").stdout.splitlines()[:2]
     assert all(words in added for words in ("dispatcher dispatcher", f"added the outage of {tie}"))

@@ -127,6 +127,9 @@ func (d Frontend) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb
 	if request.Key != "" && !validName(request.Key) {
 		return nil, machine.InputErrorf("key: must be printable, and at most %d bytes long", maxNameBytes)
 	}
+	if request.Id != "" && !validName(request.Id) {
+		return nil, machine.InputErrorf("id: must be printable, and at most %d bytes long", maxNameBytes)
+	}
 	if err := checkImprovement(request.Improvement); err != nil {
 		return nil, err
 	}
@@ -139,26 +142,38 @@ func (d Frontend) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb
 	if unconfirmed != nil {
 		return nil, unconfirmed
 	}
-	work, err := d.draft(ctx, request, now.Earliest) // So that no wrong clock can put the deadline off.
+	run, err := d.accept(ctx, request, now.Earliest) // So that no wrong clock can put the deadline off.
+	if err == nil {
+		return run, nil
+	}
+	err = d.rejectForGood(ctx, request.Id, err)
+	if request.Key != "" { // Another copy of the request may have been stored meanwhile, and be what is in the way.
+		if run, again := d.Ledger.Submitted(ctx, request); !errors.Is(again, publish.ErrNotFound) {
+			return run, again
+		}
+	}
+	return nil, err
+}
+
+func (d Frontend) accept(ctx context.Context, request *pb.SubmitRunRequest, now time.Time) (*pb.Run, error) {
+	provided := notRejected(request.Id)
+	request = proto.CloneOf(request)
+	request.Id = ""
+	work, err := d.draft(ctx, request, now)
 	if err == nil && request.BackToVersion != 0 {
 		err = d.warnOfUsedSlots(ctx, work.Run)
 	}
 	if err == nil {
 		err = d.checkRoom(ctx, request) // The timetable's runs do not come this way.
 	}
-	if err != nil && request.Key != "" { // Another copy of the request may have been stored meanwhile, and be what is in the way.
-		if run, again := d.Ledger.Submitted(ctx, request); !errors.Is(again, publish.ErrNotFound) {
-			return run, again
-		}
-	}
 	if err != nil {
 		return nil, err
 	}
 	if request.Scenario == "" {
-		return d.Ledger.Accept(ctx, work)
+		return d.Ledger.Accept(ctx, work, provided...)
 	}
 	// A deletion refuses only the runs that are open by then, so none may be stored after it.
-	run, err := d.Ledger.Accept(ctx, work, store.Exists(scenarioPrefix+request.Scenario))
+	run, err := d.Ledger.Accept(ctx, work, append(provided, store.Exists(scenarioPrefix+request.Scenario))...)
 	if errors.Is(err, publish.ErrNotFound) {
 		err = unknownScenario(request.Scenario)
 	}

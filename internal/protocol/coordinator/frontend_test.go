@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/clock"
+	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/protocol/publish"
@@ -91,5 +93,26 @@ func TestACheckOfInputChangesNothing(t *testing.T) {
 	run.FromPeriod = 1
 	if bad := d.CheckInput(t.Context(), &pb.CheckInputRequest{Run: run}); good != nil || bad == nil || !slices.Equal(keys(), before) {
 		t.Fatalf("got %v and %v, and the keys are %v", good, bad, keys())
+	}
+}
+
+func TestALateCopyOfARejectedSubmissionStartsNoRun(t *testing.T) {
+	d, ctx := loadedFrontend(t), t.Context()
+	submit := func(key, id, scenario string) (*pb.Run, error) {
+		return d.Submit(ctx, &pb.SubmitRunRequest{Key: key, Id: id, Scenario: scenario, Deadline: durationpb.New(time.Hour)})
+	}
+	_, unknown := submit("a", "1", "gale")
+	_ = d.LoadScenario(ctx, "gale", nil)
+	if run, err := submit("a", "1", "gale"); !errors.As(err, &machine.InputError{}) || err.Error() != unknown.Error() {
+		t.Fatalf("got %v, %v", run, err)
+	}
+	run, err := submit("a", "2", "gale")
+	if err != nil || run.Request.Id != "" {
+		t.Fatalf("the key cannot be used again: %v, %v", run, err)
+	}
+	_, _ = submit("b", "3", "")
+	_, _ = d.Cancel(ctx, run.Id)
+	if run, err := submit("b", "3", ""); !errors.Is(err, publish.ErrNoRoom) {
+		t.Fatalf("got %v, %v", run, err)
 	}
 }

@@ -27,7 +27,7 @@ type (
 
 // withoutTicket says why each call that is no read and has no ticket needs none.
 var withoutTicket = map[string]string{
-	"SubmitRun":     "a run has its key",
+	"SubmitRun":     "a run has its key, and a rejected submission its id",
 	"CancelRun":     "a run has one outcome, and its id is never used again",
 	"CreateLogin":   "a secret makes one login",
 	"ExchangeTrust": "only a file with a higher serial is taken",

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import datetime, timedelta
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import TYPE_CHECKING, Self
@@ -70,12 +71,10 @@ class Client:
         `good_enough_gap` is an amount of money, or a share of the value traded such as "0.5%".
         """
         wanted = improvement(good_enough_gap, improve_for)
-        if scenario and Cluster.is_in(self.access.folder):
-            loading.load_scenario(Cluster.open(self.access.folder), scenario)
         with Coordinator(self.access.endpoint()) as coordinator:
-            submitted = coordinator.submit(
+            submit = partial(
+                coordinator.submit,
                 deadline,
-                scenario=scenario,
                 from_period=from_period,
                 what_if=what_if,
                 key=key,
@@ -83,7 +82,10 @@ class Client:
                 improvement=wanted,
                 allow_hold=allow_hold,
             )
-            decided = coordinator.follow(submitted)
+            if scenario and Cluster.is_in(self.access.folder):
+                check = partial(submit, check_only=True)
+                loading.load_scenario(Cluster.open(self.access.folder), scenario, check)
+            decided = coordinator.follow(submit(scenario=scenario))
         if decided.outcome == Run.OUTCOME_REFUSED:
             raise RefusedError(decided, results.failures(self.access, decided))
         return self.schedule(run=decided.id)

@@ -115,6 +115,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         if check_only:
             self.check(pb.CheckInputRequest(run=request))
             return pb.Run()
+        request.id = uuid.uuid4().hex
         patience_s = min(self._patience_s, deadline.total_seconds() + GRACE_S)
         try:
             run = self.change(lambda stub: stub.SubmitRun, request, patience_s).run
@@ -122,6 +123,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
             raise
         except UnavailableError as error:
             raise _unknown_outcome(request, error) from None
+        request.id = run.request.id  # Only a replica of protocol 3 stores it.
         if run.from_period_chosen and not from_period:
             request.from_period = run.request.from_period
         if run.request != request:

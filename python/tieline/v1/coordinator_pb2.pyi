@@ -1120,6 +1120,7 @@ class SubmitRunRequest(_message.Message):
     BACK_TO_VERSION_FIELD_NUMBER: _builtins.int
     IMPROVEMENT_FIELD_NUMBER: _builtins.int
     ALLOW_HOLD_FIELD_NUMBER: _builtins.int
+    ID_FIELD_NUMBER: _builtins.int
     key: _builtins.str
     scenario: _builtins.str
     from_period: _builtins.int
@@ -1135,6 +1136,10 @@ class SubmitRunRequest(_message.Message):
     """
     allow_hold: _builtins.bool
     """Let the run go on around an area whose solver is down or hopelessly late, if its last plan still stands."""
+    id: _builtins.str
+    """Drawn at random for each request, and the same in all its copies. Once one of them has been rejected, so
+    are the others. It is not stored with the run.
+    """
     @_builtins.property
     def deadline(self) -> _duration_pb2.Duration:
         """Counted from submission."""
@@ -1160,10 +1165,11 @@ class SubmitRunRequest(_message.Message):
         back_to_version: _builtins.int = ...,
         improvement: Global___Improvement | None = ...,
         allow_hold: _builtins.bool = ...,
+        id: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "improvement", b"improvement", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["allow_hold", b"allow_hold", "back_to_version", b"back_to_version", "deadline", b"deadline", "from_period", b"from_period", "improvement", b"improvement", "key", b"key", "rewrite_past", b"rewrite_past", "scenario", b"scenario", "start", b"start", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["allow_hold", b"allow_hold", "back_to_version", b"back_to_version", "deadline", b"deadline", "from_period", b"from_period", "id", b"id", "improvement", b"improvement", "key", b"key", "rewrite_past", b"rewrite_past", "scenario", b"scenario", "start", b"start", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

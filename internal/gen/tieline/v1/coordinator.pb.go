@@ -2165,7 +2165,10 @@ type SubmitRunRequest struct {
 	BackToVersion uint64       `protobuf:"varint,15,opt,name=back_to_version,json=backToVersion,proto3" json:"back_to_version,omitempty"`
 	Improvement   *Improvement `protobuf:"bytes,20,opt,name=improvement,proto3" json:"improvement,omitempty"`
 	// Let the run go on around an area whose solver is down or hopelessly late, if its last plan still stands.
-	AllowHold     bool `protobuf:"varint,21,opt,name=allow_hold,json=allowHold,proto3" json:"allow_hold,omitempty"`
+	AllowHold bool `protobuf:"varint,21,opt,name=allow_hold,json=allowHold,proto3" json:"allow_hold,omitempty"`
+	// Drawn at random for each request, and the same in all its copies. Once one of them has been rejected, so
+	// are the others. It is not stored with the run.
+	Id            string `protobuf:"bytes,60,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2268,6 +2271,13 @@ func (x *SubmitRunRequest) GetAllowHold() bool {
 		return x.AllowHold
 	}
 	return false
+}
+
+func (x *SubmitRunRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
 }
 
 type SubmitRunResponse struct {
@@ -3680,7 +3690,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x04mark\x18< \x01(\tR\x04mark\"A\n" +
 	"\x13ConfirmFilesRequest\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x16\n" +
-	"\x14ConfirmFilesResponse\"\x88\x03\n" +
+	"\x14ConfirmFilesResponse\"\x98\x03\n" +
 	"\x10SubmitRunRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1a\n" +
@@ -3694,7 +3704,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x0fback_to_version\x18\x0f \x01(\x04R\rbackToVersion\x129\n" +
 	"\vimprovement\x18\x14 \x01(\v2\x17.tieline.v1.ImprovementR\vimprovement\x12\x1d\n" +
 	"\n" +
-	"allow_hold\x18\x15 \x01(\bR\tallowHold\"6\n" +
+	"allow_hold\x18\x15 \x01(\bR\tallowHold\x12\x0e\n" +
+	"\x02id\x18< \x01(\tR\x02id\"6\n" +
 	"\x11SubmitRunResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\"P\n" +
 	"\rGetRunRequest\x12\x10\n" +

@@ -1,6 +1,6 @@
 // Starting and cancelling runs.
 
-import { act, callCoordinator } from "./api.js";
+import { act, callCoordinator, randomId } from "./api.js";
 import { choice, confirmFirst } from "./dialog.js";
 import { html } from "./lib/lit-html/lit-html.js";
 import { periodChoices } from "./periods.js";
@@ -58,7 +58,7 @@ function proposeRun(whatIf, { scenario, from, minutes, hold }, latest) {
       `This drops the scenario ${inForce}, which the version in force has.`,
   ];
   const send = async () => {
-    const { run } = await act("SubmitRun", request);
+    const { run } = await act("SubmitRun", { ...request, id: randomId() });
     update({ inspected: whatIf ? `run/${run.id}` : null }); // A run that publishes is shown anyway.
   };
   return { sentences, verb: whatIf ? "Start the what-if" : "Start and publish", send };

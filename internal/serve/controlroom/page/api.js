@@ -48,6 +48,9 @@ export async function act(method, request) {
   return reply;
 }
 
+/** Tells a request and its copies from every other. */
+export const randomId = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
+
 export const describeLogin = () => ask("GET", "/login");
 
 /** Keeps the login unless the group has ended it, or nobody could try again. */

@@ -1,6 +1,6 @@
 // The ties that are out of service, and a dispatcher's changes to them.
 
-import { act, callCoordinator } from "./api.js";
+import { act, callCoordinator, randomId } from "./api.js";
 import { periodAt } from "./detail.js";
 import { choice, confirmFirst, mayAct } from "./dialog.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
@@ -86,8 +86,7 @@ function putBack(outage) {
 function change(request) {
   const gridRevision = revisionOf(state.outages);
   const { mark } = state.outages;
-  const id = crypto.getRandomValues(new BigUint64Array(2)).join("-");
-  const ticket = mark ? { mark, id } : undefined; // A replica of an earlier release gives no mark.
+  const ticket = mark ? { mark, id: randomId() } : undefined; // A replica of an earlier release gives no mark.
   return () =>
     act("ChangeTieOutages", { ...request, gridRevision, ticket }).finally(() =>
       readOutages().catch(failed),
