@@ -17,4 +17,5 @@ days with all engines at 40 s, five runs took 480 to 720 s and two were refused.
 **Test.** `test_engines_go_on_while_the_price_of_a_scarce_hour_is_climbing`. Its case of 30 MW fails on the old code.
 
 **Cost.** On seven generated days with 3 to 6 engines at 40 s, the first agreement took 400 to 560 s where it had taken 280 to 440 s. None was refused, and
-they cost up to 0.2% less. The scarce study at 40 s takes 720 s of its 900.
+they cost up to 0.2% less. The scarce study at 40 s takes 720 s of its 900. Of 26 tiny random studies with engines and a slow area, one more
+was refused, with its prices still rising. Of 35 with quick engines, none was.

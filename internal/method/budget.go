@@ -154,14 +154,22 @@ func (b *budget) affords(rounds int) bool { return b.rounds() >= rounds }
 
 func (b *budget) rounds() int { return int(b.spare() / b.roundTime()) }
 
+// affordsWaiting reports whether there is time for a run's remaining rounds at the pace of its slowest area.
+func (b *budget) affordsWaiting() bool {
+	return b.spare() >= time.Duration(b.settings.SlowAreas.WaitingRounds)*b.slowestCall()
+}
+
+func (b *budget) slowestCall() time.Duration {
+	return slices.MaxFunc(b.Paces, func(p, q pace) int { return cmp.Compare(p.usual(), q.usual()) }).usual()
+}
+
 // late reports whether the run must now do without what it can, because much of its time has gone.
 func (b *budget) late() bool { return b.Left < b.part(b.settings.Time.LateShare) }
 
 // hurried reports whether pricing must end now, for the later stages to fit before the deadline.
 func (b *budget) hurried() bool {
 	s := b.settings.Time
-	slowest := slices.MaxFunc(b.Paces, func(p, q pace) int { return cmp.Compare(p.usual(), q.usual()) }).usual()
-	return b.spare() < time.Duration(s.LaterCalls)*slowest+min(time.Duration(s.LaterRounds)*b.roundTime(), b.part(s.LateShare))
+	return b.spare() < time.Duration(s.LaterCalls)*b.slowestCall()+min(time.Duration(s.LaterRounds)*b.roundTime(), b.part(s.LateShare))
 }
 
 // searchSeconds limits a search so that an orderly end still fits after it. It is 0 if any would do.

@@ -37,6 +37,11 @@ func (m *market) mayBeInfeasible() bool {
 	return m.anywhere((*area).shortIn) || m.pricesExceed(m.settings.Price.RunawayPrices)
 }
 
+// hopelessPrices rises tenfold with each proof that a slow area has been called for in vain.
+func (r *Run) hopelessPrices() float64 {
+	return r.Settings.Price.HopelessPrices * math.Pow(10, float64(r.SlowCalls.Proofs))
+}
+
 // pricesExceed reports whether some multiplier has reached so many typical prices.
 func (m *market) pricesExceed(typicalPrices float64) bool {
 	return !m.every(func(a *area) bool { return a.Terms.Multipliers.Largest() < typicalPrices*m.TypicalPrice })

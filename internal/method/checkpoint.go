@@ -36,7 +36,7 @@ func Restore(checkpoint []byte) (*Run, error) {
 	}
 	if s := r.Settings; s.Price.HopelessPrices == 0 { // The checkpoint is from a build that lacked some of these.
 		defaults := DefaultSettings()
-		s.Price, s.IntegerOnly = defaults.Price, defaults.IntegerOnly
+		s.Price, s.IntegerOnly, s.SlowAreas = defaults.Price, defaults.IntegerOnly, defaults.SlowAreas
 	}
 	r.link()
 	for _, b := range r.Branches {

@@ -38,6 +38,8 @@ type slowCalls struct {
 	// Setbacks counts those since the one that left the areas at their LeastDistance.
 	Setbacks      int
 	LeastDistance float64
+	// Proofs counts the certificates that were asked for at hopeless prices.
+	Proofs int
 	// LastGap is the slow areas' part of the gap for which they were last called again.
 	LastGap float64
 	// InterruptedAt is the pace of the area for which an attempt was last given up.
@@ -48,6 +50,9 @@ func startPlanning(b *branch) stage {
 	calls, distance := &b.run.SlowCalls, b.Market.estimatedGap(standIn)
 	if calls.Setbacks++; calls.Count <= 1 || distance < calls.LeastDistance || plansAreNear(b) {
 		calls.LeastDistance, calls.Setbacks = distance, 0
+	}
+	if most := b.run.Settings.SlowAreas.MostSetbacks; calls.Setbacks == most && !b.run.Budget.affordsWaiting() {
+		calls.Setbacks = most - 1 // The stand-ins are then the only way to be in time.
 	}
 	calls.Count++
 	return &planning{Blind: b.Market.every(func(a *area) bool { return !a.Known || len(a.Ends) == 0 })}

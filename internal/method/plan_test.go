@@ -250,3 +250,19 @@ func TestARunGoesOnWhenASlowAreaFailsOrIgnoresATransit(t *testing.T) {
 		}
 	}
 }
+
+func TestARunWaitsForEveryAnswerOnlyIfItHasTheTime(t *testing.T) {
+	m := slowTrial(t, "east")
+	east := m.traders["east"]
+	m.watch = func() {
+		// The hub's costs swing as above, but only for so long.
+		if plans := east.calls("plan"); plans < 8 && m.area("east").StandIn {
+			m.traders["hub"].price = 60 - float64(plans*8*(plans%2))
+		} else {
+			m.traders["hub"].price = 60
+		}
+	}
+	if m.agree(200, 100, nearMW); east.calls("price") > 0 {
+		t.Errorf("it was waited for in %d rounds", east.calls("price"))
+	}
+}

@@ -64,10 +64,13 @@ func (p *pricing) step(b *branch) event {
 	// the prices are beyond any scarcity.
 	// An integer-only area answers without calling its engine.
 	cheap := m.every(func(a *area) bool { return called(a) || a.IntegerOnly })
-	suspect := testable && m.anywhere((*area).shortIn) || !testable && (cheap && m.mayBeInfeasible() || m.pricesExceed(s.HopelessPrices))
+	suspect := testable && m.anywhere((*area).shortIn) || !testable && (cheap && m.mayBeInfeasible() || m.pricesExceed(b.run.hopelessPrices()))
 	switch {
 	case priced && suspect && p.Rounds >= p.NextCertificate:
 		p.Certificate, p.NextCertificate = askForCertificate(b), p.Rounds+s.CertificatePause+p.Rounds/s.CertificatePauseDivisor
+		if !cheap && m.pricesExceed(b.run.hopelessPrices()) {
+			b.run.SlowCalls.Proofs++
+		}
 		if !m.every(called) { // Its direction changes little until the slow areas are heard again.
 			p.NextCertificate = max(p.NextCertificate, m.settings.SlowAreas.MostStaleness)
 		}

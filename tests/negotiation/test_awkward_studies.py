@@ -127,3 +127,17 @@ def test_engines_agree_across_a_tie_without_a_limit(negotiator: Path, tmp_path: 
     cheap, dear = area([40, 70], unit(100, 20)), area([60, 50], unit(100, 50))
     unlimited = study(tmp_path, ["ab"], 1e9, a=cheap, b=dear)
     assert excess_cost(unlimited, play(unlimited, negotiator, engines="ab")) < 0.01
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue H19: a slow area's price can need more calls than the deadline allows",
+)
+def test_a_price_of_shedding_is_found_beside_a_slow_area(negotiator: Path, tmp_path: Path) -> None:
+    def windy(demand_mw: float, wind_mw: float, shedding_price: float) -> Document:
+        wind = {"w": {"power_output_minimum": 0, "power_output_maximum": [wind_mw]}}
+        return area([demand_mw], renewable_generators=wind, shedding_price=shedding_price)
+
+    dark = study(tmp_path, ["ab"], 100, a=windy(21, 5.7, 10000), b=windy(19.2, 5, 20))
+    assert excess_cost(dark, play(dark, negotiator, slow="b")) < 0.01
