@@ -30,11 +30,12 @@ not in any multiplier that crosses the border.
 
 **Cost.**
 
-- `Brief.starting_flows` and `PlanKey.back_to_version` cross the border. Both say only what the area has been told before. `Basis.carried` is stored. The plan's format is unchanged.
+- `Brief.starting_flows`, `Brief.rolled_from_version` and `PlanKey.back_to_version` cross the border. They say only what the area has been told before. `Basis.carried` is stored. The plan's format is unchanged.
 - An area whose past differs from the schedule by more than 0.001 MW builds a second model, and proves each bound twice.
 - After an upgrade or a restore, the leader reads back through the versions of the present horizon, until a new one is committed.
   If some are archived, the archive is out of reach, and protocol 3 recorded no flows, runs wait for the archive.
-- The rule holds fully once the coordinator and all workers are upgraded. A unit's state that an earlier build has already bent stays
-  so until the next roll, since only that build's plan has it. A tie's is corrected.
+- After a roll, a worker also gets and reads its area's plan from before the roll. From that it corrects a unit's state that an earlier
+  build has bent. If that plan has been archived, or lost in a restore, the record stays as it is.
+- The rule holds fully once the coordinator, the gateways and the workers are upgraded.
 - An end whose own flow is up to 0.25 MW beyond a descent that is exactly tight takes a first step that is longer by as much.
   No plan could keep both its ramp and the limit.

@@ -102,11 +102,16 @@ func unpack(ctx context.Context, area publish.Area, name string, brief *pb.Brief
 			return nil, err
 		}
 	}
+	earlierPlan, err := area.RolledFromPlan(ctx, brief)
+	if err != nil {
+		return nil, err
+	}
 	response := &pb.GetInputsResponse{Area: name, Brief: brief}
-	var errs [3]error
+	var errs [4]error
 	response.AreaJson, errs[0] = decompress(inputs.AreaGzip)
 	response.PatchJson, errs[1] = decompress(inputs.PatchGzip)
 	response.BasePlanJson, errs[2] = decompress(basePlan)
+	response.RolledFromPlanJson, errs[3] = decompress(earlierPlan)
 	return response, errors.Join(errs[:]...)
 }
 

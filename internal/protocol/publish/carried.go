@@ -44,7 +44,7 @@ func (b Base) before(period int) *records.Carried {
 	if period <= 0 {
 		return b.Basis.GetCarried()
 	}
-	carried := &records.Carried{Rolled: true}
+	carried := &records.Carried{Rolled: true, Version: b.Version.GetNumber()}
 	for _, tie := range b.Basis.GetGrid().GetTies() {
 		if flows := FlowsOn([]*pb.Tie{tie}, b.Version.GetFlows()); len(flows) > 0 && period <= len(flows[0].Mw) {
 			carried.Ties = append(carried.Ties, carrying(tie, flows[0].Mw[period-1]))
@@ -125,6 +125,21 @@ func (l Ledger) continuedBy(ctx context.Context, version *pb.Version) (Base, err
 	}
 	number := cmp.Or(version.Key.GetBackToVersion(), record.GetRun().GetRequest().GetBackToVersion(), version.Key.GetBaseVersion())
 	return l.lastKnown(ctx, min(number, version.Number-1)) // An area may have made the key up, in a recollection.
+}
+
+// RolledFromPlan reads the area's plan for a brief's rolled_from_version, gzipped. It returns nil if the store
+// does not have it, since no run waits for the archive.
+func (a Area) RolledFromPlan(ctx context.Context, brief *pb.Brief) ([]byte, error) {
+	var archived uint64
+	var plan *records.Prepared
+	if brief.RolledFromVersion == 0 {
+		return nil, nil
+	}
+	err := store.Read(ctx, a.Store, store.Count(archivedKey, &archived))
+	if err == nil && brief.RolledFromVersion > archived {
+		err = store.Read(ctx, a.Store, store.One(planKey(brief.RolledFromVersion), &plan))
+	}
+	return plan.GetPlanGzip(), err
 }
 
 func (l Ledger) isArchiving(ctx context.Context) bool {

@@ -11,6 +11,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/publish"
 )
 
 // plain says nothing of the past. Its horizon of three hours began so many hours before dawn.
@@ -96,6 +97,24 @@ func TestARunThatNamesNoHorizonFollowsARoll(t *testing.T) {
 	}
 	if run := s.await(named); run.GetRefusal() != pb.Run_REFUSAL_HORIZON_MOVED {
 		t.Errorf("a run for the old horizon gave %v", run)
+	}
+}
+
+func TestWorkersAreToldWhatCameBeforeTheHorizon(t *testing.T) {
+	s := newStory(t, 3)
+	first := s.wantCommitted(s.submit(startingAt(dawn)), 1)
+	s.wantCommitted(s.submit(startingAt(dawn.Add(2*time.Hour))), 2)
+	third := s.submit(startingAt(dawn.Add(2 * time.Hour)))
+	s.until(ordersPrepare, carryOn)
+	told := false
+	for _, inputs := range s.workers[0].inputs {
+		if brief := inputs.Brief; brief.BaseVersion == 2 {
+			earlierMW := publish.PlannedFlows(inputs.RolledFromPlanJson)[first.Flows[0].Tie]
+			told = brief.StartingFlows[0].Mw[0] == first.Flows[0].Mw[1] && slices.Equal(earlierMW, first.Flows[0].Mw)
+		}
+	}
+	if s.wantCommitted(third, 3); !told {
+		t.Errorf("the worker has %v", s.workers[0].inputs)
 	}
 }
 

@@ -80,6 +80,17 @@ def test_a_rest_that_an_earlier_build_recorded_as_just_begun_excuses_a_must_run_
     assert not rules(area, version(area, plan([20 * on for on in obliged])))
 
 
+@pytest.mark.parametrize("bent", [{}, {"g": UnitState(on=False, periods=0, mw=0, reserve_mw=0)}])
+def test_a_record_that_an_earlier_build_bent_is_corrected(bent: dict[str, UnitState]) -> None:
+    earlier = version(timed(0, RUNNING), plan([90] * PERIODS))
+    base = version(timed(4, base=earlier), plan([0] * PERIODS), 4)
+    base = replace(base, initial=Initial(carried=True, flows={}, thermal=bent))
+    request = message(timed(4), unit_document(20, 100, 10), base, 0)
+    request.rolled_from_plan_json = earlier.to_json()
+    unit = AreaInputs.from_message(request).file.thermal_generators["g"]
+    assert (unit.time_up_t0, unit.power_output_t0) == (14, 90)
+
+
 def test_a_unit_that_has_been_on_for_ever_can_roll() -> None:
     unit = RUNNING | {"time_up_t0": 2**31 - 1}
     area = timed(2, unit, base=version(timed(0, unit), plan([50] * PERIODS)))

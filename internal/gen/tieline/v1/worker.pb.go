@@ -298,9 +298,11 @@ type GetInputsResponse struct {
 	// Empty if there is no scenario, or if it leaves this area alone.
 	PatchJson []byte `protobuf:"bytes,4,opt,name=patch_json,json=patchJson,proto3" json:"patch_json,omitempty"`
 	// The area's plan for `brief.base_version`. Empty if that is 0.
-	BasePlanJson  []byte `protobuf:"bytes,5,opt,name=base_plan_json,json=basePlanJson,proto3" json:"base_plan_json,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BasePlanJson []byte `protobuf:"bytes,5,opt,name=base_plan_json,json=basePlanJson,proto3" json:"base_plan_json,omitempty"`
+	// Its plan for `brief.rolled_from_version`. Empty if there is none, or if it has been archived.
+	RolledFromPlanJson []byte `protobuf:"bytes,20,opt,name=rolled_from_plan_json,json=rolledFromPlanJson,proto3" json:"rolled_from_plan_json,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetInputsResponse) Reset() {
@@ -364,6 +366,13 @@ func (x *GetInputsResponse) GetPatchJson() []byte {
 func (x *GetInputsResponse) GetBasePlanJson() []byte {
 	if x != nil {
 		return x.BasePlanJson
+	}
+	return nil
+}
+
+func (x *GetInputsResponse) GetRolledFromPlanJson() []byte {
+	if x != nil {
+		return x.RolledFromPlanJson
 	}
 	return nil
 }
@@ -688,14 +697,15 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\x0fdrop_paused_job\x18\x04 \x01(\bR\rdropPausedJob\"<\n" +
 	"\x10GetInputsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
-	"\x06inputs\x18\x02 \x01(\tR\x06inputs\"\xb2\x01\n" +
+	"\x06inputs\x18\x02 \x01(\tR\x06inputs\"\xe5\x01\n" +
 	"\x11GetInputsResponse\x12\x12\n" +
 	"\x04area\x18\x01 \x01(\tR\x04area\x12'\n" +
 	"\x05brief\x18\x02 \x01(\v2\x11.tieline.v1.BriefR\x05brief\x12\x1b\n" +
 	"\tarea_json\x18\x03 \x01(\fR\bareaJson\x12\x1d\n" +
 	"\n" +
 	"patch_json\x18\x04 \x01(\fR\tpatchJson\x12$\n" +
-	"\x0ebase_plan_json\x18\x05 \x01(\fR\fbasePlanJson\"Q\n" +
+	"\x0ebase_plan_json\x18\x05 \x01(\fR\fbasePlanJson\x121\n" +
+	"\x15rolled_from_plan_json\x18\x14 \x01(\fR\x12rolledFromPlanJson\"Q\n" +
 	"\x0eKeepJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12-\n" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\")\n" +

@@ -11,7 +11,7 @@ from tieline.area.model.mesh import Mesh
 from tieline.area.model.overhead import overhead
 from tieline.area.model.plan import Initial, Plan
 from tieline.area.model.ramp_start import RampStart, ramp_start
-from tieline.area.model.rolling import carry_ties, carry_units, initial_of, roll
+from tieline.area.model.rolling import carry_ties, carry_units, corrected, initial_of, roll
 from tieline.common.solver_interface import Engine
 from tieline.external.program import ExternalProgram
 from tieline.study import AreaFile, InputError, OwnFile, Study, parse_area
@@ -21,8 +21,8 @@ from tieline.study.own_network import own_network
 from tieline.study.placing import place
 from tieline.v1 import border_pb2, worker_pb2
 
-# Every run that follows a version reads the same plan, which has a hundred thousand numbers.
-_read_base_plan = lru_cache(maxsize=1)(Plan.from_json)
+# Every run that follows a version reads the same two plans, of a hundred thousand numbers each.
+_read_base_plan = lru_cache(maxsize=2)(Plan.from_json)
 
 
 @dataclass(frozen=True)
@@ -76,6 +76,8 @@ class AreaInputs:
             if brief.from_period > 0 or brief.start_unix_ms:
                 raise
             base = None  # Without times, a run from period 0 takes nothing from the past.
+        if base and (held := inputs.rolled_from_plan_json):
+            base = corrected(base, _read_base_plan(name, brief.periods, held), brief)
         program = ExternalProgram.from_solver(only_solver or "")
         return replace(cls.over_horizon(name, file, brief, base), program=program)
 

@@ -18,7 +18,7 @@ from tieline.common.arrays import Bools, Floats
 from tieline.study import AreaFile, OwnFile
 from tieline.study.area_file import ThermalGenerator
 from tieline.study.fields import LARGEST_COUNT
-from tieline.study.times import start_of
+from tieline.study.times import start_of, unix_ms
 from tieline.v1 import border_pb2
 
 Row = TypeVar("Row", Bools, Floats)
@@ -63,6 +63,21 @@ def roll(base: Plan, brief: border_pb2.Brief) -> Plan | None:
         series={name: later(row) for name, row in base.series.items()},
         shortage_mw={name: later(mw) for name, mw in base.shortage_mw.items()},
     )
+
+
+def corrected(base: Plan, earlier: Plan, brief: border_pb2.Brief) -> Plan:
+    """Return a plan with its units' initial state taken again from the plan before the roll.
+
+    Builds of protocol 3 recorded that state after bending it to their own run's data.
+    """
+    horizon = border_pb2.Brief(
+        periods=brief.periods, period_ms=brief.period_ms, start_unix_ms=unix_ms(base.start)
+    )
+    true = roll(earlier, horizon)
+    if not (true and true.initial and base.initial and base.initial.carried):
+        return base
+    units = base.initial.thermal | true.initial.thermal
+    return replace(base, initial=base.initial.model_copy(update={"thermal": units}))
 
 
 def _state_after(before: UnitState | None, unit: UnitPlan, periods: int) -> UnitState:

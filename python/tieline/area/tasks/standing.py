@@ -34,6 +34,6 @@ def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats
 def standing_json(inputs: AreaInputs, base_plan_json: bytes) -> bytes:
     """The base plan as this run publishes it: with the `initial` against which it was checked."""
     base = inputs.base
-    if base is None or base.initial == inputs.initial:
+    if base is None or inputs.initial is None:
         return base_plan_json
     return replace(base, initial=inputs.initial).to_json()

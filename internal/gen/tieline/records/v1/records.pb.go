@@ -333,7 +333,9 @@ type Carried struct {
 	// False if no version covered that period. The grid's flow_t0_mw then applies.
 	Rolled bool `protobuf:"varint,1,opt,name=rolled,proto3" json:"rolled,omitempty"`
 	// Any other tie carried nothing.
-	Ties          []*Carried_Tie `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
+	Ties []*Carried_Tie `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
+	// The version that covered that period, or 0 if that is not known.
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,13 @@ func (x *Carried) GetTies() []*Carried_Tie {
 		return x.Ties
 	}
 	return nil
+}
+
+func (x *Carried) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // Proposal is an agreement that the areas are asked to prepare. It is stored once all have.
@@ -1103,10 +1112,11 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	" \x01(\tR\bscenario\x127\n" +
 	"\x0ephysical_flows\x18( \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\x125\n" +
 	"\rcarried_flows\x18) \x03(\v2\x10.tieline.v1.FlowR\fcarriedFlows\x125\n" +
-	"\acarried\x18* \x01(\v2\x1b.tieline.records.v1.CarriedR\acarried\"\xb7\x01\n" +
+	"\acarried\x18* \x01(\v2\x1b.tieline.records.v1.CarriedR\acarried\"\xd1\x01\n" +
 	"\aCarried\x12\x16\n" +
 	"\x06rolled\x18\x01 \x01(\bR\x06rolled\x123\n" +
-	"\x04ties\x18\x02 \x03(\v2\x1f.tieline.records.v1.Carried.TieR\x04ties\x1a_\n" +
+	"\x04ties\x18\x02 \x03(\v2\x1f.tieline.records.v1.Carried.TieR\x04ties\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x1a_\n" +
 	"\x03Tie\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tfrom_area\x18\x02 \x01(\tR\bfromArea\x12\x17\n" +
