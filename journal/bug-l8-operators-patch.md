@@ -7,10 +7,10 @@ stored.
 
 **Cause.** Every area was sent the study's patch, and an empty one deletes.
 
-**Fix.** `loaded.json` records the digest of each patch that came from the study. An area is sent one only if that has
+**Fix.** `loaded-patches.json` records the digest of each patch that came from the study. An area is sent one only if that has
 changed, or if the area has lost it.
 
 **Test.** `test_a_load_deletes_only_the_patches_that_came_from_the_study` in `tests/cluster/test_loading.py`.
 
-**Cost.** `loaded.json` has a new field, which an earlier build cannot read. A scenario that an earlier build loaded has
-no record, so its next reload still replaces every area's patch.
+**Cost.** One more file. A scenario that an earlier build loaded has
+no record, so its next reload still replaces every area's patch. After a restore, `load` still makes a gateway's patches those of the study.

@@ -10,6 +10,7 @@ import hashlib
 import json
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -45,13 +46,16 @@ class _Loaded:
 
     @classmethod
     def read(cls, cluster: Cluster) -> _Loaded:
-        try:
-            return cls(**json.loads((cluster.folder / "loaded.json").read_bytes()))
-        except FileNotFoundError:
-            return cls()
+        loaded = cls()
+        with suppress(FileNotFoundError):
+            loaded = cls(**json.loads((cluster.folder / "loaded.json").read_bytes()))
+            loaded.patches = json.loads((cluster.folder / "loaded-patches.json").read_bytes())
+        return loaded
 
     def write(self, cluster: Cluster) -> None:
-        files.write_json(cluster.folder / "loaded.json", asdict(self))
+        fields = asdict(self)  # An earlier release could not read loaded.json with the patches.
+        files.write_json(cluster.folder / "loaded-patches.json", fields.pop("patches"))
+        files.write_json(cluster.folder / "loaded.json", fields)
 
 
 @dataclass(frozen=True)
