@@ -10,8 +10,9 @@ the inherited one passed. Even a run that priced again published a damped price 
 **Fix.** `prices.go` works out the published prices apart from the proof. On a full tie, and on any tie of a run that ends on inherited
 prices, they are the mean of what the two ends last quoted on today's data. A slow area with a full tie now answers a round of pricing
 with its old plan. If it is only asked to confirm, the marginal costs of that plan count on its full ties.
+An engine's price is taken before it is tempered.
 
-**Test.** `TestAFullTieIsPublishedAtTodaysPrices`, with and without a slow area and a fallen plan.
+**Tests.** `TestAFullTieIsPublishedAtTodaysPrices`, with and without a slow area and a fallen plan, and `TestAnEnginesPriceOnAFullTieIsNotTempered`.
 
 **Cost.** The `keep` call of a slow area with a full tie solves its relaxation too. Prices can change a little between two versions of the same data.
 An operator's own solver that returns no prices is known only to the width of its bid steps.

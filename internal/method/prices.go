@@ -18,9 +18,11 @@ func (e *equilibrium) publishedPrices() (middles, spreads table.Table) {
 		if quoted := e.Quoted[a.Index]; quoted != nil {
 			return quoted[i][t]
 		}
-		// One plan of an engine says less of its price than its damped answers do.
-		if !e.Converged || a.IntegerOnly || m.isFree(a.Ends[i].Tie, t) {
+		if !e.Converged || m.isFree(a.Ends[i].Tie, t) {
 			return a.Curve.Multipliers[i][t]
+		}
+		if a.Plan != nil && a.Plan.Multipliers != nil {
+			return a.Plan.Multipliers[i][t]
 		}
 		return a.Latest.Multipliers[i][t]
 	}

@@ -33,3 +33,19 @@ func TestAFullTieIsPublishedAtTodaysPrices(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEnginesPriceOnAFullTieIsNotTempered(t *testing.T) {
+	m := engineTrial(t, 0, "hub")
+	for _, tie := range m.grid.Ties {
+		tie.LimitMw = []float64{20, 20}
+	}
+	for _, a := range m.traders {
+		a.relaxedMW, a.committedMW, a.leastMW = 20, 20, -20
+	}
+	m.run = New(Problem{Grid: m.grid, Settings: testSettings()})
+	m.withStandingPlans().follow(m.version()).traders["hub"].price = 1000
+	const east, hub = 20 + 0.05*20, 1000 - 0.15*20
+	if got := m.version().Prices["east-hub"].Middle[0]; math.Abs(got-(east+hub)/2) > 1 {
+		t.Errorf("the price is %g", got)
+	}
+}
