@@ -21,6 +21,10 @@ be on the same disk, and the hand-over itself logs.
 `TestNobodyGivesWayOnADiskThatIsSlowForEverybody`, `TestTimeInWhichTheProcessDidNotRunIsNotPutDownToTheDisk` and
 `TestALogThatHangsHoldsNobodyUp` cover the rest. They hold etcd's locks. The review's scripts hold the system calls themselves.
 
+In a trial on a local cluster we held every `write`, `pwrite` and sync of a leader's files, its log included, then only `pwrite`, and then only `write`, at the coordinator
+and at a gateway. The next run committed within 5 s each time, a read there failed at once, and `status` named the replica. With every sync of every replica
+taking 0.4, 2.5 or 6 s, for 40 s each under writes, no leader changed.
+
 **Cost.** An idle replica syncs one byte a second, and each call on the store takes a goroutine. A position has a new field. A peer of an
 earlier build does not send it, and is taken to have a prompt disk. A follower that takes over 4 s to defragment counts as hung meanwhile.
 

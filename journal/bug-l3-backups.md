@@ -15,4 +15,7 @@ sender's disk, since earlier builds can send one from a sound disk.
 **Tests.** `TestEveryBackupOfABusyGroupCanBeRestored` has etcd take a snapshot after every four entries, and
 `TestATransferWhoseLogBeginsAfterItsDatabaseIsNoBackup` covers the check. Both fail without the fix.
 
+At 2c1d22f the same test took and restored **1,000 backups** with etcd's usual snapshots (`-backups 1000 -hasty-snapshots=false`), while four writers made 277,000
+writes of 20 KB in 20 minutes. No backup failed, every one was restored, and no replica was called damaged.
+
 **Cost.** None. Until the leader has upgraded, a backup can fail with a clear error where it was silently bad.
