@@ -12,7 +12,7 @@ reaches that far, and one that has passed the log's end stands for it. A followe
 one exception, and declines to send. The backup's check is now the one that a restore makes. A gap is not held against the
 sender's disk, since earlier builds can send one from a sound disk.
 
-**Tests.** `TestEveryBackupOfABusyGroupCanBeRestored` has etcd take a snapshot after every four entries, and
+**Tests.** `TestBackupsThatAreTakenUnderHeavyWritesCanBeRestored` has etcd take a snapshot after every four entries, and
 `TestATransferWhoseLogBeginsAfterItsDatabaseIsNoBackup` covers the check. Both fail without the fix.
 
 At 2c1d22f the same test took and restored **1,000 backups** with etcd's usual snapshots (`-backups 1000 -hasty-snapshots=false`), while four writers made 277,000

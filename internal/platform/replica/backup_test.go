@@ -16,7 +16,7 @@ var (
 	hasty   = flag.Bool("hasty-snapshots", true, "whether its log is cut after every few entries")
 )
 
-func TestEveryBackupOfABusyGroupCanBeRestored(t *testing.T) {
+func TestBackupsThatAreTakenUnderHeavyWritesCanBeRestored(t *testing.T) {
 	options := []replica.Option{replica.Hurried}
 	if *hasty {
 		options = append(options, replica.SnapshotEvery(4))
