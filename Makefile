@@ -16,7 +16,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
 .PHONY: install wheel demo docs test simulate fuzz chains faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-slow \
-	faults-hold faults-loops faults-bids faults-chains planted ablations lint format bench bench-failover proto requirements page-libraries clean go
+	faults-hold faults-loops faults-bids faults-chains faults-disks faults-archive faults-held-bids faults-copies planted ablations lint format bench bench-failover proto requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
@@ -97,6 +97,26 @@ faults-bids: install ## The first kind, with an area whose solver returns only c
 	rm -rf build/faults-bids
 	go run ./tests/faults run build/faults-bids --bids-only --faults 80 --versions 20 \
 		--stories every-leader,no-workers,bad-blackout,lost-majority $(ARGS)
+
+faults-held-bids: install ## Runs that may hold an area, beside one whose solver returns only complete plans
+	rm -rf build/faults-held-bids
+	go run ./tests/faults run build/faults-held-bids --hold --bids-only --faults 60 --versions 20 \
+		--stories held-under-load,held-between-runs,every-leader $(ARGS)
+
+faults-disks: install ## The first kind, with disks that hang
+	rm -rf build/faults-disks
+	go run ./tests/faults run build/faults-disks --hanging-disks --storm 1 --faults 60 --versions 30 \
+		--stories hung-leader-disk,hung-follower-disks $(ARGS)
+
+faults-archive: install ## A day in which the archives are mounted late, and then come and go
+	rm -rf build/faults-archive
+	go run ./tests/faults run build/faults-archive --day --unmounted-archive --storm 1 --faults 18 --versions 40 \
+		--stories absent-archive $(ARGS)
+
+faults-copies: install ## A day with events, in which requests that were answered long ago arrive again
+	rm -rf build/faults-copies
+	go run ./tests/faults run build/faults-copies --late-copies --storm 2 --faults 40 --versions 30 \
+		--stories every-leader,blackout $(ARGS)
 
 faults-chains: install ## Random chains of rolls, trips, holds and restores, with leaders that fail in every run
 	rm -rf build/faults-chains

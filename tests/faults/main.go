@@ -37,9 +37,10 @@ const defaultImproving = 2 * time.Minute
 // trial is a fault run on this machine.
 type trial struct {
 	nemesis.Plan
-	areas, workers                        int
-	daemon                                string
-	events, reactances, patient, bidsOnly bool
+	areas, workers                             int
+	daemon                                     string
+	events, reactances, patient, bidsOnly      bool
+	hangingDisks, unmountedArchive, lateCopies bool
 	// slowSolves is the least time that each solver call of the first area takes.
 	slowSolves time.Duration
 }
@@ -75,6 +76,7 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	defer func() { err = errors.Join(err, log.Close()) }()
 	options := testbed.Options{
 		Study: f.study(), Dir: f.cluster(), Daemon: t.daemon, Patient: t.patient,
+		HangingDisks: t.hangingDisks, UnmountedArchive: t.unmountedArchive,
 		Up:     []string{fmt.Sprint("--workers=", t.workers)},
 		Exited: func(exit record.Exit) { log.Add(record.Entry{Exit: &exit}) },
 	}
@@ -86,7 +88,7 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	if t.slowSolves > 0 {
 		options.Up = append(options.Up, fmt.Sprint("--solve-floor=northmarch=", t.slowSolves.Seconds()))
 	}
-	workload := load.Options{Seed: t.Seed, Day: day, Pool: t.Pool, Hold: t.Hold}
+	workload := load.Options{Seed: t.Seed, Day: day, Pool: t.Pool, Hold: t.Hold, LateCopies: t.lateCopies}
 	if t.bidsOnly {
 		workload.IntegerOnly = "northmarch"
 		options.Up = append(options.Up, "--bids-only="+workload.IntegerOnly)
@@ -130,6 +132,7 @@ func runCommand() *cobra.Command {
 		Use: "run FOLDER", Short: "Injure a new cluster on this machine, and check the record",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
+			t.events = t.events || t.lateCopies
 			t.Day = t.Day || t.events
 			return errors.Join(t.run(command.Context(), folder(args[0])), judge(folder(args[0])))
 		},
@@ -143,11 +146,14 @@ func runCommand() *cobra.Command {
 	flags.BoolVar(&t.Day, "day", false, "add a timetable, revisions, an archive, limits and revocations")
 	flags.BoolVar(&t.Pool, "pool", false, "make most runs what-ifs, and injure the workers' solvers too")
 	flags.BoolVar(&t.events, "events", false, "a day that also has outages, plain runs, and scenarios that are deleted")
+	flags.BoolVar(&t.lateCopies, "late-copies", false, "a day with events, in which old requests arrive again")
 	flags.BoolVar(&t.Hold, "hold", false, "let most runs hold an area, and take areas' workers away more often")
-	command.MarkFlagsMutuallyExclusive("day", "events", "pool", "hold")
+	command.MarkFlagsMutuallyExclusive("day", "events", "late-copies", "pool", "hold")
 	flags.BoolVar(&t.reactances, "reactances", false, "give the AC ties reactances")
 	flags.BoolVar(&t.patient, "patient", false, "let runs look for a cheaper agreement for the default time")
 	flags.BoolVar(&t.bidsOnly, "bids-only", false, "let one area's solver return only complete plans")
+	flags.BoolVar(&t.hangingDisks, "hanging-disks", false, "start the replicas so that a story can make their disks hang")
+	flags.BoolVar(&t.unmountedArchive, "unmounted-archive", false, "start the replicas without their archive, which a story mounts")
 	flags.DurationVar(&t.slowSolves, "slow-area", 0, "make every solver call of one area take this long")
 	flags.IntVar(&t.areas, "areas", 3, "areas in the study")
 	flags.IntVar(&t.workers, "workers", 2, "workers in each area")

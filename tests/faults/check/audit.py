@@ -1,7 +1,7 @@
 """Audit the results in a folder, one in each file, against a study, and print each violation.
 
 Each result is also written to a folder of its own, beside files that name its scenario and its
-first open period.
+first open period. A file may also hold a refusal that claims a proof.
 """
 
 import json
@@ -12,12 +12,22 @@ from dataclasses import replace
 from datetime import datetime
 from functools import cache, lru_cache, partial
 from hashlib import sha256
+from itertools import product
 from multiprocessing import Pool
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+from tieline.area.model.assemble import assemble_plan
+from tieline.area.model.build import build_problem
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
 from tieline.reference.audit import audit
 from tieline.reference.central import solve_central
+from tieline.solvers.plain.joint import JointModel
+from tieline.solvers.plain.search import Effort
+from tieline.solvers.problem import InfeasibleAreaError
+from tieline.solvers.program import InfeasibleError
 from tieline.study import Result, Study, load_study, parse_area, write_result
 from tieline.study.area_file import AreaFile
 from tieline.study.own_file import OwnFile
@@ -25,12 +35,12 @@ from tieline.study.own_file import OwnFile
 Read = dict[str, Any]
 
 NOISE = 1e-6  # as a share of a cost
+RIVAL_EFFORT = Effort(time_limit_s=30, gap=1e-4)
 
 
 def as_result(read: Read) -> Result:
     plans = {area: json.dumps(plan).encode() for area, plan in read["plans"].items()}
-    start = datetime.fromisoformat(read["start"]) if "start" in read else None
-    return Result(read["version"] or None, read["flows"], plans, start)
+    return Result(read["version"] or None, read["flows"], plans, start_of(read))
 
 
 @cache
@@ -59,6 +69,100 @@ def revised(folder: Path, read: Read) -> Study:
     return replace(study, areas=study.areas | areas)
 
 
+def start_of(read: Read) -> datetime | None:
+    return datetime.fromisoformat(read["start"]) if "start" in read else None
+
+
+def closed_for_outages(study: Study, read: Read) -> Study:
+    """The study over the run's horizon, without the ties that may have been out of service."""
+    grid = study.grid.at(start_of(read))
+    ties = dict(grid.ties)
+    for name, periods in read.get("closed", {}).items():
+        in_service = ~np.isin(np.arange(grid.periods), periods)
+        limits = {f: getattr(ties[name], f) * in_service for f in ("limit_mw", "reverse_limit_mw")}
+        ties[name] = ties[name].model_copy(update=limits)
+    return replace(study, grid=grid.model_copy(update={"ties": ties}))
+
+
+def rival_cost(study: Study, read: Read, base: Result | None) -> float | None:
+    """The cost of a valid schedule from the same past, if a central solve finds one."""
+    study, from_period = closed_for_outages(study, read), read["from_period"]
+    inputs = {
+        area: AreaInputs.from_study(
+            study,
+            area,
+            from_period,
+            Plan.from_json(area, study.grid.periods, base.plan_json[area]) if base else None,
+        )
+        for area in study.areas
+    }
+    try:
+        problems = {area: build_problem(each) for area, each in inputs.items()}
+        model = JointModel(problems)
+        if (on := model.commit(model.nothing_fixed(), RIVAL_EFFORT, None).on) is None:
+            return None
+        dispatch = model.solve(on.astype(np.int8)).areas
+    except (InfeasibleAreaError, InfeasibleError):
+        return None
+    plans = {area: assemble_plan(inputs[area], problems[area], dispatch[area]) for area in inputs}
+    flows_mw = {name: plans[tie.from_area].flows_mw[name] for name, tie in study.grid.ties.items()}
+    if base and from_period:  # The published past may differ a little from either end's.
+        shift = periods_between(study, base.start, study.grid.start)
+        for name, mw in flows_mw.items():
+            flows_mw[name] = np.append(base.flows_mw[name][shift:][:from_period], mw[from_period:])
+    plan_json = {area: plan.to_json() for area, plan in plans.items()}
+    verdict = audit(study, Result(None, flows_mw, plan_json, study.grid.start), from_period, base)
+    return verdict.cost if verdict.valid else None
+
+
+def periods_between(study: Study, earlier: datetime | None, later: datetime | None) -> int:
+    if earlier is None or later is None:
+        return 0
+    return round((later - earlier).total_seconds() * 1000 / study.grid.period_ms)
+
+
+def version_in(spool: Path, number: int) -> Read | None:
+    path = spool / f"version-{number}"
+    return json.loads(path.read_bytes()) if path.exists() else None
+
+
+def is_false_proof(folder: Path, spool: Path, read: Read) -> bool:
+    """A client cannot tell which past and which files a refused run had, so all must refute it."""
+    choices = read.get("possible_files", {})
+    for number, *files in product(read["possible_bases"], *choices.values()):
+        before = version_in(spool, number)
+        if number and (before is None or before.get("start", "") > read.get("start", "")):
+            return False
+        study = revised(folder, read | {"files": dict(zip(choices, files, strict=True))})
+        has_past = read["from_period"] or "start" in read
+        if rival_cost(study, read, as_result(before) if before and has_past else None) is None:
+            return False
+    return True
+
+
+def miscarried(study: Study, spool: Path, read: Read) -> Iterator[str]:
+    """Where a plan's `initial` is not what was committed for the period before its horizon."""
+    last = version_in(spool, read["base"])
+    while last and last["start"] == read["start"]:
+        last = version_in(spool, last["base"])
+    period = periods_between(study, start_of(last or read), start_of(read)) - 1
+    if not last or not 0 <= period < study.grid.periods:
+        return
+    for area, plan in read["plans"].items():
+        then, initial = last["plans"][area], plan["initial"]
+        committed = {tie: mw[period] for tie, mw in then["flows"].items()}
+        committed |= {name: unit["mw"][period] for name, unit in then["thermal"].items()}
+        recorded = initial["flows"] | {
+            name: unit["mw"] for name, unit in initial["thermal"].items()
+        }
+        for name in sorted(committed.keys() & recorded.keys()):
+            if abs(recorded[name] - committed[name]) > 0.005:
+                yield (
+                    f"carried: {read['name']}: {area} starts {name} from {recorded[name]} MW, "
+                    f"but {last['name']} left it at {committed[name]} MW"
+                )
+
+
 def violations(folder: Path, read: Read, before: Read | None) -> tuple[list[str], float | None]:
     """Each promise that a result breaks, and its cost. `before` is the one it continues."""
     scenario, from_period = read["scenario"], read["from_period"]
@@ -73,8 +177,12 @@ def violations(folder: Path, read: Read, before: Read | None) -> tuple[list[str]
 
     if not read["unbounded"] and read["gap_bound"] < 0:
         found.append(f"bounded: {read['name']}: its gap_bound is negative or not finite")
-    elif timed and not read["unbounded"]:
-        return found, None  # The central solve takes no past, and the files never stay the same.
+    elif (timed or from_period) and not read["unbounded"]:
+        least = None if read["full_size"] else rival_cost(study, read, base)
+        if least is not None:
+            found += false_bound(read, cost, least)
+        if timed:
+            return found, None  # The files never stay the same, so nothing else compares with it.
 
     if before and base and read["follows"] and before["scenario"] == scenario:
         kept = audit(study, base, from_period, base)
@@ -95,28 +203,34 @@ def problem_of(read: Read) -> str:
 
 def judge(folder: Path, out: Path, path: Path) -> tuple[list[str], Read]:
     """The violations that a result shows by itself, and what is needed to check its bound."""
-    read, before = json.loads(path.read_bytes()), None
-    if (earlier := path.with_name(f"version-{read['base']}")).exists():
-        before = json.loads(earlier.read_bytes())
-    name = read["name"]
+    read, spool = json.loads(path.read_bytes()), path.parent
+    name, before = read["name"], version_in(spool, read["base"])
+    if "possible_bases" in read:
+        refuted = f"proofs: {name}: a central solve has a valid schedule, but {read['reason']}"
+        return [refuted] * is_false_proof(folder, spool, read), {"cost": None}
     write_result(out / name, as_result(read))
     (out / f"{name}.scenario").write_text(read["scenario"])
     (out / f"{name}.from-period").write_text(str(read["from_period"]))
     found, cost = violations(folder, read, before)
+    if "start" in read:
+        found += miscarried(study_of(folder, read["scenario"]), spool, read)
     brief = {field: read[field] for field in read.keys() - {"flows", "plans", "files"}}
     return found, brief | {"cost": cost, "problem": problem_of(read)}
+
+
+def false_bound(read: Read, cost: float, least: float) -> Iterator[str]:
+    if (gap := cost - least) > (bound := read["gap_bound"]) + NOISE * cost:
+        yield f"bounded: {read['name']}: {gap:.2f} can be saved, but its bound is {bound}"
 
 
 def false_bounds(folder: Path, priced: list[Read]) -> Iterator[str]:
     """At full size the cheapest result for the same problem stands in for the central solve."""
     for read in (read for read in priced if not read["unbounded"] and read["gap_bound"] >= 0):
-        cost, bound = read["cost"], read["gap_bound"]
         if read["full_size"]:
             least = min(other["cost"] for other in priced if other["problem"] == read["problem"])
         else:
             least = central_cost(folder, read["scenario"])
-        if (gap := cost - least) > bound + NOISE * cost:
-            yield f"bounded: {read['name']}: {gap:.2f} can be saved, but its bound is {bound}"
+        yield from false_bound(read, read["cost"], least)
 
 
 def main(folder: Path, spool: Path, out: Path) -> None:

@@ -66,10 +66,10 @@ const offMW = 0.005
 
 // eachOutageInForce visits every open period of every result in which some outage binds it.
 func (h *history) eachOutageInForce(visit func(r *run, begun record.Call, period int)) {
-	endAsked := map[record.Outage]time.Time{}
-	for _, call := range slices.Backward(h.outageCalls) {
+	endsAsked := map[record.Outage][]time.Time{}
+	for _, call := range h.outageCalls {
 		if call.Op == record.EndOutage {
-			endAsked[call.Outage] = call.Start
+			endsAsked[call.Outage] = append(endsAsked[call.Outage], call.Start)
 		}
 	}
 	recorded := h.answered(record.BeginOutage)
@@ -81,7 +81,11 @@ func (h *history) eachOutageInForce(visit func(r *run, begun record.Call, period
 			}
 		}
 		for _, begun := range recorded {
-			if ended, asked := endAsked[begun.Outage]; !begun.End.Before(filesAsOf) || asked && ended.Before(r.known.End) {
+			// An outage may be recorded again after it was ended, and that earlier request then ends nothing.
+			ended := slices.ContainsFunc(endsAsked[begun.Outage], func(asked time.Time) bool {
+				return asked.After(begun.Start) && asked.Before(r.known.End)
+			})
+			if !begun.End.Before(filesAsOf) || ended {
 				continue
 			}
 			for period := int(r.FromPeriod); period < h.Setup.Periods; period++ {

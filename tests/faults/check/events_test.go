@@ -62,6 +62,10 @@ func TestDoctoredEventsBreakExactlyTheirPromises(t *testing.T) {
 			s.recordOutage(span(26, 27), "ns", "")
 			s.add(record.Call{Span: span(28, 29), Op: record.EndOutage, Outage: s.first(record.BeginOutage).Outage})
 		}, []string{"outages"}},
+		{"a late copy ends an outage that was recorded again", func(s *story) {
+			s.add(record.Call{Span: span(26.2, 26.4), Op: record.EndOutage, Outage: s.recordOutage(span(26, 26.1), "ns", "")})
+			s.recordOutage(span(26.5, 27), "ns", "")
+		}, []string{"outages"}},
 		{"a version drops an outage that bound the one before", func(s *story) {
 			s.add(record.Call{Span: span(5, 5.1), Op: record.Submit, Request: record.Request{Key: "2", Deadline: record.Patient, Plain: true}, Code: record.NoReply})
 			s.add(record.Call{Span: span(7, 8), Op: record.BeginOutage, Outage: record.Outage{Span: span(0, 30), Name: "ns"}})

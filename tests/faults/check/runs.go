@@ -151,7 +151,7 @@ func survives(h *history, complain complain) {
 		case r.Refusal == "cancelled" && cancelled:
 		case r.Refusal == "deadline" && (r.request.Deadline < record.Patient || h.dueWithItsFirstPeriod(r)):
 		case (r.Refusal == "cancelled" || r.Refusal == "bad input") && h.scenarioDeleted(r):
-		// Every scenario has a schedule, but not from every past.
+		// Every scenario has a schedule, but not from every past. The validator judges these proofs.
 		case r.Refusal == "no agreement" && r.request.FromPeriod > 0:
 		// Across a roll even period 0 has a past.
 		case r.Refusal == "no agreement" && h.byVersion[1] != nil && r.Start.After(h.byVersion[1].Start):

@@ -17,7 +17,7 @@ import (
 	"tieline/tests/faults/record"
 )
 
-// Result is a version or a what-if, put together from what the clients read.
+// Result is a version, a what-if or a refusal that claims a proof, put together from what the clients read.
 type Result struct {
 	Name       string                     `json:"name"`
 	Version    uint64                     `json:"version"`
@@ -37,6 +37,12 @@ type Result struct {
 	// In a day of operation a result has a horizon, and the files that its areas say they used.
 	Start time.Time                  `json:"start,omitzero"`
 	Files map[string]json.RawMessage `json:"files,omitempty"`
+	// Closed has the periods in which each tie may have had an outage.
+	Closed map[string][]int `json:"closed,omitempty"`
+	// A refusal has its reason, and the versions and the files that the run may have had.
+	Reason        string                       `json:"reason,omitempty"`
+	PossibleBases []uint64                     `json:"possible_bases,omitempty"`
+	PossibleFiles map[string][]json.RawMessage `json:"possible_files,omitempty"`
 }
 
 // Validate returns what is wrong with the results, each as "PROMISE: evidence".
@@ -93,14 +99,11 @@ func (h *history) results() []Result {
 	results := []Result{}
 	for _, r := range h.scheduled() {
 		result := Result{
-			Name: r.request.Key, Version: r.Version, Scenario: r.request.Scenario,
+			Name: r.request.Key, Version: r.Version, Scenario: r.studyScenario(),
 			FromPeriod: r.request.FromPeriod, Flows: h.flows(r.Flows), Plans: map[string]json.RawMessage{},
 			GapBound: r.GapBound, FullSize: h.Setup.FullSize, Start: r.Start, Files: map[string]json.RawMessage{},
 		}
-		result.Unbounded = h.explainsNoBound(r)
-		if strings.HasPrefix(result.Scenario, record.Fleeting) {
-			result.Scenario = ""
-		}
+		result.Unbounded, result.Closed = h.explainsNoBound(r), h.mayBeClosed(r)
 		for _, call := range r.calls {
 			if call.Op == record.ReadInputs && call.Code == "" {
 				result.Base, result.Files[h.group(call)] = call.Base, h.Bodies[call.Body]
@@ -117,5 +120,5 @@ func (h *history) results() []Result {
 		}
 		results = append(results, result)
 	}
-	return results
+	return append(results, h.proofs()...)
 }

@@ -65,6 +65,8 @@ type Options struct {
 	Pool bool
 	// Hold makes most runs allow an area to be held.
 	Hold bool
+	// LateCopies adds to a day with events a dispatcher whose requests arrive again, long after their answers.
+	LateCopies bool
 	// FullSize, unless nil, has the clients that fit a study of that size.
 	FullSize *FullSize
 	// IntegerOnly is only recorded, for the checker.
@@ -97,6 +99,9 @@ func Start(ctx context.Context, cluster *testbed.Layout, study string, o Options
 		clients = append(slices.Clone(dispatchers[1:]), crowd)
 		if l.day.Events {
 			clients = append(clients, eventDispatchers...)
+		}
+		if o.LateCopies {
+			clients = append(slices.DeleteFunc(clients, func(d dispatcher) bool { return d.name == "tie outages" }), lateCopies)
 		}
 		l.beginDay()
 	}

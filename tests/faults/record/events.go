@@ -6,6 +6,9 @@ const (
 	EndOutage      Op = "end an outage"
 	LoadScenario   Op = "load a scenario"
 	DeleteScenario Op = "delete a scenario"
+	ReadMark       Op = "read a mark"
+	// LateCopy is a request that was answered long ago, and that the network delivers once more.
+	LateCopy Op = "late copy"
 	// SubmitDeleted asks for a run of a scenario whose deletion has been acknowledged.
 	SubmitDeleted Op = "submit a deleted scenario"
 )

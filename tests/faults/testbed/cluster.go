@@ -23,6 +23,8 @@ type Cluster struct {
 
 	daemon string
 	exited func(record.Exit)
+	// syncs is nil unless disks can hang.
+	syncs *syncGate
 
 	mu        sync.Mutex
 	processes map[*Node]*process
@@ -35,6 +37,10 @@ type Options struct {
 	Up []string
 	// Patient leaves runs the default time to look for a cheaper agreement. Otherwise they have 3 s.
 	Patient bool
+	// HangingDisks makes HangDisks possible, at a small cost to every sync.
+	HangingDisks bool
+	// UnmountedArchive gives each replica a mount point of its own for its archive, with nothing mounted yet.
+	UnmountedArchive bool
 	// Daemon is the tielined to run, which may be one with a planted bug.
 	Daemon string
 	// Configure, unless nil, may change the file of each replica.
@@ -61,9 +67,17 @@ func Start(o Options) (*Cluster, error) {
 	c := &Cluster{
 		Layout: layout, daemon: o.Daemon, exited: o.Exited, processes: map[*Node]*process{},
 	}
+	if o.HangingDisks {
+		if c.syncs, err = newSyncGate(); err != nil {
+			return nil, err
+		}
+	}
 	c.Network = newNetwork(c.holderOf)
 	for _, node := range c.Replicas() {
 		err = errors.Join(err, c.interpose(node, o.Configure), node.SetClock(0))
+		if o.UnmountedArchive {
+			err = errors.Join(err, c.addMountPoint(node))
+		}
 	}
 	if err = errors.Join(err, c.Revive(c.Nodes...)); err != nil {
 		c.Close()

@@ -55,7 +55,11 @@ func (c *Cluster) launch(node *Node) error {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := command.Start(); err != nil {
+	start := (*exec.Cmd).Start
+	if c.syncs != nil && !node.IsWorker() {
+		start = c.syncs.start
+	}
+	if err := start(command); err != nil {
 		log.Close()
 		return err
 	}

@@ -1,0 +1,76 @@
+"""The part of the fault checker that needs a solver notices false claims about runs with a past."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import pytest
+from tieline.reference.central import solve_central
+from tieline.study import load_study
+
+from tests.catalogue import TINY
+from tests.cluster.rig import write_json
+from tests.faults.check.audit import judge
+
+FIRST, ROLLED = "2030-01-01T00:00:00Z", "2030-01-01T02:00:00Z"
+
+
+class Spool:
+    """Version 1 is the optimum of two areas, of which the cheap north exports to the south."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._study = folder, folder / "study"
+        TINY["pair"].study.write(self._study)
+        grid = json.loads((self._study / "grid.json").read_bytes())
+        write_json(self._study / "grid.json", grid | {"start": FIRST})
+        self.ties = list(grid["ties"])
+        closed = {tie: {"limit_mw": 0, "reverse_limit_mw": 0} for tie in self.ties}
+        write_json(self._study / "scenarios/closed/grid.json", {"ties": closed})
+        write_json(self._study / "scenarios/short/areas/south.json", {"demand": 1e6})
+
+    def optimum(self, version: int, scenario: str | None = None) -> dict[str, Any]:
+        result = solve_central(load_study(self._study, scenario)).result
+        assert result
+        flows = {tie: list(mw) for tie, mw in result.flows_mw.items()}
+        plans = {area: json.loads(text) for area, text in result.plan_json.items()}
+        names = {"name": f"version-{version}", "version": version, "base": version - 1}
+        return names | {"flows": flows, "plans": plans}
+
+    def broken(self, promise: str, read: dict[str, Any]) -> list[str]:
+        usual = {"scenario": "", "from_period": 0, "start": FIRST, "gap_bound": 0, "base": 0}
+        flags = dict.fromkeys(("unbounded", "full_size", "follows"), False)
+        write_json(path := self._folder / "spool" / read["name"], usual | flags | read)
+        found, _ = judge(self._study, self._folder, path)
+        return [line for line in found if line.startswith(promise)]
+
+
+@pytest.fixture
+def spool(tmp_path: Path) -> Spool:
+    return Spool(tmp_path)
+
+
+def test_the_bound_of_a_timed_intraday_version_is_judged(spool: Spool) -> None:
+    assert spool.broken("", spool.optimum(1, "closed") | {"scenario": "closed"}) == []
+    without_trade = spool.optimum(2, "closed") | {"from_period": 2}
+    assert len(spool.broken("bounded", without_trade)) == 1
+    assert spool.broken("", without_trade | {"gap_bound": 1e9}) == []
+    assert spool.broken("", without_trade | {"closed": {tie: [2, 3] for tie in spool.ties}}) == []
+
+
+def test_a_proof_is_refuted_only_if_a_schedule_exists(spool: Spool) -> None:
+    assert spool.broken("", spool.optimum(1)) == []
+    claim = {
+        "name": "run",
+        "from_period": 2,
+        "possible_bases": [1],
+        "reason": "no agreement exists",
+    }
+    assert len(spool.broken("proofs", claim)) == 1
+    assert len(spool.broken("proofs", claim | {"start": ROLLED, "from_period": 1})) == 1
+    assert spool.broken("proofs", claim | {"scenario": "short"}) == []
+
+
+def test_a_rolled_plan_must_start_from_what_was_committed(spool: Spool) -> None:
+    assert spool.broken("", spool.optimum(1)) == []
+    assert spool.broken("carried", spool.optimum(2)) == []
+    assert spool.broken("carried", spool.optimum(2) | {"start": ROLLED})
