@@ -101,7 +101,7 @@ faults-bids: install ## The first kind, with an area whose solver returns only c
 faults-held-bids: install ## Runs that may hold an area, beside one whose solver returns only complete plans
 	rm -rf build/faults-held-bids
 	go run ./tests/faults run build/faults-held-bids --hold --bids-only --faults 60 --versions 20 \
-		--stories held-under-load,held-between-runs,every-leader $(ARGS)
+		--stories held-under-load,held-between-runs,failover-before-decision $(ARGS)
 
 faults-disks: install ## The first kind, with disks that hang
 	rm -rf build/faults-disks

@@ -136,14 +136,21 @@ func rolling(h *history, complain complain) {
 	}
 }
 
-// rolledPast reports whether a version had committed that the run cannot follow: one with a later
-// horizon or, for a slot or a plain run that began with too little past to keep, one that gave it more.
+// rolledPast reports whether a version had committed that the run cannot follow. A what-if stays on its
+// own horizon. A slot or a plain run follows any version that leaves it a period to plan.
 func (h *history) rolledPast(r *run) bool {
 	kept, keepsUntil := h.byVersion[r.Latest], r.request.Slot.End
-	if r.request.Plain {
-		keepsUntil = slices.MaxFunc([]time.Time{r.Submitted, r.Decided.Add(-h.period())}, time.Time.Compare)
+	if kept == nil || r.request.WhatIf {
+		return false
 	}
-	return kept != nil && (kept.Start.After(r.Start) || h.plansFrom(r).Before(keepsUntil) && kept.known.Overlaps(r.known))
+	if r.request.Plain {
+		keepsUntil = r.Decided.Add(skew)
+	}
+	if keepsUntil.IsZero() {
+		return kept.Start.After(r.Start)
+	}
+	lastBegins := slices.MaxFunc([]time.Time{r.Start, kept.Start}, time.Time.Compare).Add(2*h.Setup.Day.Length - h.period())
+	return lastBegins.Before(keepsUntil) && kept.known.Overlaps(r.known)
 }
 
 func (h *history) period() time.Duration {

@@ -110,6 +110,18 @@ func TestDoctoredDaysBreakExactlyTheirPromises(t *testing.T) {
 			s.run(patient, 90, refused("horizon moved", 3))
 			s.alter(patient.Key, func(r *record.Run) { r.Start = at(0) })
 		}, []string{"survives"}},
+		{"a roll refuses a run on the horizon before", func(s *story) {
+			s.run(patient, 90, refused("horizon moved", 3))
+			s.alter(patient.Key, func(r *record.Run) { r.Start = at(-80) })
+		}, nil},
+		{"a roll refuses a what-if", func(s *story) {
+			s.run(record.Request{Key: "3", Deadline: record.Patient, WhatIf: true}, 90, refused("horizon moved", 3))
+			s.alter("3", func(r *record.Run) { r.Start = at(-80) })
+		}, []string{"survives"}},
+		{"a roll refuses a plain run that could follow it", func(s *story) {
+			s.run(record.Request{Key: "3", Deadline: record.Patient, Plain: true}, 90, refused("horizon moved", 3))
+			s.alter("3", func(r *record.Run) { r.Start = at(-80) })
+		}, []string{"survives"}},
 		{"a run has an old revision", func(s *story) { s.first(record.ReadInputs).Body = "file 1" }, []string{"revisions"}},
 		{"a run takes up a new revision", func(s *story) { s.first(record.ReadInputs).Body = "file 3" }, []string{"revisions"}},
 		{"a version has an older revision than the one before", func(s *story) {

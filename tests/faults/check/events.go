@@ -23,12 +23,31 @@ func passedHours(h *history, complain complain) {
 			continue
 		}
 		opens, plannedUntil := h.plansFrom(r), before.Start.Add(2*h.Setup.Day.Length)
-		if opens.Before(r.Submitted) && opens.Before(plannedUntil) || r.FromPeriod > 0 && opens.Sub(r.Submitted) > h.period()+skew {
+		chosenBy := r.Submitted
+		if h.choseAgain(r) {
+			chosenBy = r.Decided
+		}
+		if opens.Before(r.Submitted) && opens.Before(plannedUntil) || r.FromPeriod > 0 && opens.Sub(chosenBy) > h.period()+skew {
 			complain("%s, submitted at %s, plans from %s", r, clock(r.Submitted), clock(opens))
 		} else if over := opens.Add(h.period()); opens.Before(plannedUntil) && r.Deadline.After(over) {
 			complain("%s is due at %s, but its first open period is over at %s", r, clock(r.Deadline), clock(over))
 		}
 	}
+}
+
+// choseAgain reports whether a plain run was overtaken, and was accepted with another first period than
+// it had in the end, or at least not seen with that one before the other run ended.
+func (h *history) choseAgain(r *run) bool {
+	if !r.request.Plain || !h.overtaken(r, r.known.End) {
+		return false
+	}
+	first := r.calls[slices.IndexFunc(r.calls, func(c record.Call) bool { return c.Run.ID != "" })]
+	return !first.Run.Start.Equal(r.Start) || first.Run.FromPeriod != r.FromPeriod || h.overtaken(r, first.End)
+}
+
+// broughtForward reports whether a reply came before the run chose its past again, and so had a later deadline.
+func (h *history) broughtForward(r *run, heard record.Run) bool {
+	return heard.Outcome == "" && heard.Deadline.After(r.Deadline) && h.choseAgain(r) && h.dueWithItsFirstPeriod(r)
 }
 
 // dueWithItsFirstPeriod reports whether the service has brought a plain run's deadline forward, as it may.

@@ -75,6 +75,9 @@ func TestDoctoredEventsBreakExactlyTheirPromises(t *testing.T) {
 		{"a plain run rewrites the past", func(s *story) { s.makePlain(1, 20) }, []string{"deadline", "passed hours"}},
 		{"a plain run keeps too much", func(s *story) { s.makePlain(4, 50) }, []string{"passed hours"}},
 		{"a plain run may outlast its first period", func(s *story) { s.makePlain(2, 20+(10*time.Minute).Seconds()) }, []string{"passed hours"}},
+		{"a plain run's deadline changes though nothing overtook it", func(s *story) {
+			s.again(0, span(20.2, 20.3)).Run.Deadline = at(620)
+		}, []string{"one outcome"}},
 		{"a plain run is given too little time", func(s *story) { s.makePlain(2, 25) }, []string{"deadline"}},
 		{"a plain run is turned away with periods left", turnAway(100), []string{"honest errors", "one outcome"}},
 		{"a deleted scenario is accepted", func(s *story) { s.first(record.SubmitDeleted).Code = "" }, []string{"deleted"}},

@@ -111,7 +111,28 @@ func (n *Nemesis) renewAll(group string) (err error) {
 }
 
 // requestedStories are told only by name, so that a seed's day stays as it was.
-var requestedStories = []story{{"revised-meanwhile", (*Nemesis).revisedMeanwhile}}
+var requestedStories = []story{
+	{"revised-meanwhile", (*Nemesis).revisedMeanwhile},
+	{"failover-before-decision", (*Nemesis).failoverBeforeDecision},
+}
+
+// failoverBeforeDecision keeps an area from voting until the search for a cheaper agreement is over, and
+// then kills the coordinator's leader. The next must take up any run that had an agreement. Whether
+// one has is up to chance, so this is done several times.
+func (n *Nemesis) failoverBeforeDecision(random *rand.Rand, _ int) (err error) {
+	for i := 0; err == nil && i < 6; i++ {
+		area := load.Pick(random, n.cluster.Groups()[1:])
+		silent := strike{injury: pause, victims: n.cluster.Members(area), disables: []string{area}}
+		load.Sleep(n.ctx, load.Between(random, time.Second, 3*time.Second))
+		err = n.during(random, silent, func() error {
+			load.Sleep(n.ctx, 4*time.Second)
+			leader := strike{injury: kill, victims: n.byRank(record.Coordinator)[:1], leader: true}
+			return n.during(random, leader, func() error { return n.wait(3 * time.Second) })
+		})
+		err = errors.Join(err, n.recovered())
+	}
+	return err
+}
 
 // revisedMeanwhile holds up a run that is under way until an area has a newer file, and a new leader.
 func (n *Nemesis) revisedMeanwhile(random *rand.Rand, _ int) error {
