@@ -41,7 +41,7 @@ func (r *Replica) Commit() { r.etcd.Load().server.Backend().ForceCommit() }
 func (r *Replica) BetweenCommits(call func() error) error {
 	e := r.etcd.Load()
 	if e == nil {
-		return errors.New("etcd has not started")
+		return call() // Nothing commits before etcd has started.
 	}
 	batch := e.server.Backend().BatchTx()
 	batch.LockOutsideApply()
