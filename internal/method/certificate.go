@@ -55,12 +55,17 @@ func askForCertificate(b *branch) *certificate {
 	prices := m.meanMultipliers()
 	size := prices.Largest()
 	ordinary := max(s.OrdinaryShare*size, s.OrdinaryPrices*m.TypicalPrice)
-	c := &certificate{Direction: prices.Map(func(k, t int) float64 {
+	return askAlong(b, prices.Map(func(k, t int) float64 {
 		if math.Abs(prices[k][t]) <= ordinary {
 			return 0
 		}
 		return prices[k][t] / size
-	})}
+	}))
+}
+
+// askAlong opens a certificate. Any direction gives a true proof or none.
+func askAlong(b *branch, direction table.Table) *certificate {
+	m, c := b.Market, &certificate{Direction: direction}
 	b.ask(func(a *area) *pb.Task {
 		return &pb.Task{Kind: &pb.Task_Certify{Certify: &pb.CertifyTask{
 			Direction: m.coupling.Rows(a.Index, c.Direction).Flatten(), TargetsMw: a.Terms.ExportsMW.Flatten(),

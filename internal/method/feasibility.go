@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/coupling"
+	"tieline/internal/method/table"
 )
 
 // A feasibilityCheck brings the relaxations together under growing weights, until they agree exactly
@@ -13,20 +15,60 @@ import (
 type feasibilityCheck struct {
 	Rounds, RoundsSinceTry int
 	Certificate            *certificate
+	// Guess is set if some area has a stand-in, and so cannot take those rounds. It is the one direction that is tried.
+	Guess table.Table
 }
 
 // feasibilityInDoubt waits for a second failure in a real network, whose relaxations take minutes to agree exactly.
 func feasibilityInDoubt(b *branch) bool {
 	r := b.run
 	waits := r.Budget.ManyTies && r.Budget.dear() && b.Attempt.Number == 0
-	return r.Best == nil && !r.FeasibilityChecked && !r.Budget.hurried() && !waits && b.Market.every(called) &&
+	return r.Best == nil && !r.FeasibilityChecked && !r.Budget.hurried() && !waits &&
 		r.Settings.Price.FeasibilityRounds > 0
 }
 
 func startFeasibilityCheck(b *branch) stage {
 	b.run.FeasibilityChecked = true
+	f := &feasibilityCheck{}
+	if !b.Market.every(called) {
+		f.Guess = b.Stage.(*confirming).Pump.unbalancedZones(b)
+	}
 	b.returnToEquilibrium()
-	return &feasibilityCheck{}
+	return f
+}
+
+// unbalancedZones guesses the direction in which the multipliers would run away, from the periods that the pump could
+// not close. It is the same on every tie of the areas that could still have passed the mismatch among themselves.
+func (p *pump) unbalancedZones(b *branch) table.Table {
+	m := b.Market
+	direction := table.Zeros(len(m.coupling.Ties), m.coupling.Periods)
+	for t, misses := range p.Misses {
+		if 2*misses < slices.Max(p.Misses) {
+			continue
+		}
+		sign, zone := math.Copysign(1, p.Pushes.Net(t)), []*area{}
+		for _, a := range m.Areas {
+			if a.shortIn(t) {
+				sign, zone = -1, append(zone, a)
+			} else if slices.ContainsFunc(a.Ends, func(end coupling.End) bool { return p.Pushes[end.Tie][t] != 0 && m.isFree(end.Tie, t) }) {
+				zone = append(zone, a)
+			}
+		}
+		for k, pushes := range p.Pushes {
+			if pushes[t] != 0 {
+				direction[k][t] = sign
+			}
+		}
+		for n := 0; n < len(zone); n++ {
+			for i, end := range zone[n].Ends[:zone[n].Ties] {
+				direction[end.Tie][t] = sign
+				if other, _ := m.neighbour(zone[n], i); m.isFree(end.Tie, t) && !slices.Contains(zone, other) {
+					zone = append(zone, other)
+				}
+			}
+		}
+	}
+	return direction
 }
 
 func (*feasibilityCheck) name() stageName { return feasibilityStage }
@@ -34,6 +76,13 @@ func (*feasibilityCheck) name() stageName { return feasibilityStage }
 func (f *feasibilityCheck) step(b *branch) event {
 	if f.Certificate.proves(b) {
 		return infeasible
+	}
+	if f.Guess != nil {
+		if f.Certificate != nil {
+			return finished
+		}
+		f.Certificate = askAlong(b, f.Guess)
+		return pending
 	}
 	f.Certificate = nil
 	m, s := b.Market, b.run.Settings

@@ -59,11 +59,15 @@ def study(folder: Path, ties: list[str], limit_mw: float, **areas: Document) -> 
     return load_study(folder)
 
 
-def play(study: Study, negotiator: Path, slow: str = "", engines: str = "") -> Rehearsal:
+def play(
+    study: Study, negotiator: Path, slow: str = "", engines: str = "", deadline_s: float = 900
+) -> Rehearsal:
     def floor(area: str, _seconds: float) -> float:
         return 40 if area in slow else 2
 
-    setting = Setting(negotiator, floor=floor, bids_only=tuple(engines), improve_for_s=0)
+    setting = Setting(
+        negotiator, deadline_s=deadline_s, floor=floor, bids_only=tuple(engines), improve_for_s=0
+    )
     return rehearse(study, setting)
 
 
@@ -104,10 +108,14 @@ def test_a_proof_names_the_period_in_which_an_engines_area_is_short(
     assert str(run.reason).endswith(": b is short in period 0; tie ab0 in period 0")
 
 
-def test_a_small_shortage_is_proved_across_many_ties(negotiator: Path, tmp_path: Path) -> None:
+@pytest.mark.parametrize(("ties", "slow", "engines"), [(9, "", ""), (2, "b", ""), (2, "", "ab")])
+def test_a_small_shortage_is_proved(
+    ties: int, slow: str, engines: str, negotiator: Path, tmp_path: Path
+) -> None:
     exporter = area([1000] * 4, unit(2000, 20))
     importer = area([1500, 1500, 3003, 1500], unit(2000, 50))
-    run = play(study(tmp_path, ["ab"] * 9, 200, a=exporter, b=importer), negotiator)
+    short = study(tmp_path, ["ab"] * ties, 1800 / ties, a=exporter, b=importer)
+    run = play(short, negotiator, slow, engines, deadline_s=1800)
     assert "no agreement exists" in str(run.reason)
     assert str(run.reason).endswith("period 2")
 
