@@ -24,7 +24,7 @@ var plantedBugs = []struct {
 	},
 	{
 		"an area in doubt gives a stale read", "protocol/publish/area.go",
-		"s.member && len(s.prepared) == 0 {", "s.member && len(s.prepared) >= 0 {", wholeVersions,
+		"s.member && len(s.prepared) == 0 && !doubted {", "s.member && len(s.prepared) >= 0 && !doubted {", wholeVersions,
 	},
 	{
 		"an area votes before its plan is durable", "protocol/publish/area.go",
