@@ -22,6 +22,9 @@ it can pass. The bound for the gap, and any proof that no agreement exists, come
 published flow alone. They are therefore true for the published past, and for any narrower one. New plans that miss the base
 version's flows no longer beat plans that agree exactly.
 
+The method gives a tie that has tripped the same flows as its ends do. It used to drop that ramp altogether. A random chain then found
+a run whose ends agreed, while the targets crept towards them until the deadline.
+
 We considered having the coordinator add an allowance to the bound. It cannot: the worth of a ramp that binds inside one area is
 not in any multiplier that crosses the border.
 
@@ -30,7 +33,7 @@ not in any multiplier that crosses the border.
 
 **Cost.**
 
-- `Brief.starting_flows`, `Brief.rolled_from_version` and `PlanKey.back_to_version` cross the border. They say only what the area has been told before. `Basis.carried` is stored. The plan's format is unchanged.
+- `Brief.starting_flows`, `Brief.rolled`, `Brief.rolled_from_version` and `PlanKey.back_to_version` cross the border. They say only what the area has been told before. `Basis.carried` is stored. The plan's format is unchanged.
 - An area whose past differs from the schedule by more than 0.001 MW builds a second model, and proves each bound twice.
 - After an upgrade or a restore, the leader reads back through the versions of the present horizon, until a new one is committed.
   If some are archived, the archive is out of reach, and protocol 3 recorded no flows, runs wait for the archive.

@@ -87,7 +87,7 @@ func readTie(public *pb.Tie, fromPeriod int, base []*pb.Flow) Tie {
 	case fromPeriod <= len(past):
 		tie.InitialMW = past[fromPeriod-1]
 	}
-	tie.dropUnreachableRamps()
+	tie.allowForThePast()
 	return tie
 }
 

@@ -69,7 +69,7 @@ func TestTheFirstRampStartsFromTheFlowBeforeIt(t *testing.T) {
 		{"an unknown flow", nil, 0, 0, 0},
 		{"flow_t0_mw", proto.Float64(-80), 0, 0, -50},
 		{"the base version's flow", proto.Float64(-80), 1, 70, 40},
-		{"a flow that no ramp brings within today's limits", nil, 1, 500, 0},
+		{"a flow that no ramp brings within today's limits", nil, 1, 500, 100},
 	} {
 		tie.FlowT0Mw = c.flowT0MW
 		coupling := New(grid, c.fromPeriod, &pb.Flow{Tie: "t", Mw: []float64{c.pastMW, 0, 0}})
@@ -103,6 +103,18 @@ func TestRepeatedClearingsEndAtTheBestFlowsOnARampWithAReactance(t *testing.T) {
 	for period, mw := range flowsMW[0] {
 		if math.Abs(mw-100*float64(period+1)) > 1e-3 {
 			t.Fatalf("the flows are %v", flowsMW[0])
+		}
+	}
+}
+
+func TestADescentThatRoundingHasStrandedKeepsItsRamps(t *testing.T) {
+	limitsMW, rampsMW := []float64{100, 100, 0}, []float64{30, 30, 30}
+	tie := &pb.Tie{FromArea: "east", ToArea: "hub", LimitMw: limitsMW, ReverseLimitMw: limitsMW, RampMw: rampsMW}
+	for _, mw := range []float64{90 + 1e-12, 90.012} {
+		tie.FlowT0Mw = proto.Float64(mw)
+		got := New(&pb.Grid{Periods: 3, Areas: []string{"east", "hub"}, Ties: []*pb.Tie{tie}}, 0).Project(table.Table{{100, 100, 0}})[0]
+		if got[0] > 60.02 || got[1] > 30.02 {
+			t.Errorf("from %v MW the most that it may carry is %v", mw, got)
 		}
 	}
 }

@@ -10,19 +10,39 @@ import (
 // RoundingMW is how far a valid plan may pass a limit or a ramp.
 const RoundingMW = 0.005
 
-// dropUnreachableRamps makes sure that the tie has some allowed flows, and all that its ends allow. A tie that
-// trips goes to zero at once, whatever its ramp. If only rounding has stranded it, its ends spread that over the
-// steps before. If the ramp is instead a mistake in the files, the areas say so.
-func (tie Tie) dropUnreachableRamps() {
-	low, high, eased := tie.InitialMW, tie.InitialMW, 0
-	for t, ramp := range tie.RampMW {
-		if low, high = max(low-ramp, tie.LowMW[t]), min(high+ramp, tie.HighMW[t]); low > high {
-			for ; eased < t && low-high > 1e-9; eased++ {
-				tie.RampMW[eased] += RoundingMW
-			}
-			tie.RampMW[t], low, high = math.Inf(1), tie.LowMW[t], tie.HighMW[t]
+// allowForThePast gives the tie the same allowed flows as its ends do. With fewer the bound would be false. With
+// many more the targets would leave what either end can do, and only creep back.
+//
+// A tie that has tripped moves to the nearer limit at once. One that only rounding has stranded spreads that
+// over its steps. If a ramp is instead a mistake in the files, it is dropped here, and the areas say so.
+func (tie *Tie) allowForThePast() {
+	reachableMW := table.Clamp(tie.InitialMW, tie.LowMW[0]-tie.RampMW[0], tie.HighMW[0]+tie.RampMW[0])
+	if math.Abs(reachableMW-tie.InitialMW) > RoundingMW {
+		tie.InitialMW = reachableMW
+	}
+	statedMW := slices.Clone(tie.RampMW)
+	for t, shortMW := tie.firstStranded(); t >= 0; t, shortMW = tie.firstStranded() {
+		const leastMW = 1e-9 // which no sum of ramps loses again
+		eased := false
+		for before, ramp := range tie.RampMW[:t+1] {
+			tie.RampMW[before] = min(ramp+shortMW+leastMW, statedMW[before]+RoundingMW)
+			eased = eased || tie.RampMW[before] > ramp
+		}
+		if !eased {
+			tie.RampMW[t], statedMW[t] = math.Inf(1), math.Inf(1)
 		}
 	}
+}
+
+// firstStranded returns the first period whose limits the ramps do not reach, or -1, and by how much they miss.
+func (tie Tie) firstStranded() (period int, shortMW float64) {
+	low, high := tie.InitialMW, tie.InitialMW
+	for t, ramp := range tie.RampMW {
+		if low, high = max(low-ramp, tie.LowMW[t]), min(high+ramp, tie.HighMW[t]); low > high && !math.IsInf(ramp, 1) {
+			return t, low - high
+		}
+	}
+	return -1, 0
 }
 
 // breaksRamps allows for a solver's tolerance, since the flows may be an area's own.

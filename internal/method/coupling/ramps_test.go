@@ -29,7 +29,7 @@ func TestProjecting(t *testing.T) {
 func TestAForcedFlowThatNoRampReachesStillLeavesFlows(t *testing.T) {
 	c := oneTie([]float64{0, 100}, []float64{10, 10})
 	c.Ties[0].LowMW[1] = 80
-	c.Ties[0].dropUnreachableRamps()
+	c.Ties[0].allowForThePast()
 	if got := c.Project(table.Table{{0, 0}})[0]; !near(got, []float64{0, 80}) {
 		t.Errorf("got %v", got)
 	}

@@ -39,6 +39,12 @@ func (b Base) CarriedInto(h Horizon) *records.Carried {
 	return &records.Carried{}
 }
 
+// RollsInto reports whether a version covered the period before a horizon that continues this one.
+func (b Base) RollsInto(h Horizon) bool {
+	shift, leadsIn := b.Shift(h)
+	return leadsIn && (shift > 0 || b.Basis.GetCarried().GetRolled())
+}
+
 // before describes the period before one of the version's.
 func (b Base) before(period int) *records.Carried {
 	if period <= 0 {

@@ -110,7 +110,7 @@ func TestWorkersAreToldWhatCameBeforeTheHorizon(t *testing.T) {
 	for _, inputs := range s.workers[0].inputs {
 		if brief := inputs.Brief; brief.BaseVersion == 2 {
 			earlierMW := publish.PlannedFlows(inputs.RolledFromPlanJson)[first.Flows[0].Tie]
-			told = brief.StartingFlows[0].Mw[0] == first.Flows[0].Mw[1] && slices.Equal(earlierMW, first.Flows[0].Mw)
+			told = brief.Rolled && brief.StartingFlows[0].Mw[0] == first.Flows[0].Mw[1] && slices.Equal(earlierMW, first.Flows[0].Mw)
 		}
 	}
 	if s.wantCommitted(third, 3); !told {

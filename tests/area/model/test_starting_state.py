@@ -26,6 +26,7 @@ RAMP = {"ramp_mw": [10] * PERIODS}
 def told(area: AreaInputs, published_mw: float, base: Plan | None) -> AreaInputs:
     """The same run, from a coordinator that says what flow was published before it."""
     area.brief.starting_flows.add(tie="ba", mw=[published_mw])
+    area.brief.rolled = area.brief.from_period == 0
     return AreaInputs.over_horizon("a", area.file, area.brief, base)
 
 
@@ -124,11 +125,13 @@ def test_a_ramp_holds_from_the_own_flow_and_from_the_published_one(
     ],
 )
 def test_an_area_that_has_lost_its_plan_gets_the_allowances_of_a_roll(unit: Any) -> None:
-    area = told(timed(4, unit, RAMP), 0, None)
+    area = timed(4, unit)  # It has no tie, and so no starting flow to tell it.
+    area.brief.rolled = True
+    area = AreaInputs.over_horizon("a", area.file, area.brief)
     output_mw = np.zeros(PERIODS)
     for each in build_problem(area).units:
         output_mw += each.must_be_on * each.maximum_mw
-    assert not rules(area, plan(output_mw.tolist()))
+    assert not rules(area, version(area, plan(output_mw.tolist())))
 
 
 def test_an_end_that_is_stranded_alone_follows_the_published_flow_down() -> None:

@@ -638,8 +638,10 @@ type Brief struct {
 	StartingFlows []*Flow `protobuf:"bytes,21,rep,name=starting_flows,json=startingFlows,proto3" json:"starting_flows,omitempty"`
 	// Unless 0, the version that covered the period before the horizon of the version that the run continues.
 	RolledFromVersion uint64 `protobuf:"varint,22,opt,name=rolled_from_version,json=rolledFromVersion,proto3" json:"rolled_from_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A version covered the period before the run's own horizon. An area that has lost its plans cannot tell.
+	Rolled        bool `protobuf:"varint,23,opt,name=rolled,proto3" json:"rolled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Brief) Reset() {
@@ -761,6 +763,13 @@ func (x *Brief) GetRolledFromVersion() uint64 {
 		return x.RolledFromVersion
 	}
 	return 0
+}
+
+func (x *Brief) GetRolled() bool {
+	if x != nil {
+		return x.Rolled
+	}
+	return false
 }
 
 // Task asks an area for one solver call at most.
@@ -3875,7 +3884,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"_reactance\"(\n" +
 	"\x04Flow\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x0e\n" +
-	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\xb7\x03\n" +
+	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\xcf\x03\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -3890,7 +3899,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x0fback_to_version\x18\x0f \x01(\x04R\rbackToVersion\x12\x12\n" +
 	"\x04held\x18\x14 \x03(\tR\x04held\x127\n" +
 	"\x0estarting_flows\x18\x15 \x03(\v2\x10.tieline.v1.FlowR\rstartingFlows\x12.\n" +
-	"\x13rolled_from_version\x18\x16 \x01(\x04R\x11rolledFromVersion\"\xfa\x05\n" +
+	"\x13rolled_from_version\x18\x16 \x01(\x04R\x11rolledFromVersion\x12\x16\n" +
+	"\x06rolled\x18\x17 \x01(\bR\x06rolled\"\xfa\x05\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +

@@ -49,9 +49,7 @@ class AreaInputs:
         base = roll(base, brief) if base else None
         initial = base.initial if base else None
         # An area that has lost its plan in a restore learns of a roll from the brief.
-        rolled = bool(initial and initial.carried) or (
-            not brief.from_period and bool(brief.starting_flows)
-        )
+        rolled = brief.rolled or bool(initial and initial.carried)
         if isinstance(file, AreaFile):
             file = place(name, file, brief, rolled=rolled)
         if not brief.start_unix_ms:
@@ -92,6 +90,7 @@ class AreaInputs:
     ) -> Self:
         brief = study.brief(name, from_period)
         brief.starting_flows.extend(starting_flows)
+        brief.rolled = from_period == 0 and bool(brief.starting_flows)
         inputs = cls.over_horizon(name, study.areas[name], brief, base)
         return replace(inputs, program=study.programs.get(name))
 
@@ -143,7 +142,7 @@ class AreaInputs:
     @property
     def follows_on(self) -> bool:
         """Whether the run continues an earlier version, which the files may now contradict."""
-        return self.brief.from_period > 0 or self.rolled or bool(self.brief.starting_flows)
+        return self.brief.from_period > 0 or self.rolled or self.brief.rolled
 
     def flow_before_mw(self, tie: border_pb2.Tie) -> float | None:
         """The area's own flow on a tie in the period before the first open one, if it is known."""
