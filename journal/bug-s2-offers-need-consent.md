@@ -38,9 +38,14 @@ A second reader, who did not write `border.proto`, went through every field that
 | `LocateRequest.certificate_expiring`, `store_filling`, `store_full`, `replicas` | Control: the state of the nodes. |
 | `Inquiry.installed_version`, `runs`, `Recollection.installed_version`, `Version.number`, `void`, `repeats`, `absent`, and all seven of `PlanKey` | Control: names and numbers that the coordinator gave. The digest is of the agreed flows. |
 | `Flow.tie`, `mw` | Tie values, as agreed. |
+| `Version.origin`, `unread`, all eight of `Origin`, `PlanKey.back_to_version`, `Recollection.earlier`, `Receipt.installed_version`, `Inquiry.archived` | Control, new in protocol 4: what the coordinator said of its versions, and which of those the area has or needs. |
 | All nine of `Tie` | Tie values: the public grid, as the coordinator sent it. |
 
 ## Cost
+
+We rehearsed the 50 small studies of [the performance page](../docs/performance.md#small-areas) again without consent. None was refused or invalid. Of the 47 with a central
+reference, four were over 0.5% too dear where one had been, and the worst went from 0.52% to 2.8%. All four have 5 to 15 units in an area. With consent, on the same code, those four were
+within 0.57%. The median run of that kind now uses its whole two minutes.
 
 The gateway reads the area's files once more in each run. An area's consent is enforced once its own gateway has been upgraded: an
 older gateway with older workers still sends offers. An upgraded coordinator drops those on arrival, so they become nobody's bids. Older workers reject a file that has the new field.

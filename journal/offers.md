@@ -1,5 +1,7 @@
 # Trading in turns
 
+Offers now [need each area's consent](bug-s2-offers-need-consent.md). The measurements below were made when every small area made them.
+
 ## The problem
 
 [Moves from the best agreement](improving.md) left 11 of 100 small studies over 0.5% too dear, and most runs used their whole two minutes. On 94 tuning studies
