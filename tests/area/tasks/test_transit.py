@@ -119,3 +119,12 @@ def test_an_area_whose_latest_answer_is_no_plan_passes_no_transit() -> None:
     area.ask(Task(price=PriceTask(terms=TERMS)))
     area.transit([100] * 3, [-40] * 3)
     assert (area.latest.answer.status, area.latest.plan_json) == (Answer.STATUS_NOT_CONFIRMED, b"")
+
+
+def test_a_transit_says_nothing_of_a_line_that_the_ties_cannot_fill() -> None:
+    """The ties carry 200 MW. A ramp halves a transit until it fits, which once gave a sixteenth of
+    the way to the line's limit."""
+    for line_mw in (300, 350):
+        area = Area(line_mw=line_mw, ramp_mw=[20] * PERIODS, flow_t0_mw=30)
+        east_mw = 30 + (200 - 30) / np.array([16, 16, 8])
+        assert area.transit([500] * 3, [-440] * 3) == np.array([east_mw, 60 - east_mw])

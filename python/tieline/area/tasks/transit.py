@@ -19,9 +19,10 @@ _HALVINGS = 5
 def with_transit(
     inputs: AreaInputs, plan: Plan, exports_mw: Floats, targets_mw: Floats
 ) -> tuple[Plan, Floats]:
-    """Move the plan's exports toward the targets, as far as the area's lines and the ties' ramps
-    allow. Return the new plan and its exports. The net export of each period stays the same."""
+    """Move the plan's exports toward the targets, as far as the area's lines and the ties' limits
+    and ramps allow. Return the new plan and its exports. Each period keeps its net export."""
     transit_mw = _balanced(_aims_mw(inputs, exports_mw, targets_mw) - exports_mw)
+    transit_mw *= _within_ties(inputs, exports_mw, transit_mw)
     shares = _within_lines(inputs, plan, _with_exports(inputs, plan, exports_mw + transit_mw))
     exports_mw = exports_mw + transit_mw * _within_ramps(inputs, plan, transit_mw, shares)
     return _with_exports(inputs, plan, exports_mw), exports_mw
@@ -61,6 +62,21 @@ def _with_exports(inputs: AreaInputs, plan: Plan, exports_mw: Floats) -> Plan:
         for tie, mw in zip(inputs.brief.ties, _signs(inputs) * exports_mw, strict=True)
     }
     return replace(plan, flows_mw=flows_mw)
+
+
+def _within_ties(inputs: AreaInputs, exports_mw: Floats, transit_mw: Floats) -> Floats:
+    """The share of a transit, in each open period, at which the first tie is full.
+
+    The lines are tried only so far. Otherwise an answer could give away a limit that no flows on
+    the accepted ties would ever meet.
+    """
+    ties, start = inputs.brief.ties, inputs.brief.from_period
+    forward_mw = np.array([tie.limit_mw[start:] for tie in ties])
+    reverse_mw = np.array([tie.reverse_limit_mw[start:] for tie in ties])
+    limits_mw = np.where(transit_mw * _signs(inputs) > 0, forward_mw, reverse_mw)
+    spare_mw = (limits_mw + _NOISE_MW - np.sign(transit_mw) * exports_mw).clip(min=0)
+    needed_mw = np.where(np.abs(transit_mw) > _NOISE_MW, np.abs(transit_mw), np.nan)
+    return np.asarray(np.fmin.reduce(spare_mw / needed_mw, axis=0, initial=1))
 
 
 def _within_lines(inputs: AreaInputs, plan: Plan, moved: Plan) -> Floats:
