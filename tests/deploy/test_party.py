@@ -2,15 +2,15 @@
 
 import stat
 from collections.abc import Callable
-from dataclasses import replace
+from dataclasses import asdict, replace
 from datetime import timedelta
 from pathlib import Path
 from typing import NoReturn
 
 import pytest
 from tieline.client import Access, BadRequestError, exchange
-from tieline.client.trust import Trust
-from tieline.operations.party import authority, enrolment
+from tieline.client.trust import Trust, compact
+from tieline.operations.party import authority, cards, enrolment
 from tieline.operations.party.cards import read_card, read_signatures
 from tieline.operations.party.party import Party
 from tieline.v1.trust_pb2 import ExchangeTrustRequest, ExchangeTrustResponse
@@ -194,3 +194,27 @@ def test_an_enrolment_that_must_fail_issues_nothing(north: Party, coordination: 
     with pytest.raises(BadRequestError, match="belongs to"):
         north.enrol(coordination.folder, "operator", "ann")
     assert contents(north.folder.parent) == before
+
+
+@pytest.mark.parametrize("ending", ["expiry", "rotation"])
+def test_a_card_that_has_grown_too_large_can_be_admitted_again(
+    north: Party, coordination: Party, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, ending: str
+) -> None:
+    coordination.admit(north.card)
+    monkeypatch.setattr(cards, "_MOST_BYTES", len(compact(asdict(north.card))) + 100)
+    monkeypatch.setattr(authority, "_CLOCK_SLACK", timedelta(days=9))
+    with monkeypatch.context() as earlier:
+        earlier.setattr("tieline.operations.party.party._CLOCKS_APART", timedelta(days=9))
+        for n in range(4):
+            north.sign(enrolment.request(tmp_path / str(n)), "operator", "old", days=-2)
+        north.revoke("old")
+        with pytest.raises(BadRequestError, match="larger"):
+            coordination.admit(north.card, read_signatures(north.folder / "card.json"))
+        if ending == "rotation":
+            north.rotate()
+            north.enrol(north.folder, "operator", "operator")
+            north.retire()
+    if ending == "expiry":
+        north.revoke("old")
+    sent = north.folder / "card.json"
+    coordination.admit(read_card(sent), read_signatures(sent))

@@ -61,12 +61,17 @@ def _signatures(card: Card, signers: Iterable[Authority]) -> list[str]:
     return [base64.b64encode(s.signature(_message(card))).decode() for s in signers]
 
 
+def is_too_large(card: Card) -> bool:
+    return bool(card.area) and len(compact(asdict(card))) > _MOST_BYTES
+
+
 def check_admissible(card: Card, signatures: Iterable[str], partners: Iterable[Card]) -> None:
     """Refuses a card that would let one of the admitted parties speak for another."""
-    if card.area and len(compact(asdict(card))) > _MOST_BYTES:
+    if is_too_large(card):
         raise BadRequestError(
             f"the card is larger than {_MOST_BYTES} bytes. If it lists many revocations, its owner "
-            "can end them all with `tieline party rotate` and `retire`"
+            "can drop the expired ones by running the last `tieline party revoke` again, or end "
+            "them all with `tieline party rotate` and `retire`"
         )
     for known in partners:
         if known.area == card.area:

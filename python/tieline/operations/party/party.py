@@ -81,7 +81,9 @@ class Party:
 
         card = pruned(replace(own, replicas=() if own.area else own.replicas))
         sent = self._sent_card() or card
-        return sent if pruned(sent) == card else card  # An expiry alone is no news.
+        # An expiry alone is no news, unless it lets the card be admitted again.
+        fits_again = cards.is_too_large(sent) and not cards.is_too_large(card)
+        return sent if pruned(sent) == card and not fits_again else card
 
     @property
     def register(self) -> Register:
@@ -218,7 +220,7 @@ class Party:
             replace(r, generation=max(r.generation, after.get(r.name, 1))) for r in own.replicas
         )
         own = replace(own, revoked=(*own.revoked, *(i.serial for i in fresh)), replicas=replicas)
-        if own != self.trust.own:
+        if own != self.trust.own or self.card != self._sent_card():
             self._sign_trust(own, self.trust.partners)
         return fresh
 
