@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from tieline.client import Access, accepting
+from tieline.client import Access, Coordinator, accepting
 
 from tests.cluster.rig import BASIN, DEADLINE_S, NORTH, PERIODS, Done, Rig, tieline, write_json
 
@@ -80,6 +80,21 @@ def test_an_operator_can_refuse_what_ifs(rig: Rig) -> None:
     assert as_party(rig, BASIN, "what-ifs", "--refuse").json()["most"] == 0
     assert "what-ifs" in what_if(rig).json(status=3)["reason"]
     assert as_party(rig, BASIN, "what-ifs", "--allow").json()["most"] is None
+    assert what_if(rig).json()["outcome"] == "evaluated"
+
+
+def test_an_operator_can_have_its_gateway_forget_an_epoch(rig: Rig) -> None:
+    def times_forgotten() -> int:
+        return as_party(rig, BASIN, "audit").stdout.count("forgot the coordinator's epoch")
+
+    assert what_if(rig).json()["outcome"] == "evaluated"  # The gateway has stored the epoch.
+    with Coordinator(Access.open(rig.folder).endpoint(None)) as coordinator:
+        epoch = coordinator.status().epoch
+    as_party(rig, None, "forget-epoch", epoch).assert_bad_input("one area's")
+    assert as_party(rig, BASIN, "forget-epoch", epoch + 1000).status == 0
+    assert times_forgotten() == 0
+    assert as_party(rig, BASIN, "forget-epoch", epoch).json() == {"forgotten": epoch}
+    assert times_forgotten() == 1
     assert what_if(rig).json()["outcome"] == "evaluated"
 
 

@@ -18,7 +18,7 @@ import (
 
 const whatIfStartsKey = "what-if-starts"
 
-// limitsKeptFor is how long a run keeps the limits that it began with, as it does the files, whatever the operator loads
+// limitsKeptFor is how long a run keeps the limits and the consent that it began with, whatever the operator withdraws
 // meanwhile. It cannot be for ever, because it is the coordinator that says when a run is over.
 const limitsKeptFor = 15 * time.Minute
 
@@ -92,7 +92,9 @@ func (a *admission) read(ctx context.Context) error {
 // decide notes in the entry either the objection or the limits that are now answered for.
 func (a *admission) decide(ctx context.Context) (*Objection, error) {
 	objection, err := a.checkBrief(ctx)
-	if objection == nil && a.brief.WhatIf && a.entry.Limits == nil {
+	counted := a.entry.Limits != nil
+	refusesAll := a.accepted.GetWhatIfCap() != nil && a.accepted.WhatIfCap.Most == 0
+	if objection == nil && a.brief.WhatIf && (!counted || refusesAll && !KeepsItsLimits(a.entry, a.now)) {
 		objection = a.countWhatIf()
 	}
 	if objection != nil {

@@ -26,6 +26,12 @@ func (l *Leader) admit(r *run, b *branch) {
 			return nil, err
 		}
 		entry, objection, err := acceptance.Admit(ctx, l.Area, brief, given.marketFlows, now)
+		if err == nil && objection == nil && (entry.Calls == 0 || !acceptance.KeepsItsLimits(entry, now)) {
+			before := given
+			if given, err = given.stillGiven(ctx, l.Area.Store, brief.Scenario); err == nil && given.marketFlows != before.marketFlows {
+				entry, objection, err = acceptance.Admit(ctx, l.Area, brief, false, now)
+			}
+		}
 		return func() {
 			repeated := entry.Declined == r.answered.GetDeclined()
 			r.answered = entry
@@ -33,7 +39,7 @@ func (l *Leader) admit(r *run, b *branch) {
 				r.admitted, r.consent, b.admitted = brief, given, instruction
 				return
 			}
-			if proto.Equal(brief, r.admitted) { // The operator has withdrawn its limits.
+			if proto.Equal(brief, r.admitted) { // The operator has withdrawn its limits or its consent.
 				r.admitted = nil
 				l.stopAllSolving(r)
 			}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -91,18 +92,47 @@ func memoryOf(order *pb.Order) int {
 	return proto.Size(order) + tieBytes*ties + nameBytes*names + periodBytes*periods
 }
 
-// hasRoom reports whether a run, which is nil if it is new, may take more memory. What-ifs cannot crowd the others out.
-func (l *Leader) hasRoom(r *run, whatIf bool, more int) bool {
+// makeRoom reports whether a run, which is nil if it is new, may take more memory. What-ifs cannot crowd the others out.
+//
+// Runs that each hold some memory must not wait for one another, here or across gateways. So a run takes the room of those
+// with later names, which are the younger. They lose nothing, as in a failover: the coordinator repeats their orders.
+func (l *Leader) makeRoom(r *run, brief *pb.Brief, more int) bool {
+	whatIf := brief.WhatIf
 	if r != nil {
 		whatIf = r.beganAsWhatIf
+	} else if len(l.runs) >= mostRuns {
+		return false
 	}
-	taken := more
+	lacking := more - mostOrderBytes
+	var younger []*run
 	for _, other := range l.runs {
-		for _, b := range other.branches {
-			if other.beganAsWhatIf == whatIf {
-				taken += b.bytes
+		if other.beganAsWhatIf == whatIf {
+			if lacking += other.bytes(); other.id > brief.Run && !other.hasEffectOut() {
+				younger = append(younger, other)
 			}
 		}
 	}
-	return taken <= mostOrderBytes && (r != nil || len(l.runs) < mostRuns)
+	if lacking <= 0 {
+		return true
+	}
+	slices.SortFunc(younger, func(a, b *run) int { return strings.Compare(b.id, a.id) })
+	for i, other := range younger {
+		if lacking -= other.bytes(); lacking <= 0 {
+			l.endRuns(func(r *run) bool { return slices.Contains(younger[:i+1], r) })
+			return true
+		}
+	}
+	return false
+}
+
+func (r *run) bytes() (bytes int) {
+	for _, b := range r.branches {
+		bytes += b.bytes
+	}
+	return bytes
+}
+
+// hasEffectOut reports whether the run's memory would stay in use without it.
+func (r *run) hasEffectOut() bool {
+	return r.writing || slices.ContainsFunc(r.branches, func(b *branch) bool { return b.busy })
 }

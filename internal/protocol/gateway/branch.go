@@ -65,7 +65,7 @@ func (l *Leader) takeOrder(instruction *pb.Instruction) {
 	if r != nil && r.branch(order.Branch) != nil {
 		more = max(0, more-r.branch(order.Branch).bytes)
 	}
-	if order.GetBranch() >= publish.MostBranches || !l.hasRoom(r, order.Brief.WhatIf, more) {
+	if order.GetBranch() >= publish.MostBranches || !l.makeRoom(r, order.Brief, more) {
 		l.noteFault("it is beyond the limits on runs, branches or memory")
 		return
 	}

@@ -17,15 +17,28 @@ import (
 type consent struct{ marketFlows, offers bool }
 
 // readConsent reads it from the files that were copied for a brief.
-func readConsent(ctx context.Context, s store.Store, brief *pb.Brief) (given consent, err error) {
+func readConsent(ctx context.Context, s store.Store, brief *pb.Brief) (consent, error) {
 	var inputs *records.Inputs
-	if err := store.Read(ctx, s, store.One(publish.InputsKey(brief), &inputs)); err != nil {
-		return given, err
+	err := store.Read(ctx, s, store.One(publish.InputsKey(brief), &inputs))
+	return consentOf(inputs), err
+}
+
+// stillGiven returns as much of a run's consent as the files in force give too.
+func (c consent) stillGiven(ctx context.Context, s store.Store, scenario string) (consent, error) {
+	if c == (consent{}) {
+		return c, nil
 	}
+	var inForce records.Inputs
+	err := store.Read(ctx, s, filesInForce(scenario, &inForce)...)
+	today := consentOf(&inForce)
+	return consent{c.marketFlows && today.marketFlows, c.offers && today.offers}, err
+}
+
+func consentOf(inputs *records.Inputs) (given consent) {
 	for _, compressed := range [][]byte{inputs.GetAreaGzip(), inputs.GetPatchGzip()} { // A patch overrides its file.
 		document, err := decompress(compressed)
 		if err != nil {
-			return consent{}, nil // The worker reports the damage.
+			return consent{} // The worker reports the damage.
 		}
 		// Most files have no such key, and are too large to parse for nothing. A key could be spelt with escapes.
 		var keys map[string]json.RawMessage
@@ -39,7 +52,7 @@ func readConsent(ctx context.Context, s store.Store, brief *pb.Brief) (given con
 			given.offers = string(value) == "true"
 		}
 	}
-	return given, nil
+	return given
 }
 
 // allowed returns as much of an answer as may leave the area, whatever build or solver its worker has.

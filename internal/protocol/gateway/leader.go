@@ -213,7 +213,7 @@ func (l *Leader) follow(instruction *pb.Instruction) {
 	if agenda == nil {
 		return
 	}
-	ahead := l.lostVersion != nil
+	ahead, installed := l.lostVersion != nil, l.installed
 	l.following.Start(l.Host, followInterval, l.guarded(func(ctx context.Context) func() {
 		if ahead && l.Area.SharesHistory(ctx) {
 			return l.foundVersion
@@ -222,8 +222,11 @@ func (l *Leader) follow(instruction *pb.Instruction) {
 		if errors.Is(err, publish.ErrAhead) {
 			return func() { l.noteLostVersion(epoch, err) }
 		}
+		if err == nil && agenda.LatestVersion > installed { // A receipt must not rest on an agenda's word.
+			installed, err = l.Area.Installed(ctx)
+		}
 		if err == nil {
-			return func() { l.noteInstalled(agenda.LatestVersion) }
+			return func() { l.noteInstalled(installed) }
 		}
 		return func() { l.warn("cannot catch up with the coordinator", err) }
 	}))

@@ -69,6 +69,8 @@ type Area struct {
 	Store store.Store
 	// Inquire asks the coordinator for Ledger.Decisions.
 	Inquire func(context.Context, *pb.Inquiry) (*pb.Decisions, error)
+	// Poll, if it is set, returns nil once a majority of the coordinator's replicas has given a reply that agrees.
+	Poll func(ctx context.Context, inquiry *pb.Inquiry, agrees func(*pb.Decisions) bool) error
 	// Doubt is set in a gateway of one replica.
 	Doubt *Doubt
 }
@@ -122,6 +124,12 @@ func (a Area) standing(ctx context.Context) (s standing, err error) {
 		store.Names(preparedPrefix, &s.prepared), store.Names(joinedPrefix, &s.joined))
 	s.member = (s.member || s.installed == 0 && founder && !founderInDoubt) && !s.leaving
 	return s, err
+}
+
+// Installed returns how many versions the area has.
+func (a Area) Installed(ctx context.Context) (installed uint64, err error) {
+	err = store.Read(ctx, a.Store, store.Count(installedKey, &installed))
+	return installed, err
 }
 
 // Latest returns the latest version's number. No version commits without a member's prepared

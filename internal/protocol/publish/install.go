@@ -62,6 +62,9 @@ func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 		if decisions.LatestVersion < inquiry.InstalledVersion {
 			return nil, fmt.Errorf("%w: it has version %d, and the coordinator %d", ErrAhead, inquiry.InstalledVersion, decisions.LatestVersion)
 		}
+		if err := a.corroborate(ctx, inquiry, decisions); err != nil {
+			return nil, err
+		}
 		installed, err := a.Apply(ctx, decisions)
 		if err != nil {
 			return decisions, err
@@ -69,6 +72,9 @@ func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 		if installed >= decisions.LatestVersion {
 			a.Doubt.note(decisions.OpenRuns)
 			return decisions, nil
+		}
+		if installed == inquiry.InstalledVersion {
+			return nil, fmt.Errorf("the coordinator says that it has version %d, but has not given version %d", decisions.LatestVersion, installed+1)
 		}
 		inquiry = &pb.Inquiry{InstalledVersion: installed, Runs: inquiry.Runs, Archived: pb.Inquiry_ARCHIVED_SKIP_UNREADABLE}
 		if slices.ContainsFunc(decisions.Versions, (*pb.Version).GetUnread) { // An archive that hangs takes seconds to fail.

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -11,20 +12,62 @@ import (
 	"tieline/internal/host/store"
 )
 
-// ApplyNews is Apply for decisions that the area did not ask for. An installed version stays for good, so news adds only
-// one that the area has itself voted for. Any other, as after a restore, comes with the area's next inquiry.
+// An installed version stays for good. So the word of one of the coordinator's replicas adds only a version that the area
+// has itself voted for. Any other, as after a restore, needs the word of a majority.
+
+// ApplyNews is Apply for decisions that the area did not ask for. What it leaves out comes with the area's next inquiry.
 func (a Area) ApplyNews(ctx context.Context, news *pb.Decisions) (installed uint64, err error) {
 	believed := &pb.Decisions{LatestVersion: news.GetLatestVersion(), Endings: news.GetEndings()}
 	for _, version := range news.GetVersions() {
-		var plan *records.Prepared
-		if err := store.Read(ctx, a.Store, store.One(preparedKey(version.Key), &plan)); err != nil {
+		if safe, err := a.isSafeToApply(ctx, version); err != nil {
 			return 0, err
-		}
-		voted := plan.GetHolding().GetVersion()
-		sameFlow := func(a, b *pb.Flow) bool { return proto.Equal(a, b) }
-		if byVote(version) && !version.Absent && !version.Unread && proto.Equal(voted.GetKey(), version.Key) && slices.EqualFunc(voted.GetFlows(), version.Flows, sameFlow) {
+		} else if safe {
 			believed.Versions = append(believed.Versions, version)
 		}
 	}
 	return a.Apply(ctx, believed)
+}
+
+// corroborate returns nil if the versions in the reply to an inquiry may be installed.
+func (a Area) corroborate(ctx context.Context, inquiry *pb.Inquiry, reply *pb.Decisions) error {
+	if a.Poll == nil {
+		return nil
+	}
+	for _, version := range reply.Versions {
+		if safe, err := a.isSafeToApply(ctx, version); err != nil {
+			return err
+		} else if safe {
+			continue
+		}
+		// Only one replica need have a working archive.
+		again := &pb.Inquiry{InstalledVersion: inquiry.InstalledVersion, Archived: pb.Inquiry_ARCHIVED_SKIP_ALL}
+		if err := a.Poll(ctx, again, func(other *pb.Decisions) bool { return bearsOut(other, reply) }); err != nil {
+			return fmt.Errorf("the area has not voted for version %d: %w", version.Number, err)
+		}
+		break
+	}
+	return nil
+}
+
+// isSafeToApply reports whether the area has voted for a version, or already has one of its number.
+func (a Area) isSafeToApply(ctx context.Context, version *pb.Version) (bool, error) {
+	var plan *records.Prepared
+	var installed uint64
+	err := store.Read(ctx, a.Store, store.One(preparedKey(version.Key), &plan), store.Count(installedKey, &installed))
+	voted := byVote(version) && !version.Absent && !version.Unread && sameContent(plan.GetHolding().GetVersion(), version)
+	return version.Number <= installed || voted && version.Number == version.Key.BaseVersion+1, err
+}
+
+// bearsOut reports whether a later reply has all the versions of an earlier one.
+func bearsOut(later, earlier *pb.Decisions) bool {
+	same := func(a, b *pb.Version) bool {
+		return a.Number == b.Number && (a.Unread || b.Unread || a.Void == b.Void && a.Absent == b.Absent && a.Repeats == b.Repeats && sameContent(a, b))
+	}
+	count := len(earlier.Versions)
+	return len(later.Versions) >= count && slices.EqualFunc(later.Versions[:count], earlier.Versions, same)
+}
+
+func sameContent(a, b *pb.Version) bool {
+	sameFlow := func(a, b *pb.Flow) bool { return proto.Equal(a, b) }
+	return proto.Equal(a.GetKey(), b.GetKey()) && slices.EqualFunc(a.GetFlows(), b.GetFlows(), sameFlow)
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
@@ -13,6 +15,8 @@ import (
 const (
 	// versionsPerMessage keeps a message small when one side is far behind the other.
 	versionsPerMessage = 32
+	// versionBytesPerMessage ends a message sooner if the horizon is long. It is a quarter of what a gateway takes.
+	versionBytesPerMessage = 4 << 20
 	// runsPerRead saves round trips, and bounds the memory that an inquiry can take.
 	runsPerRead = 64
 )
@@ -99,10 +103,14 @@ func (l Ledger) Decisions(ctx context.Context, area string, inquiry *pb.Inquiry)
 		return nil, err
 	}
 	decisions := &pb.Decisions{LatestVersion: agenda.LatestVersion, OpenRuns: agenda.OpenRuns}
+	room := versionBytesPerMessage
 	for _, base := range bases {
 		base.Version.Flows = FlowsOn(TiesOf(area, base.Basis.GetGrid()), base.Version.Flows)
 		base.Version.Absent = !base.Version.Void && !slices.Contains(base.Areas(), area)
 		decisions.Versions = append(decisions.Versions, base.Version)
+		if room -= proto.Size(base.Version); room <= 0 {
+			break
+		}
 	}
 	isOpen := func(id string) bool { return slices.Contains(agenda.OpenRuns, id) }
 	decisions.Endings, err = l.endings(ctx, slices.DeleteFunc(slices.Clone(inquiry.Runs), isOpen))

@@ -77,7 +77,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 	workerLinks := probe.NewLinks[struct{}](r.Standing(func(p placement.Position) placement.Distance { return p.Workers }))
 	s := &Service{
 		node: node, replica: r,
-		area:       publish.Area{Store: archive.Behind(store.Reconciled(r), node), Inquire: coordinator.inquire},
+		area:       publish.Area{Store: archive.Behind(store.Reconciled(r), node), Inquire: coordinator.inquire, Poll: coordinator.poll},
 		leadership: &leadership{node: node, coordinator: coordinator, workerLinks: workerLinks, keeper: archive.NewKeeper(r, node, log), log: log},
 	}
 	if len(node.Group()) == 1 {

@@ -67,6 +67,23 @@ func newBorderClient(client connect.HTTPClient, url string) api.BorderServiceCli
 // inquire asks every replica at once. Each gives a linearizable answer or none, so the first will
 // do, and a paused replica costs no time.
 func (g *coordinatorGroup) inquire(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
+	decisions, errs := g.gather(ctx, inquiry, 1, func(*pb.Decisions) bool { return true })
+	if decisions == nil {
+		return nil, fmt.Errorf("no replica of the coordinator answers: %.2000v", errors.Join(errs...))
+	}
+	return decisions, nil
+}
+
+// poll is publish.Area's Poll.
+func (g *coordinatorGroup) poll(ctx context.Context, inquiry *pb.Inquiry, agrees func(*pb.Decisions) bool) error {
+	if decisions, errs := g.gather(ctx, inquiry, len(g.replicas)/2+1, agrees); decisions == nil {
+		return fmt.Errorf("no majority of the coordinator's replicas confirms it: %.2000v", errors.Join(errs...))
+	}
+	return nil
+}
+
+// gather returns an answer as soon as so many replicas have given one that is wanted, or else why the others have not.
+func (g *coordinatorGroup) gather(ctx context.Context, inquiry *pb.Inquiry, needed int, wanted func(*pb.Decisions) bool) (*pb.Decisions, []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers, failures := make(chan *pb.Decisions, len(g.replicas)), make(chan error, len(g.replicas))
@@ -83,12 +100,16 @@ func (g *coordinatorGroup) inquire(ctx context.Context, inquiry *pb.Inquiry) (*p
 	for range g.replicas {
 		select {
 		case decisions := <-answers:
-			return decisions, nil
+			if !wanted(decisions) {
+				errs = append(errs, errors.New("a replica has other versions"))
+			} else if needed--; needed == 0 {
+				return decisions, nil
+			}
 		case err := <-failures:
 			errs = append(errs, err)
 		}
 	}
-	return nil, fmt.Errorf("no replica of the coordinator answers: %.2000v", errors.Join(errs...))
+	return nil, errs
 }
 
 // uplink is one leader's streams, one to each replica of the coordinator, and at times a last one that

@@ -8,6 +8,8 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/host/store/storetest"
+	"tieline/internal/protocol/publish"
 )
 
 // replying is a coordinator that gives one reply, which it compresses.
@@ -30,6 +32,49 @@ func TestASmallMessageThatWouldSwellInMemoryIsNotDecoded(t *testing.T) {
 		_, err := newBorderClient(server.Client(), server.URL).Inquire(t.Context(), &pb.Inquiry{})
 		if server.Close(); (err == nil) != taken {
 			t.Errorf("%d flows: %v", len(decisions.Versions[0].Flows), err)
+		}
+	}
+}
+
+func TestOneReplicasWordInstallsNoVersionThatTheAreaHasNotVotedFor(t *testing.T) {
+	version := func(mw float64) *pb.Decisions {
+		flows := []*pb.Flow{{Tie: "t", Mw: []float64{mw}}}
+		return &pb.Decisions{LatestVersion: 1, Versions: []*pb.Version{{Number: 1, Key: &pb.PlanKey{Run: "r"}, Flows: flows}}}
+	}
+	void := &pb.Decisions{LatestVersion: 1, Versions: []*pb.Version{{Number: 1, Void: true}}}
+	for name, c := range map[string]struct {
+		// The first replica answers first. One that is nil is down.
+		replies   []*pb.Decisions
+		installed uint64
+	}{
+		"invented":                {[]*pb.Decisions{version(666), {}, {}}, 0},
+		"void":                    {[]*pb.Decisions{void, {}, nil}, 0},
+		"altered":                 {[]*pb.Decisions{version(666), version(5), version(5)}, 0},
+		"alone":                   {[]*pb.Decisions{version(666), nil, nil}, 0},
+		"promised":                {[]*pb.Decisions{{LatestVersion: 9}, {}, {}}, 0},
+		"true":                    {[]*pb.Decisions{version(5), nil, version(5)}, 1},
+		"true, of a group of one": {[]*pb.Decisions{version(5)}, 1},
+	} {
+		group := &coordinatorGroup{}
+		for _, reply := range c.replies {
+			_, handler := api.NewBorderServiceHandler(replying{decisions: reply})
+			server := httptest.NewServer(handler)
+			t.Cleanup(server.Close)
+			if reply == nil {
+				server.Close()
+			}
+			group.replicas = append(group.replicas, newBorderClient(server.Client(), server.URL))
+		}
+		inquiries, area := 0, publish.Area{Store: storetest.Memory{}, Poll: group.poll}
+		area.Inquire = func(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
+			if inquiries++; inquiries > 1 {
+				t.Fatalf("%s: the area keeps asking", name)
+			}
+			return group.replicas[0].Inquire(ctx, inquiry)
+		}
+		_, err := area.Latest(t.Context())
+		if installed, _ := area.Installed(t.Context()); installed != c.installed || (err == nil) != (installed == 1) {
+			t.Errorf("%s: the area has %d versions (%v)", name, installed, err)
 		}
 	}
 }

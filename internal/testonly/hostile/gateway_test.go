@@ -29,6 +29,8 @@ type border struct {
 	// forged, if set, is the reply to the north's next inquiry.
 	forged *pb.Decisions
 	draws  uint64
+	// offeredMW is in each of the worker's answers.
+	offeredMW []float64
 }
 
 // panicLog fails the test if the gateway has had to survive a panic.
@@ -116,6 +118,7 @@ func (b *border) work() {
 			_ = machine.Catch(func() { result = toy.Solve(inputs, job) })
 		}
 	}
+	result.Answer.OfferedMw = b.offeredMW
 	_ = b.north.Finish("worker", result)
 }
 

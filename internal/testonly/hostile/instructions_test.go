@@ -166,3 +166,48 @@ func TestOrdersCannotTakeAGatewaysMemoryOrKeepItFromInquiring(t *testing.T) {
 		}
 	}
 }
+
+func TestAReceiptClaimsNoVersionOnAnAgendasWord(t *testing.T) {
+	b := newBorder(t)
+	b.wantCommit("the start")
+	forged := agendaOf(b.epoch, math.MaxUint64)
+	forged.GetAgenda().LatestVersion = 1000
+	for range 2 {
+		b.north.Receive(forged)
+		b.finishEffects()
+		b.now = b.now.Add(time.Minute)
+	}
+	if last := b.reports[len(b.reports)-1].GetReceipt(); last.GetInstalledVersion() != 1 {
+		t.Errorf("the receipt is %v", last)
+	}
+}
+
+// Each of the what-ifs fits at first, and none has room for its second order unless another gives way.
+func TestRunsThatOutgrowAGatewaysMemoryTakeTurns(t *testing.T) {
+	const runs, mebibyte = 16, 1 << 20 / 8
+	b, ballast := newBorder(t), make([]uint64, 6*mebibyte)
+	sizes, done := []int{4*mebibyte - 100, 6 * mebibyte}, make([]int, runs)
+	for sweep := 0; sweep < 2*runs && slices.Min(done) < len(sizes); sweep++ {
+		agenda := agendaOf(b.epoch, uint64(1000*(sweep+1)))
+		for i := range runs {
+			if done[i] == len(sizes) {
+				continue
+			}
+			brief := &pb.Brief{Run: fmt.Sprintf("%02d", i), WhatIf: true, Periods: 3, PeriodMs: 3_600_000}
+			sent := order(&pb.Order{Brief: brief, KeepStates: ballast[:sizes[done[i]]], Want: &pb.Order_Hold{Hold: &pb.HoldQuestion{}}})
+			sent.Epoch, sent.Sequence, b.reports = b.epoch, uint64(1000*sweep+i+1), nil
+			b.north.Receive(sent)
+			if b.finishEffects(); len(b.reports) > 0 {
+				done[i]++
+			}
+			if done[i] < len(sizes) {
+				agenda.GetAgenda().OpenRuns = append(agenda.GetAgenda().OpenRuns, brief.Run)
+			}
+		}
+		b.forged = &pb.Decisions{} // The true ledger would call all these runs over.
+		b.north.Receive(agenda)
+	}
+	if slices.Min(done) < len(sizes) {
+		t.Errorf("the runs have had so many answers: %v", done)
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/acceptance"
+	"tieline/internal/protocol/gateway"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/testonly/toy"
 )
@@ -16,11 +17,16 @@ import (
 type keptOpen struct {
 	*border
 	round uint32
+	// alter, if set, changes the brief.
+	alter func(*pb.Brief)
 }
 
 func (k *keptOpen) isAnswered(task *pb.Task) bool {
 	k.round++
 	brief := &pb.Brief{Run: "probe", Periods: 3, PeriodMs: 3_600_000, Ties: publish.TiesOf("north", toy.Grid("north", "south"))}
+	if k.alter != nil {
+		k.alter(brief)
+	}
 	sent := order(&pb.Order{Brief: brief, Round: k.round, Want: &pb.Order_Task{Task: task}})
 	sent.Epoch, sent.Sequence = 1, uint64(k.round)
 	k.reports = nil
@@ -72,4 +78,39 @@ func TestARunThatIsKeptOpenLosesTheLimitsThatWereWithdrawn(t *testing.T) {
 	must(t, err)
 	want(false, "after the withdrawal")
 	want(false, "when it asks again")
+}
+
+func TestARunThatIsKeptOpenLosesTheConsentThatWasWithdrawn(t *testing.T) {
+	load := func(k *keptOpen, document string) {
+		_, err := gateway.LoadArea(t.Context(), k.area.Store, "north", &pb.LoadAreaRequest{Json: []byte(document)})
+		must(t, err)
+	}
+	quote := &pb.Task{Kind: &pb.Task_Quote{Quote: &pb.QuoteTask{TargetsMw: []float64{0, 0, 0}}}}
+	answers := func(k *keptOpen) bool { return k.isAnswered(quote) }
+	for name, c := range map[string]struct {
+		alter    func(*pb.Brief)
+		withdraw func(*keptOpen)
+		leaves   func(*keptOpen) bool
+	}{
+		"offers": {nil, func(k *keptOpen) { load(k, `{"share_market_flows": true}`) }, func(k *keptOpen) bool {
+			return answers(k) && len(k.reports[0].GetAnswer().OfferedMw) > 0
+		}},
+		"market flows": {func(b *pb.Brief) { b.Ties[0].Reactance = new(1.0) }, func(k *keptOpen) { load(k, `{}`) }, answers},
+		"what-ifs": {func(b *pb.Brief) { b.WhatIf = true }, func(k *keptOpen) {
+			_, err := acceptance.CapWhatIfs(t.Context(), k.area.Store, &pb.WhatIfCap{})
+			must(t, err)
+		}, answers},
+	} {
+		k, grid := &keptOpen{border: newBorder(t), alter: c.alter}, toy.Grid("north", "south")
+		k.offeredMW, grid.Ties[0].Reactance = []float64{1, 2, 3}, new(1.0)
+		_, err := acceptance.AcceptTies(t.Context(), k.area.Store, "north", &pb.AcceptTiesRequest{Grids: map[string]*pb.Grid{"": grid}})
+		must(t, err)
+		load(k, `{"share_offers": true, "share_market_flows": true}`)
+		atFirst := c.leaves(k)
+		k.now = k.now.Add(time.Hour)
+		later := c.leaves(k)
+		if c.withdraw(k); !atFirst || !later || c.leaves(k) || c.leaves(k) {
+			t.Errorf("%s: at first %v, an hour later %v, and after the withdrawal %v", name, atFirst, later, k.reports)
+		}
+	}
 }
