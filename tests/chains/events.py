@@ -68,7 +68,7 @@ class _Events:
     def _request(self) -> Request:
         rng, versions = self._rng, self._chain.versions
         base = rng.choice(versions) if rng.random() < 0.08 else versions[-1]
-        base = base if base.version else versions[-1]
+        base = base if base.version and self._system.timed else versions[-1]
         improve_for_s = rng.choice([0, 0, 1])
         if not base.version:
             return Request(base, improve_for_s=improve_for_s)
