@@ -131,7 +131,7 @@ func TestAKeyThatFlipsWhileItsMemberWaitsIsNeverServed(t *testing.T) {
 	must(t, os.Truncate(waiting.logFile(), 0))
 	waiting.start()
 	waiting.awaitLog("no leader answers")
-	waiting.flip("latest", disktest.Key)
+	must(t, disktest.Flip(waiting.DataDir, "latest", disktest.Key))
 	group[1].start()
 	group[2].start()
 	for _, p := range group {
