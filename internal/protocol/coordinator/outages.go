@@ -197,7 +197,9 @@ func liftRamps(tie *pb.Tie, out []bool, from int, beforeMW *float64) {
 	for period := from; period < len(out); period++ {
 		least, most, ramp := -tie.ReverseLimitMw[period], tie.LimitMw[period], tie.RampMw[period]+coupling.RoundingMW
 		stranded := downToMW-ramp > most || upToMW+ramp < least
-		if stranded && (out[period] || period > 0 && out[period-1]) {
+		// An outage that was recorded afterwards may cover a kept period in which the tie carried power.
+		returning := period > 0 && out[period-1] && max(downToMW, -upToMW) <= coupling.RoundingMW
+		if stranded && (out[period] || returning) {
 			ramp = math.Ceil(min(furthestMW+publish.ToleranceMW+largestMW, largestNumber))
 			tie.RampMw[period] = ramp
 		}

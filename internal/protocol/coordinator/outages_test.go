@@ -42,6 +42,19 @@ func versionCarrying(mw float64) publish.Base {
 	}
 }
 
+// The outage was recorded afterwards, so the tie jumps only to its new limit, as after any narrowing.
+func TestATieThatCarriedPowerThroughItsOutageIsNotReturning(t *testing.T) {
+	grid := rampedGrid(hour(0), &pb.TieOutage{From: hour(0), Until: hour(2)})
+	grid.Ties[0].LimitMw[2] = 10
+	if got := marks(withOutages(grid, 2, versionCarrying(300)).Ties[0]); got != "xx----" {
+		t.Errorf("got %s", got)
+	}
+	grid.Ties[0].LimitMw[2] = -200
+	if got := marks(withOutages(grid, 2, versionCarrying(0)).Ties[0]); got != "xx^---" {
+		t.Errorf("for a true return to a forced flow, got %s", got)
+	}
+}
+
 func TestADescentThatIsExactlyOnTimeIsNoTrip(t *testing.T) {
 	for mw, want := range map[float64]string{300: "---xxx", -300.004: "---xxx", 300.1: "---Xxx"} {
 		if got := marks(withOutages(rampedGrid(hour(0), &pb.TieOutage{From: hour(3)}), 1, versionCarrying(mw)).Ties[0]); got != want {
