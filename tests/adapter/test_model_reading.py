@@ -36,9 +36,14 @@ PLAIN = {"x": (2, 0, 200), "y": (3, 0, inf), "row": ([1, 1], 90, 90), "integers"
 MAXIMISED = {"x": (-2, 0, 200), "y": (-3, 0, inf)}
 
 
-def read(text: str, suffix: str = "") -> NamedMatrix:
+def read(text: str, suffix: str = "", encoding: str = "utf-8") -> NamedMatrix:
     name = "own" + (suffix or (".mps" if "COLUMNS" in text else ".lp"))
-    return read_model(name, base64.b64encode(zlib.compress(text.encode())).decode(), r"_(\d+)$")
+    packed = base64.b64encode(zlib.compress(text.encode(encoding))).decode()
+    return read_model(name, packed, r"_(\d+)$")
+
+
+def renamed(name: str) -> dict[str, object]:
+    return {"y": None, name: PLAIN["y"]}
 
 
 @pytest.mark.parametrize(
@@ -67,8 +72,17 @@ def read(text: str, suffix: str = "") -> NamedMatrix:
         (MPS.replace("UP B x 200", "UP B x 0\n BV B x"), {"x": (2, 0, 0), "integers": [0]}),
         (MPS.replace("UP B x 200", "UP B x 200\n FX B x 50"), {"x": (2, 50, 50)}),
         (MPS.replace("UP B x 200", "FR B x\n UP B x 200"), {"x": (2, -inf, 200)}),
+        (LP.replace(" y", " y(a/b;c)").replace("balance", "n/s"), renamed("y(a/b;c)")),
+        (LP.replace("Subject To", "Subject To\nLazy Constraints 2"), {}),
+        (LP.replace("Subject To", "Subject To\nUser Cuts"), {}),
+        (LP.replace("End", "Int\n y\nEnd"), {"integers": [1]}),
+        (MPS.replace(" E balance", "LAZYCONS 2\n E balance"), {}),
+        (MPS.replace(" E balance", "USERCUTS\n E balance"), {}),
+        (MPS.replace("cost 3 balance 1", "cost 3 $ a remark\n y balance 1"), {}),
+        (MPS.replace("ENDATA", "SOS\nENDATA"), {}),
+        ("* Sense: see the manual\n" + MPS, {}),
     ],
-    ids=range(23),
+    ids=range(32),
 )
 def test_a_file_is_read_as_it_was_meant(text: str, differences: dict[str, object]) -> None:
     model = read(text)
@@ -107,12 +121,24 @@ def test_a_file_is_read_as_it_was_meant(text: str, differences: dict[str, object
         ("*SENSE:Minimize\nOBJSENSE MAX\n" + MPS, "line 2: the file says both"),
         (MPS.replace("ENDATA", "QUADOBJ\n x x 1\nENDATA"), "line 12: quadratic"),
         (MPS.replace("ENDATA", ""), "line 11: expected ENDATA"),
+        (LP.replace("x + y", "x + y/0.9"), "line 4: .* divides"),
+        (LP.replace("3 y", "3 y;"), "line 2: expected a sign"),
+        (LP.replace("x + y = 90", "0 >= -5\n - x + y >= 3"), "line 5: .* needs a name"),
+        (LP.replace("End", "General\n x\nBinarys\n y\nEnd"), "line 9: 'Binarys' is no section"),
+        (LP.replace("End", "General\n x\nSemicontinuous\n y\nEnd"), "line 9: 'Semi.* no section"),
+        (LP.replace("x + y", "x \\* and *\\ + y\n"), "line 4: a comment"),
     ],
-    ids=range(24),
+    ids=range(30),
 )
 def test_a_file_that_is_open_to_doubt_is_rejected(text: str, message: str) -> None:
     with pytest.raises(FieldError, match=rf"own\.(lp|mps), {message}"):
         read(text)
+
+
+@pytest.mark.parametrize("text", [LP, MPS], ids=["lp", "mps"])
+def test_names_in_the_encoding_of_cplex_stay_apart(text: str) -> None:
+    text = text.replace(" x", " h\xe4me").replace(" y", " h\xf6me")
+    assert read(text, encoding="latin-1").variables == ["h\xe4me", "h\xf6me"]
 
 
 @pytest.mark.parametrize("suffix", [".lp", ".mps"])

@@ -6,7 +6,8 @@ from pathlib import Path
 
 import pytest
 from tieline.common import named_code
-from tieline.operations.cluster import Settings, lifecycle
+from tieline.operations.cluster import Settings, lifecycle, processes
+from tieline.operations.cluster.layout import Node
 from tieline.study import InputError, load_study
 
 from tests.adapter.example import EXAMPLE, example_study
@@ -83,6 +84,28 @@ def test_an_option_names_an_installed_module(
     assert lifecycle._checked_study(Settings(str(study), solver=name)).study.own_solvers
 
 
+def test_the_name_of_a_built_in_solver_names_no_module(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    proof = plant(tmp_path / "installed" / "default.py")
+    monkeypatch.syspath_prepend(tmp_path / "installed")
+    study = example_study(tmp_path / "study", solver="default")
+    with pytest.raises(InputError, match="PYTHONPATH"):
+        lifecycle.up(tmp_path / "cluster", Settings(str(study)))
+    assert not proof.exists()
+
+
+def test_the_nodes_of_a_cluster_get_the_folders_that_were_named(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """They run in folders of their own, where a relative name would mean another."""
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("PYTHONPATH", ":engines:/opt/engines")
+    monkeypatch.setattr("psutil.Popen", lambda *_, env, **__: env["PYTHONPATH"])
+    started: object = processes.start(Node("worker", "worker", "valley", tmp_path))
+    assert started == f"{tmp_path}/engines:/opt/engines"
+
+
 def python(code: str, folder: Path) -> str:
     return subprocess.check_output([sys.executable, "-Pc", code], cwd=folder, text=True).strip()
 
@@ -117,9 +140,12 @@ def test_the_current_folder_cannot_set_the_environment_through_pypsa(tmp_path: P
     assert python(code, tmp_path / "study") == "None"
 
 
-def test_the_current_folder_cannot_choose_the_module_that_draws(tmp_path: Path) -> None:
+@pytest.mark.parametrize("first", ["sys", "tieline.adapter.pypsa.model"])
+def test_the_current_folder_cannot_choose_the_module_that_draws(first: str, tmp_path: Path) -> None:
+    pytest.importorskip(first)
     (tmp_path / "matplotlibrc").write_text("backend: module://venv.__main__\n")
     code = (
+        f"import {first}\n"
         "from tieline.api.trace import Trace\n"
         "from contextlib import suppress\n"
         "with suppress(AttributeError): Trace.plot(None)\n"

@@ -17,7 +17,7 @@ class Schedule(ScheduleData):
 
     def plot(self) -> Figure:
         """Each area's net export, and the border prices."""
-        import_without_settings("matplotlib", "matplotlibrc")
+        import_without_settings("matplotlib")
         from tieline.api.plot import plot_schedule
 
         return plot_schedule(self)

@@ -36,7 +36,7 @@ class Trace:
         return DataFrame(map(astuple, self.rounds), columns=[field.name for field in fields(Round)])
 
     def plot(self, *, against_time: bool = False) -> Figure:
-        import_without_settings("matplotlib", "matplotlibrc")
+        import_without_settings("matplotlib")
         from tieline.api.trace_plot import plot_rounds
 
         return plot_rounds(self.rounds, self.run, against_time=against_time)

@@ -8,12 +8,16 @@ from importlib.util import find_spec
 from pathlib import Path
 from types import ModuleType
 
+# One library imports another, as PyPSA does matplotlib, so each is kept from the files of all.
+_SETTINGS_FILES = (".env", ".numba_config.yaml", "matplotlibrc")
+
 _named_solvers: set[str] = set()
 
 
 def allow_solver(name: str) -> None:
     """Note a solver that an option or a node's own configuration names."""
-    _named_solvers.add(name)
+    if not name.isidentifier():  # A word such as `default` is a built-in solver, and no module.
+        _named_solvers.add(name)
 
 
 def is_named(solver: str) -> bool:
@@ -24,15 +28,21 @@ def is_named(solver: str) -> bool:
     parts = module.split(".")
     if "__main__" in parts or not all(map(str.isidentifier, [*parts, attribute])):
         return False
-    # Python takes an empty entry for the current folder, which nobody means by `$UNSET:folder`.
-    folders = [entry for entry in os.environ.get("PYTHONPATH", "").split(os.pathsep) if entry]
+    folders = named_folders()
     # Looking for a module imports its package, so each package is judged before its contents.
     return all(_comes_from(folders, parts[:depth]) for depth in range(1, len(parts) + 1))
 
 
+def named_folders() -> list[str]:
+    """The folders on PYTHONPATH, by their absolute paths."""
+    # Python takes an empty entry for the current folder, which nobody means by `$UNSET:folder`.
+    entries = os.environ.get("PYTHONPATH", "").split(os.pathsep)
+    return [str(Path(entry).absolute()) for entry in entries if entry]
+
+
 def _comes_from(folders: list[str], parts: list[str]) -> bool:
     """Whether an import would run the file in these folders, and no other of the same name."""
-    places = [str(Path(folder, *parts[:-1]).absolute()) for folder in folders]
+    places = [str(Path(folder, *parts[:-1])) for folder in folders]
     if not (named := PathFinder.find_spec(parts[-1], places)):
         return False
     # A study that was unpacked below a named folder is not part of what the user named.
@@ -48,12 +58,13 @@ def _comes_from(folders: list[str], parts: list[str]) -> bool:
     return found.origin is not None and Path(found.origin).resolve() == Path(named.origin).resolve()
 
 
-def import_without_settings(library: str, settings_file: str) -> ModuleType:
+def import_without_settings(library: str) -> ModuleType:
     """Import a library that would obey a file in or above the current folder.
 
     That folder may be a study's, and such a file can name modules to import or pickles to load.
     """
-    if not any(os.access("../" * up + settings_file, os.F_OK) for up in range(_depth())):
+    places = ["../" * up + name for up in range(_depth()) for name in _SETTINGS_FILES]
+    if not any(os.access(place, os.F_OK) for place in places):
         return import_module(library)
     with chdir("/"):
         return import_module(library)

@@ -10,10 +10,12 @@ from tieline.adapter.model_file.draft import INFINITIES, NOT_LINEAR, NUMBER, Dra
 _HEADINGS = {
     "minimise": r"minimi[sz]e|minimum|min",
     "maximise": r"maximi[sz]e|maximum|max",
-    "other": r"(?:lazy|general)\s+constraints|user\s+cuts|pwlobj|semi-continuous|semis?|sos",
-    "constraints": r"subject\s+to|such\s+that|s\.t\.|st\.?",
+    "other": r"general\s+constraints|pwlobj|semi-continuous|semis?|sos",
+    # Lazy constraints and cuts hold like any others. A solver only puts off looking at them.
+    "constraints": r"subject\s+to|such\s+that|s\.t\.|st\.?"
+    r"|lazy\s+constraints(?:\s+[123]$)?|user\s+cuts",
     "bounds": r"bounds?",
-    "integers": r"generals?|gen|integers?",
+    "integers": r"generals?|gen|integers?|ints?$",
     "binaries": r"binary|binaries|bin",
     "end": r"end",
 }
@@ -21,9 +23,12 @@ _KEYWORD = "|".join(f"(?P<{kind}>{words})" for kind, words in _HEADINGS.items())
 _HEADING = re.compile(rf"\s*(?:{_KEYWORD})(?:\s*$|\s+(?=[^\s:<>=]))", re.IGNORECASE)
 _RESERVED = re.compile(f"{_KEYWORD}|free|nan|inf|infinity", re.IGNORECASE)
 _IN_NAME = r"[^\s+\-*/^<>=:;]"
+_NAME = rf"{_IN_NAME}+(?:[/;]{_IN_NAME}+)*"
+_DIVISION = re.compile(r"/[\d.]+(?:[eE]\d*)?$")
+_CLOSED_COMMENT = re.compile(r"\*.*\*\\\s*[^\s\\]")
 _TOKEN = re.compile(
-    rf"(?P<label>{_IN_NAME}+)\s*:|(?P<number>(?>{NUMBER}))(?![_.,])|(?P<sign>[-+])"
-    rf"|(?P<sense><=|=<|>=|=>|==|[<>=])|(?P<name>(?![\d.,\[\]]){_IN_NAME}+)|(?P<other>\S)",
+    rf"(?P<label>{_NAME})\s*:|(?P<number>(?>{NUMBER}))(?![_.,])|(?P<sign>[-+])"
+    rf"|(?P<sense><=|=<|>=|=>|==|[<>=])|(?P<name>(?![\d.,\[\]]){_NAME})|(?P<other>\S)",
     re.ASCII,
 )
 
@@ -40,8 +45,12 @@ def read_lp(lines: list[str]) -> Draft:
 
 def _tokens(lines: list[str]) -> Iterator[_Token]:
     for number, line in enumerate(lines, 1):
-        text, start = line.partition("\\")[0], 0
-        if heading := _HEADING.match(text):
+        (text, _, comment), start = line.partition("\\"), 0
+        if _CLOSED_COMMENT.match(comment):
+            raise LineError(
+                number, "a comment takes the rest of its line, so nothing may follow it"
+            )
+        if heading := _HEADING.match(text.rstrip()):
             start = heading.end()
             yield _Token("heading", str(heading.lastgroup), number)
         for match in _TOKEN.finditer(text, start):
@@ -66,8 +75,8 @@ class _Reader:
         statements: dict[str, Callable[[], None]] = {
             "constraints": self._constraint,
             "bounds": self._bound,
-            "integers": lambda: self._draft.integers.add(self._variable()),
-            "binaries": lambda: self._draft.binaries.add(self._variable()),
+            "integers": lambda: self._draft.integers.add(self._listed()),
+            "binaries": lambda: self._draft.binaries.add(self._listed()),
         }
         while (heading := self._expect("heading", "a sign, a section or End")).text != "end":
             if heading.text in ("minimise", "maximise"):
@@ -86,7 +95,7 @@ class _Reader:
         sense, limits = self._sense(), (-inf, inf)
         if not terms:  # The limit comes first, as in `1 <= x + y` or `1 <= x + y <= 2`.
             limits = _limits(-sense, constant)
-            constant, terms = self._sum(row)
+            constant, terms = self._sum(row, follows_limit=True)
             if self._next.kind == "sense":
                 self._same_sense(sense)
                 limits = _both(limits, _limits(sense, self._number()))
@@ -96,10 +105,13 @@ class _Reader:
             raise self._unexpected("the end of the constraint, whose right side is one number")
         self._draft.limit(self._last.line, row, limits[0] - constant, limits[1] - constant)
 
-    def _sum(self, row: int | None) -> tuple[float, int]:
+    def _sum(self, row: int | None, *, follows_limit: bool = False) -> tuple[float, int]:
         """Add the terms to a row or the objective. Return the constant, and how many there are."""
         constant, terms, is_first = 0.0, 0, True
         while self._next.kind == "sign" or (is_first and self._next.kind in ("number", "name")):
+            # `0 >= -5` is a whole constraint, and the next line could be its rest or another.
+            if follows_limit and not (is_first or terms) and self._next.line > self._last.line:
+                raise LineError(self._next.line, "this needs a name, or a place in the line above")
             factor, number, is_first = self._signs(), self._skip("number"), False
             factor *= float(number.text) if number else 1
             if number and self._next.kind != "name":
@@ -128,6 +140,15 @@ class _Reader:
         if self._next.line == self._last.line and self._next.kind not in ("name", "nothing"):
             raise self._unexpected("the end of the bound")
 
+    def _listed(self) -> int:
+        """A misspelt heading would pass for a variable, and add its section to this one."""
+        name = self._next.text
+        if name.isalpha() and name not in self._draft.variables:
+            raise LineError(
+                self._next.line, f"{name!r} is no section, and no variable of the model"
+            )
+        return self._variable()
+
     def _variable(self) -> int:
         token = self._expect("name", "a variable")
         if (name := token.text) not in self._draft.variables:
@@ -135,6 +156,8 @@ class _Reader:
                 raise LineError(token.line, f"{name!r} is a keyword, and cannot name a variable")
             if name.count("(") != name.count(")") or name.count("[") != name.count("]"):
                 raise LineError(token.line, f"{name!r} is not a whole name")
+            if _DIVISION.search(name):
+                raise LineError(token.line, f"{name!r} divides, which the format cannot do")
             # A typeset minus or a non-breaking space would quietly make a new variable.
             if not all(letter.isalnum() or "!" <= letter <= "~" for letter in name):
                 raise LineError(token.line, f"{name!a} has a character that no name may have")

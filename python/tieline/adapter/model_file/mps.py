@@ -8,9 +8,10 @@ from tieline.adapter.model_file.draft import INFINITIES, NOT_LINEAR, NUMBER, Dra
 
 _NUMBER = re.compile(f"[-+]?(?:{'|'.join([NUMBER, *INFINITIES])})", re.IGNORECASE | re.ASCII)
 _SENSE = re.compile(r"(MAX|MIN)(?:IMI[SZ]E|IMUM)?", re.IGNORECASE)
-_SENSE_COMMENT = re.compile(r"\*\s*SENSE\s*:\s*(\S+)", re.IGNORECASE)  # PuLP's
+_SENSE_COMMENT = re.compile(r"\*\s*SENSE\s*:\s*(M(?:AX|IN)\S*)", re.IGNORECASE)  # PuLP's
 _HEADINGS_WITH_WORDS = ("NAME", "OBJSENSE", "OBJNAME")
 _OTHER_SECTIONS = ("QUADOBJ", "QMATRIX", "QSECTION", "QCMATRIX", "CSECTION", "SOS", "SETS")
+_MORE_ROWS = ("LAZYCONS", "USERCUTS")  # These hold like any others.
 _BOUNDS_WITH_VALUE = ("UP", "LO", "FX", "UI", "LI")
 _BOUNDS_WITHOUT = {"FR": (-inf, inf), "MI": (-inf, None), "PL": (None, inf), "BV": (None, None)}
 
@@ -52,11 +53,15 @@ class _Reader:
                 raise self._error("expected nothing after ENDATA")
             first = words[0].upper()
             if first in _OTHER_SECTIONS and not line[0].isspace():
-                raise self._error(NOT_LINEAR)
-            if first in _HEADINGS_WITH_WORDS and (not line[0].isspace() or not self._kinds):
+                self._section, words, heading_line = first, words[1:], self._line
+            elif first in _MORE_ROWS and self._section == "ROWS":
+                words = []
+            elif first in _HEADINGS_WITH_WORDS and (not line[0].isspace() or not self._kinds):
                 self._section, words = first, [] if first == "NAME" else words[1:]
             elif len(words) == 1 and first in (*readers, "ENDATA"):
                 self._section, words = first, []
+            if words and self._section in _OTHER_SECTIONS:  # An empty one does no harm.
+                raise LineError(heading_line, NOT_LINEAR)
             if words and self._section not in readers:
                 raise self._error(f"expected a section, but found {words[0]!r}")
             if words:
@@ -160,6 +165,8 @@ class _Reader:
             (draft.binaries if kind == "BV" else draft.integers).add(draft.variable(name))
 
     def _pairs(self, words: list[str]) -> Iterator[tuple[str, float]]:
+        if len(words) > 2 and words[2].startswith("$") and words[2] not in self._kinds:
+            words = words[:2]  # The rest is a comment, such as GLPK's on an empty column.
         if len(words) not in (2, 4):
             raise self._error("expected one or two pairs of a row and a number")
         for row, text in zip(words[::2], words[1::2], strict=True):

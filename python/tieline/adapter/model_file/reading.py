@@ -1,5 +1,6 @@
 """From an MPS or LP file to a matrix, and from its variables' names to their periods."""
 
+import codecs
 import re
 import zlib
 from collections import defaultdict
@@ -37,10 +38,10 @@ def read_model(name: str, packed: str, period_pattern: str) -> NamedMatrix:
 
 def _read(name: str, packed: str) -> tuple[Draft, Matrix]:
     try:
-        text = unpack(packed).decode("utf-8-sig", errors="replace")
+        content = unpack(packed).removeprefix(codecs.BOM_UTF8)
     except (ValueError, zlib.error):
         raise FieldError("is damaged: load the area's file again", "packed_model") from None
-    lines = re.split(r"\r\n?|\n", text.rstrip())
+    lines = list(map(_decoded, content.rstrip().splitlines())) or [""]
     try:
         draft = (read_lp if name.endswith(".lp") else read_mps)(lines)
         if not draft.variables:
@@ -48,6 +49,14 @@ def _read(name: str, packed: str) -> tuple[Draft, Matrix]:
         return draft, draft.matrix()
     except LineError as error:
         raise FieldError(f"{name}, {error}", "model_file") from None
+
+
+def _decoded(line: bytes) -> str:
+    """CPLEX writes Latin-1. To replace what is not UTF-8 would make two names one."""
+    try:
+        return line.decode()
+    except UnicodeDecodeError:
+        return line.decode("latin-1")
 
 
 def _numbered(names: list[str], period_pattern: str) -> dict[str, dict[int, int]]:

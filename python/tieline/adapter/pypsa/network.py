@@ -21,7 +21,7 @@ from tieline.common.named_code import import_without_settings
 if TYPE_CHECKING:
     import pypsa
 else:
-    pypsa = import_without_settings("pypsa", ".env")
+    pypsa = import_without_settings("pypsa")
 
 pypsa.options.api.legacy_string_dtype = False
 # It would warn of carriers and resistances, which play no part here.

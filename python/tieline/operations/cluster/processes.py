@@ -13,6 +13,7 @@ import psutil
 
 from tieline.client import UnavailableError
 from tieline.common import changed
+from tieline.common.named_code import named_folders
 from tieline.operations.cluster.layout import Node
 
 # How long a node may take to stop in good order. It loses nothing by being killed.
@@ -41,6 +42,8 @@ def program(name: str) -> Path:
 def start(node: Node) -> psutil.Process:
     """Starts the node in a session of its own, holding none of our files or pipes."""
     name, verb = _command(node)
+    # The node runs in its own folder, where a relative entry would mean another.
+    environment = dict(os.environ, PYTHONPATH=os.pathsep.join(named_folders()))
     with node.log.open("ab") as log:
         changed.note()
         return psutil.Popen(
@@ -49,7 +52,7 @@ def start(node: Node) -> psutil.Process:
             stdout=log,
             stderr=log,
             cwd=node.folder,
-            env=(_GATEWAY_THREADS if node.role == "gateway" else {}) | dict(os.environ),
+            env=(_GATEWAY_THREADS if node.role == "gateway" else {}) | environment,
             start_new_session=True,
         )
 

@@ -3,7 +3,7 @@
 from tieline.common.named_code import import_without_settings
 
 # It looks for the file again whenever it compiles, and has no documented way to be told not to.
-import_without_settings("numba", ".numba_config.yaml").config._config_fname = ""
+import_without_settings("numba").config._config_fname = ""
 
 from numba import njit  # noqa: E402
 from numba.core import event  # noqa: E402
