@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -19,9 +20,10 @@ import (
 )
 
 var (
-	ctx       = context.Background()
-	dawn      = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-	discarded = slog.New(slog.DiscardHandler)
+	ctx           = context.Background()
+	dawn          = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	discarded     = slog.New(slog.DiscardHandler)
+	withoutPanics = slog.New(slog.NewTextHandler(panicLog{}, &slog.HandlerOptions{Level: slog.LevelError}))
 )
 
 // world is a coordinator, some areas and their workers.
@@ -221,7 +223,7 @@ func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 
 func (w *world) gatewayTerm(l *leader, fenced replica) gateway.Term {
 	return gateway.Term{
-		Name: l.group.area, Host: l, Area: publish.Area{Store: l.group.archived(fenced), Inquire: w.inquirer(l.group)}, Random: w.Uint64, Log: discarded,
+		Name: l.group.area, Host: l, Area: publish.Area{Store: l.group.archived(fenced), Inquire: w.inquirer(l.group)}, Random: w.Uint64, Log: withoutPanics,
 		Send: func(report *pb.Report) { w.send(step{leader: l, area: l.group.area, report: report}) },
 	}
 }
@@ -309,4 +311,14 @@ func (w *world) inquirer(g *group) func(context.Context, *pb.Inquiry) (*pb.Decis
 		w.sleep(w.latency())
 		return decisions, err
 	}
+}
+
+// panicLog is a gateway's log. A gateway survives a panic in an effect, but a simulation must not.
+type panicLog struct{}
+
+func (panicLog) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("caused a panic")) {
+		panic(string(line))
+	}
+	return len(line), nil
 }
