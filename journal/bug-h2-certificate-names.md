@@ -17,3 +17,6 @@ effect, at the coordinator or a gateway, ends the term and not the process, and 
 `TestAPanicWhileARunIsStoredRefusesThatRunAlone`. In `internal/host/machine`: `TestAPanicEndsTheLoopAndNotTheProcess`.
 
 **Cost.** A certificate that was made by hand with such a name no longer works.
+
+**A second reader** read the other places where a partner's text is stored or shown, and found nothing. Catching panics
+had made the simulator blind to those in a gateway's effects, so it now fails when a gateway logs one.

@@ -18,3 +18,8 @@ replaces a test that required the opposite.
 **Cost.** `GetRun` from an area reads the run's grid as well. For a what-if older than the last 200, whose grid is gone,
 an area gets no flows. This holds once the coordinator has been upgraded. An operator's older client then still exports
 its own area, but raises an error if it is asked for the whole schedule as a table.
+
+**A second reader** used an outer operator's credentials on a real cluster of three areas, after an outage of the far
+tie. `load`, `schedule`, `export`, `report`, `diff`, `runs`, `trace`, `follow`, `status`, `outage`, `answered` and
+`timetable` all worked, and none printed a flow of the far tie. By reading, a held area's fixed limits are not in the
+stored grid, and no reason or warning quotes a flow. The page's replaced test is as strict as the old one.

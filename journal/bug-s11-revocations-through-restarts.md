@@ -18,3 +18,6 @@ copy on its own.
 
 **Cost.** One file, `coordination-card.json`, and one key, `replica/trust-card`. Older builds ignore both, so this holds
 only at replicas that have been upgraded.
+
+**A second reader** read the change and ran the review's script again, and found nothing. The test of later cards now
+uses a shared helper, and is as strict as before.

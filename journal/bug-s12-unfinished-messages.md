@@ -15,3 +15,6 @@ connection cannot hold up the area's others. The buffers that hold a message can
 `internal/serve/rpc`.
 
 **Cost.** None for an honest area, whose messages are far smaller.
+
+**A second reader** read the change, ran its tests, and found nothing. The largest order at full size is under 100 kB,
+and an answer is smaller, so honest messages come nowhere near the budget.

@@ -16,3 +16,10 @@ fails on a task with prices of 1e10 or more, and another has raised the prices a
 refusal names that other one. `TestHugeMultipliersAreBlamedOnTheAreaThatSentThem` in the same package shows it. A
 checkpoint has one more field, which older builds ignore. An operator's own solver that fails at prices below 1e10 is
 still taken to be at fault.
+
+**A second reader** found that a run which was kept open also kept `share_offers` and `share_market_flows` after the
+operator had withdrawn them, and that an open what-if outlived `tieline what-ifs --refuse`. All three now end with the
+limits (`TestARunThatIsKeptOpenLosesTheConsentThatWasWithdrawn`), at the cost of one more read of a consenting area's
+file for each order of an old run. The 15 minutes stay: a gateway cannot tell a probe from an honest run that was under
+way when a tie was narrowed, and that run is promised its limits. Two attempts to run up an honest neighbour's account
+by bidding low came to nothing, since the prices then settled at the honest area's.

@@ -16,3 +16,5 @@ a gateway.
 
 **Cost.** A person who dials a gateway with the coordination service's certificate now sees a broken handshake, where
 there was `permission_denied`. The gateway's log gives the reason.
+
+**A second reader** read the change and its neighbouring cases, ran its tests, and found nothing.

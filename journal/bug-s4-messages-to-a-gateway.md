@@ -16,8 +16,7 @@ because a lower epoch is also the sign of a coordinator on an old disk.
 
 Three more messages had lasting effects, and no longer do. A sequence number of 2^64 − 1 outranked every later agenda.
 Runs with long names made each inquiry larger than the coordinator takes. And unasked news installed any version, where
-now it must be one that the area has voted for. A reply to the gateway's own inquiry is still believed, since the
-coordinator is trusted to decide truthfully.
+now it must be one that the area has voted for.
 
 **Tests.** In `internal/testonly/hostile`: `FuzzInstructions`, `FuzzDecisions` and the other tests in
 `instructions_test.go`. In `internal/serve/gatewayserver`: `TestASmallMessageThatWouldSwellInMemoryIsNotDecoded`.
@@ -25,3 +24,26 @@ coordinator is trusted to decide truthfully.
 **Cost.** One more read of the gateway's store for each version. The limits are in
 [limits.md](../docs/limits.md#what-a-gateway-takes-from-the-coordinator). The call `ForgetEpoch` is new, and the
 border's messages are unchanged.
+
+**A second reader** broke it in five ways, and fixed each with a test:
+
+- One replica's reply to an inquiry installed any version for good, and news could drop a prepared plan. Now a majority
+  of the coordinator's replicas must confirm a version for which the area has not voted, and the refusal of a run for
+  which it has (`TestOneReplicasWord...` in `internal/serve/gatewayserver`). This costs a second inquiry in those cases.
+  A gateway that reaches only a minority cannot catch up after joining or a restore, and after a refusal it cannot
+  answer alone until it reaches a majority or installs the next version. A coordinator of one replica, or a majority
+  that lies, is still trusted to decide truthfully.
+- A reply that named a later version without giving it made the gateway ask again without a pause.
+- A forged agenda made the gateway's receipts claim versions that it did not have
+  (`TestAReceiptClaimsNoVersionOnAnAgendasWord`).
+- The budget for orders could stop honest runs for good: sixteen what-ifs that each held 4 MB all waited for more. An
+  older run now takes the room of younger ones (`TestRunsThatOutgrowAGatewaysMemoryTakeTurns`). At full size the budget
+  is not reached: with obliging areas, the method's largest order for an area with all 30 ties and 48 periods counted 86
+  kB, which makes 55 MB for 40 what-ifs with all 16 branches each.
+- The new limit of 16 MB kept an area with 8 ties and 8,760 periods from ever catching up with 32 versions. The
+  coordinator now ends such a reply after 4 MB (`TestAnAreaCanCatchUpWithLongVersions`), which holds once it has been
+  upgraded.
+
+`tieline forget-epoch` now has a test in `tests/cluster/test_acceptance.py`. The simulator no longer noticed a panic in
+a gateway's effect, and does again. A minute of `FuzzInstructions` found nothing, and the review's scripts still pass.
+The moved test of the codec is as strict as before.

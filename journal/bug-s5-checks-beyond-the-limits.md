@@ -15,3 +15,11 @@ constraints, or from a plan that the validator has checked against them.
 **Test.** `TestTheLinesAreCheckedOnlyWithinTheAcceptedLimits` in `internal/testonly/hostile`.
 
 **Cost.** None. Within the accepted limits a coordinator can still find how much room there is, as the guarantees say.
+
+**A second reader** sent every other kind of task, with targets of a million MW and with hostile ramps and starting
+flows, to areas that differ only beyond their ties' reach. The built-in engine and the one that takes only bids answered
+alike, and within the limits. But a transit to targets a little beyond them did give a line away: it stopped where the
+line was full, and a ramp then halved it until the plan was valid. On ties of 200 MW, a line of 300 MW gave 30 + 270/16
+MW. A transit now stops where a tie is full, before the lines are tried
+(`test_a_transit_says_nothing_of_a_line_that_the_ties_cannot_fill`). This holds once the area's workers have been
+upgraded.

@@ -16,3 +16,5 @@ back. So is a grant whose authority is older than the folder's, which would brin
 `test_a_late_grant_does_not_undo_a_revocation` in `tests/deploy/test_party.py`.
 
 **Cost.** None.
+
+**A second reader** read the change and its neighbouring cases, ran its tests, and found nothing.

@@ -16,3 +16,8 @@ certificates that are still valid can rotate its authority, which ends them all,
 `tests/deploy/test_party.py`.
 
 **Cost.** None. The card's format is unchanged.
+
+**A second reader** found that a card which was already too large stayed so after its revocations had expired, until the
+next new revocation. Running the last `tieline party revoke` again now writes a card that fits, and the error says so.
+The way out by a rotation works even though the card in between cannot be admitted.
+`test_a_card_that_has_grown_too_large_can_be_admitted_again` covers both.

@@ -13,3 +13,5 @@ login so that the user can try again. Both pages share this code.
 **Test.** `test_a_log_out_that_no_replica_has_taken_says_so` in `tests/page/test_browser.py`.
 
 **Cost.** None.
+
+**A second reader** read the change and its neighbouring cases, ran its tests, and found nothing.

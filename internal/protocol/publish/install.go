@@ -103,14 +103,15 @@ func (a Area) Apply(ctx context.Context, decisions *pb.Decisions) (installed uin
 			return 0, err
 		}
 	}
-	if err := store.Read(ctx, a.Store, store.Count(installedKey, &installed)); err != nil {
+	var prepared []string
+	if err := store.Read(ctx, a.Store, store.Count(installedKey, &installed), store.Names(preparedPrefix, &prepared)); err != nil {
 		return 0, err
 	}
 	if installed < decisions.LatestVersion {
 		// One of the runs that are over may have committed a plan that is still only prepared here.
 		return installed, nil
 	}
-	for _, ending := range decisions.Endings {
+	for _, ending := range a.believedEndings(ctx, decisions.Endings, installed, prepared) {
 		if err := a.leave(ctx, ending); err != nil {
 			return 0, err
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,7 +15,10 @@ import (
 )
 
 // An installed version stays for good. So the word of one of the coordinator's replicas adds only a version that the area
-// has itself voted for. Any other, as after a restore, needs the word of a majority.
+// has itself voted for. Any other, as after a restore, needs the word of a majority. So does the loss of a prepared plan.
+
+// endingPatience keeps a read from waiting for a majority. A prepared plan that stays a little longer does no harm.
+const endingPatience = time.Second
 
 // ApplyNews is Apply for decisions that the area did not ask for. What it leaves out comes with the area's next inquiry.
 func (a Area) ApplyNews(ctx context.Context, news *pb.Decisions) (installed uint64, err error) {
@@ -47,6 +52,28 @@ func (a Area) corroborate(ctx context.Context, inquiry *pb.Inquiry, reply *pb.De
 		break
 	}
 	return nil
+}
+
+// believedEndings leaves out those that would drop a prepared plan, unless a majority confirms that it can no longer commit.
+func (a Area) believedEndings(ctx context.Context, endings []*pb.Decisions_Ending, installed uint64, prepared []string) []*pb.Decisions_Ending {
+	dropsPlan := func(ending *pb.Decisions_Ending) bool {
+		return slices.ContainsFunc(prepared, func(name string) bool { return strings.HasPrefix(name, ending.Run+"/") })
+	}
+	if a.Poll == nil || !slices.ContainsFunc(endings, dropsPlan) {
+		return endings
+	}
+	agrees := func(other *pb.Decisions) bool {
+		isOpen := func(ending *pb.Decisions_Ending) bool {
+			return dropsPlan(ending) && slices.Contains(other.OpenRuns, ending.Run)
+		}
+		return other.LatestVersion <= installed && !slices.ContainsFunc(endings, isOpen)
+	}
+	ctx, cancel := context.WithTimeout(ctx, endingPatience)
+	defer cancel()
+	if a.Poll(ctx, &pb.Inquiry{InstalledVersion: installed, Archived: pb.Inquiry_ARCHIVED_SKIP_ALL}, agrees) == nil {
+		return endings
+	}
+	return slices.DeleteFunc(slices.Clone(endings), dropsPlan)
 }
 
 // isSafeToApply reports whether the area has voted for a version, or already has one of its number.

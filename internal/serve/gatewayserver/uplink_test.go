@@ -2,6 +2,7 @@ package gatewayserver
 
 import (
 	"context"
+	"errors"
 	"net/http/httptest"
 	"slices"
 	"testing"
@@ -36,6 +37,21 @@ func TestASmallMessageThatWouldSwellInMemoryIsNotDecoded(t *testing.T) {
 	}
 }
 
+// groupOf returns a coordinator with a replica for each reply. One whose reply is nil is down.
+func groupOf(t *testing.T, replies []*pb.Decisions) *coordinatorGroup {
+	group := &coordinatorGroup{}
+	for _, reply := range replies {
+		_, handler := api.NewBorderServiceHandler(replying{decisions: reply})
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		if reply == nil {
+			server.Close()
+		}
+		group.replicas = append(group.replicas, newBorderClient(server.Client(), server.URL))
+	}
+	return group
+}
+
 func TestOneReplicasWordInstallsNoVersionThatTheAreaHasNotVotedFor(t *testing.T) {
 	version := func(mw float64) *pb.Decisions {
 		flows := []*pb.Flow{{Tie: "t", Mw: []float64{mw}}}
@@ -43,7 +59,7 @@ func TestOneReplicasWordInstallsNoVersionThatTheAreaHasNotVotedFor(t *testing.T)
 	}
 	void := &pb.Decisions{LatestVersion: 1, Versions: []*pb.Version{{Number: 1, Void: true}}}
 	for name, c := range map[string]struct {
-		// The first replica answers first. One that is nil is down.
+		// The first replica answers first.
 		replies   []*pb.Decisions
 		installed uint64
 	}{
@@ -55,16 +71,7 @@ func TestOneReplicasWordInstallsNoVersionThatTheAreaHasNotVotedFor(t *testing.T)
 		"true":                    {[]*pb.Decisions{version(5), nil, version(5)}, 1},
 		"true, of a group of one": {[]*pb.Decisions{version(5)}, 1},
 	} {
-		group := &coordinatorGroup{}
-		for _, reply := range c.replies {
-			_, handler := api.NewBorderServiceHandler(replying{decisions: reply})
-			server := httptest.NewServer(handler)
-			t.Cleanup(server.Close)
-			if reply == nil {
-				server.Close()
-			}
-			group.replicas = append(group.replicas, newBorderClient(server.Client(), server.URL))
-		}
+		group := groupOf(t, c.replies)
 		inquiries, area := 0, publish.Area{Store: storetest.Memory{}, Poll: group.poll}
 		area.Inquire = func(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
 			if inquiries++; inquiries > 1 {
@@ -75,6 +82,28 @@ func TestOneReplicasWordInstallsNoVersionThatTheAreaHasNotVotedFor(t *testing.T)
 		_, err := area.Latest(t.Context())
 		if installed, _ := area.Installed(t.Context()); installed != c.installed || (err == nil) != (installed == 1) {
 			t.Errorf("%s: the area has %d versions (%v)", name, installed, err)
+		}
+	}
+}
+
+func TestOneReplicasWordDropsNoPreparedPlan(t *testing.T) {
+	over := &pb.Decisions{Endings: []*pb.Decisions_Ending{{Run: "r"}}}
+	open, committed := &pb.Decisions{OpenRuns: []string{"r"}}, &pb.Decisions{LatestVersion: 1, Endings: over.Endings}
+	for name, c := range map[string]struct {
+		replies []*pb.Decisions
+		kept    int
+	}{
+		"open":      {[]*pb.Decisions{over, open, open}, 1},
+		"committed": {[]*pb.Decisions{over, committed, nil}, 1},
+		"refused":   {[]*pb.Decisions{over, nil, over}, 0},
+	} {
+		area := publish.Area{Store: storetest.Memory{}, Poll: groupOf(t, c.replies).poll}
+		_, err := area.Store.Write(t.Context(), publish.Join("r"))
+		err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r"}, &pb.Prepare{Key: &pb.PlanKey{Run: "r"}}, []byte("plan")))
+		_, applied := area.ApplyNews(t.Context(), over)
+		held, recalled := area.Recall(t.Context(), 0)
+		if err = errors.Join(err, applied, recalled); err != nil || len(held.Prepared) != c.kept {
+			t.Errorf("%s: the area holds %v (%v)", name, held, err)
 		}
 	}
 }
