@@ -1,0 +1,41 @@
+# T4: The fault checker could not have seen most wrong answers
+
+**State:** partly fixed. No kind of run has a hostile coordinator, restores happen only without load, and the simulator still makes no offer or transit.
+
+**How it showed.** The harness had passed many times at 5489f1a. It excused any proof that no agreement exists in a run with a past,
+skipped the bound of every timed or intraday result, and had none of the faults behind the worst bugs.
+
+**What was added.** The old kinds of run keep their loads and their faults. Each addition was tried on both builds, the new kinds of run
+with fewer faults than their targets ask for.
+
+| Addition | At 5489f1a | With the fixes |
+|---|---|---|
+| [Random chains](../tests/chains/README.md), with a judge that shares no code with the model | 23 of the first 30 fail | See below |
+| *Bounded* for results with a past, and *proofs*, against a central solve | Nothing found in five short runs. `tests/faults/check/test_audit.py` shows that they notice a false claim | Kept |
+| *Carried*: a rolled plan records what was committed | Broken 34 times in one run | Kept |
+| `make faults-disks` | No commit for two minutes (H3) | Kept |
+| `make faults-archive` | The first versions are lost (L1) | Kept |
+| `make faults-copies` | Outages vanish (L2) | Kept, once the checker knew of B14 |
+| `make faults-held-bids` | A run is refused after a panic (H5) | Kept |
+| `make faults-chains` | Not tried | Three chains passed |
+
+The harness's central solve uses the areas' own model, so it cannot see a past that the model has got wrong. *Carried* and the chains do.
+
+**The chains found four more bugs** in the fixes of W1 and W3, all since fixed. Three were false proofs: for a unit that is lost at its
+minimum (seed 13), for a restored area with a lost must-run unit (seed 22), and for a restored area without ties (seed 96). In the fourth a narrowed
+tie lost its ramp after an outage that covered only kept periods (seed 130).
+
+Seeds 0 to 199 were played once, before those last two fixes. 197 passed, seeds 96 and 130 failed, and seed 127 met a mistake of the chain's own. All three
+pass at 509f417. The chains that passed had 2,016 runs, with 1,764 bounds and 128 proofs judged, 482 forced trips, 64 holds and 118 restores.
+Five chains shared three cores, and 51 feasible what-ifs were late after few rounds, which a chain only counts.
+
+The chains' own mistakes were a lost unit's output that was clipped below its minimum, a central solve whose slack made a schedule exist
+where 0.004 MW was lacking, `--back-to` in a study without times, and a race between threads for a command's exit status.
+
+**One check was replaced.** Since B14, a run that names no period chooses again when it is overtaken, and its deadline may then come forward.
+*One outcome* and *passed hours* forbade that, and failed the first day with events. They now allow it for such a run alone. In return
+*survives* no longer excuses `horizon_moved` for a what-if, nor for a slot or a plain run that had a period left, which breaks it 16 times in one run at 5489f1a.
+
+**Attempts that failed.** Unmounting an archive that already had versions did no harm at 5489f1a, and nor did holds beside an integer-only area with the usual stories.
+
+**Cost.** A central solve for each result with a past, about 1.3 s of processor time each. `make test` plays four chains, of about 30 s of processor time each.
