@@ -153,12 +153,15 @@ func (l *Leader) resume(r *run, work *publish.Work) {
 
 // restore continues from a checkpoint, if there is one that can be used.
 func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
-	if checkpoint == nil || (r.followsOn() || l.outgrown(r.submittedGrid)) && checkpoint.BaseVersion != l.latest.Version.Number {
+	base := continued(r.past, l.latest) // Only a what-if has a past yet: see baseOfCheckpoint.
+	r.past = publish.Base{}
+	if checkpoint == nil || (r.followsOn() || l.outgrown(r.submittedGrid)) && checkpoint.BaseVersion != base.Version.Number {
 		return false
 	}
+	past := continued(r.backTo, base)
 	negotiation, err := l.Method.Restore(checkpoint.Negotiation)
 	if err == nil {
-		r.grid, err = gridAfter(r.submittedGrid, int(r.Request.FromPeriod), l.pastOf(r))
+		r.grid, err = gridAfter(r.submittedGrid, int(r.Request.FromPeriod), past)
 	}
 	if err != nil {
 		l.Log.Warn("cannot resume from the checkpoint", "run", r.Id, "error", err)
@@ -166,7 +169,7 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 	}
 	r.negotiation, r.base, r.earlier = negotiation, checkpoint.BaseVersion, checkpoint.Earlier
 	r.held = checkpoint.Held
-	r.past = l.pastOf(r)
+	r.past = past
 	r.startingFlows = r.past.StartingFlows(r.grid.Ties, r.horizon(), int(r.Request.FromPeriod))
 	return true
 }

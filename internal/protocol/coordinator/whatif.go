@@ -68,7 +68,11 @@ func (l *Leader) admit() {
 		outdated := func(by publish.Base) bool {
 			return len(works) > 0 && rolledPast(works[0].Run, works[0].Grid, continued(works[0].BackTo, by))
 		}
-		if err == nil && outdated(latest) {
+		var checkpointed publish.Base
+		if len(works) > 0 {
+			checkpointed = baseOfCheckpoint(ctx, l.Ledger, works[0], latest)
+		}
+		if err == nil && outdated(continued(checkpointed, latest)) {
 			works[0].BackTo, err = l.Ledger.Continuable(ctx, works[0].GridReadAfter)
 		}
 		return func() {
@@ -79,11 +83,28 @@ func (l *Leader) admit() {
 			case outdated(l.latest) && l.latest.Version != latest.Version:
 				l.admit()
 			default:
+				next.past = checkpointed
 				l.takeUp(next, works[0])
 				l.admit()
 			}
 		}
 	}))
+}
+
+// baseOfCheckpoint returns the version on which a what-if has a checkpoint, or a zero one. A what-if publishes
+// nothing, so it may stay with that version whatever has committed since. If that cannot be read, it begins again.
+func baseOfCheckpoint(ctx context.Context, ledger publish.Ledger, work *publish.Work, latest publish.Base) publish.Base {
+	switch {
+	case work.Checkpoint == nil:
+		return publish.Base{}
+	case work.Checkpoint.BaseVersion == latest.Version.Number:
+		return latest
+	}
+	base, err := ledger.Continuable(ctx, work.Checkpoint.BaseVersion)
+	if err != nil {
+		return publish.Base{}
+	}
+	return base
 }
 
 // saveWhatIf checkpoints the what-if that has gone without for longest.

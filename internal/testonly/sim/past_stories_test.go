@@ -138,6 +138,25 @@ func TestWhatIfsOutliveARollAndAFailover(t *testing.T) {
 	}
 }
 
+func TestAWhatIfResumesOnItsOwnVersionThoughAnotherHasCommitted(t *testing.T) {
+	for name, start := range map[string]time.Time{"the same horizon": dawn, "a roll": dawn.Add(time.Hour)} {
+		t.Run(name, func(t *testing.T) {
+			const rounds = 40
+			s := newPools(t, rounds, 2, 10*ms)
+			first := s.wantCommitted(s.submit(startingAt(dawn)), 1)
+			request := s.slowScenario(time.Second, 70*time.Second) // too little to begin again
+			request.FromPeriod = 1
+			submitted := s.submit(request)
+			s.runFor(5 * time.Second)
+			s.wantCommitted(s.submit(startingAt(start)), 2)
+			s.until(ordersRound(rounds-5), s.usurpFor(time.Second))
+			if run := s.await(submitted); run.Outcome != pb.Run_OUTCOME_EVALUATED || run.Flows[0].Mw[0] != first.Flows[0].Mw[0] {
+				t.Errorf("%v does not continue %v", run, first)
+			}
+		})
+	}
+}
+
 func TestARunThatDropsAScenarioSaysSo(t *testing.T) {
 	s := newStory(t, 3)
 	s.slowDown()
