@@ -32,3 +32,16 @@ second now fails and says why. The fields `ticket`, `mark`, `id` and `secret` ar
 
 **Limits.** The rule holds once the client and every replica of the group have been upgraded. A copy of a rejected
 submission is recognised for the next 1,000 rejections, and one of a `CreateLogin` for that party's next 1,000 logins.
+
+**A second reader** had eight writers, each with a thing of its own, send the Python client's requests to three replicas
+whose leaders were killed and paused, while copies were repeated, held back and reordered. None of 2,693 confirmed
+changes was undone, and no copy of one was rejected. That run and a reading found four gaps, each now fixed with a test:
+
+- Five honest requests were refused, because an overtaken copy that found nothing to change counted as a change in
+  between. It no longer does (`TestALateCopyThatFindsNothingToChangeStopsNoLaterRequest`).
+- A submission that a full store had turned away could be started by its late copy
+  (`TestALateCopyOfASubmissionThatAFullStoreTurnedAwayStartsNoRun`).
+- The page drew a new `id` for each try, so a rejection did not hold for an earlier try whose outcome was unknown
+  (`test_a_run_that_is_rejected_is_not_started_by_an_earlier_try`).
+- A late `ForgetEpoch` could act again if the area came to hold the same epoch once more. It now has a ticket, whose mark
+  comes from a gateway's `ListAudit`, and a case in the test of every call.

@@ -18,3 +18,7 @@ workers of protocol 3 would have gone on reading and writing them in the file.
 **Cost.** A gateway decodes the old and the new file at each load, and rejects outages that are not lists of objects.
 `GetArea` may return other bytes than were loaded. A program that ends outages must give `replaces`. This holds once the
 gateway has been upgraded, so the client still carries them over too.
+
+**A second reader** found that a scenario's patch with the field `recorded_outages` put a tripped unit back in service for
+that scenario's runs. A patch can now only add to them (`test_a_scenario_ends_no_recorded_outage`), once the workers have
+been upgraded.

@@ -13,4 +13,10 @@ changed, or if the area has lost it.
 **Test.** `test_a_load_deletes_only_the_patches_that_came_from_the_study` in `tests/cluster/test_loading.py`.
 
 **Cost.** One more file. A scenario that an earlier build loaded has
-no record, so its next reload still replaces every area's patch. After a restore, `load` still makes a gateway's patches those of the study.
+no record, so its next reload still replaces every area's patch.
+
+**A second reader** found three more ways to lose a revised patch: a local `load` after the study's own patch, which the
+operator had replaced, was removed; an operator's `load`; and, by the same code, `load` after a restore. The gateway now
+marks the patches that `revise` loads, and no `load` deletes those, unless a local cluster's study has lost the whole
+scenario (`test_no_load_deletes_a_revised_patch`). This adds the fields `revised`, and holds for patches that are revised
+after the client and the gateway have been upgraded. A revised patch that a backup brings back stays, with a warning.

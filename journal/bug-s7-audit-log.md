@@ -13,3 +13,6 @@ None is cut short. `tieline audit` escapes what cannot be printed.
 **Tests.** `test_a_caller_can_neither_hide_a_change_nor_forge_a_line`, and for units the test of [L7](bug-l7-outages-dropped-by-a-load.md).
 
 **Cost.** An entry is now as long as its change. Only a group's own dispatchers or operators can make a long one.
+
+**A second reader** found that a `load` which only reordered the accepted ties made an entry, although nothing had changed.
+They are now kept in order (`TestAcceptingTheSameTiesAgainLogsNothing`).

@@ -22,3 +22,8 @@ folder has gone, and leaves that to `load` and `up`.
 **Cost.** One more call for each load. A coordinator of protocol 3 has no `CheckInput`, so there a refused grid gives
 status 4. So does one that `up` can check only after starting the coordinator. A run that an area refuses for its files
 still exits 2, and leaves its record of that refusal.
+
+**A second reader** gave about 30 commands bad input, and compared the audit logs, the runs and the files before and after.
+Status 2 left nothing but an empty lock file, or the record of a refused run. A file that is too large for its gateway
+is found only when it is sent, so that `load` exits 4, and the next repairs it. The changes to `tests/cluster/test_runs.py`
+keep every earlier assertion, and add two.

@@ -1,5 +1,6 @@
 """Which outages a command ends, and which a new file keeps."""
 
+import json
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
@@ -7,6 +8,8 @@ import pytest
 from tieline.client import BadRequestError
 from tieline.client.outages import Change, Periods
 from tieline.client.unit_outages import carried_over, in_force
+from tieline.study.area_file import AreaFile, parse_area
+from tieline.v1.border_pb2 import Brief
 
 UNTIMED = Periods(None, 60)
 FORCED, BOOKED, LATER = {"from": 8}, {"from": 20, "until": 22}, {"from": 30, "until": 31}
@@ -37,6 +40,18 @@ def test_over_spares_booked_maintenance_however_often_it_is_given() -> None:
     assert Change(until=9, over=True).applied("g", dated, UNTIMED) == dated
 
 
+@pytest.mark.parametrize("begun", [timedelta(hours=21), timedelta(days=-100)])
+def test_over_spares_a_closure_that_begins_after_the_horizon(begun: timedelta) -> None:
+    periods = Periods(datetime.now(UTC) - begun, 60, 48)
+    closure = Change(48).applied("g", [], periods)
+    assert (
+        Change(over=True).applied("g", Change(47).applied("g", closure, periods), periods)
+        == closure
+    )
+    with pytest.raises(BadRequestError, match="give its --from"):
+        Change(over=True).applied("g", closure, periods)
+
+
 def test_over_ends_the_outage_that_is_under_way() -> None:
     periods = Periods(datetime.now(UTC) - timedelta(hours=21), 60)
     both = Change(30, 31).applied("g", Change(20, 23).applied("g", [], periods), periods)
@@ -62,3 +77,12 @@ def test_a_new_file_keeps_the_outages_and_their_hours(caplog: pytest.LogCaptureF
     stating_its_own = carried_over(old, plain | {"start": today, "outages": {"g": LATER}})
     assert in_force(stating_its_own) == {"g": [LATER, FORCED]}
     assert "ends the outage of g from period 20 until period 22" in caplog.text
+
+
+@pytest.mark.parametrize("recorded", [None, {"g": None}, {"g": []}, {"g": [BOOKED]}])
+def test_a_scenario_ends_no_recorded_outage(recorded: object) -> None:
+    file = {"time_periods": 24, "demand": 0, "reserves": 0, "recorded_outages": {"g": [FORCED]}}
+    base = json.dumps(file | {"thermal_generators": {}}).encode()
+    patch = json.dumps({"recorded_outages": recorded}).encode()
+    area = parse_area("north", Brief(periods=24), base, patch)
+    assert isinstance(area, AreaFile) and area.out("g")[8:].all()

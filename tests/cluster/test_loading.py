@@ -104,6 +104,43 @@ def test_a_load_deletes_only_the_patches_that_came_from_the_study(rig: Rig) -> N
     assert (rig("load").status, holders()) == (0, [NORTH])
 
 
+def test_no_load_deletes_a_revised_patch(rig: Rig, tmp_path: Path) -> None:
+    own = rig.folder / "credentials/areas" / NORTH
+
+    def held() -> set[str]:
+        return set(tieline("scenarios", "--dir", own, "--json").json()["scenarios"])
+
+    write_json(patch := rig.study / "scenarios/calm" / AREA, {"reserves": 0})
+    write_json(revised := tmp_path / "revised.json", {"reserves": 1})
+    assert rig("load").status == 0
+    for scenario in ("calm", "private"):
+        assert tieline("revise", revised, "--scenario", scenario, "--dir", own).status == 0
+    patch.unlink()
+    assert rig("load").status == 0
+    assert {"calm", "private"} <= held()
+    assert tieline("load", rig.study, "--dir", own).status == 0
+    assert {"calm", "private"} <= held()
+
+    # Once the study has the patch, even the very same one, it is the study's to delete.
+    shutil.copy(revised, patch)
+    assert tieline("load", rig.study, "--dir", own).status == 0
+    patch.unlink()
+    assert tieline("load", rig.study, "--dir", own).status == 0
+    assert tieline("scenarios", "--delete", "private", "--dir", own).status == 0
+    assert not {"calm", "private"} & held()
+
+
+def test_over_spares_closures_that_begin_after_the_horizon(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    grid, file = (json.loads((rig.study / name).read_bytes()) for name in ("grid.json", AREA))
+    write_json(rig.study / "grid.json", grid | {"start": "2100-01-01T00:00Z"})
+    with rig.running():
+        for name in ([min(grid["ties"])], [min(file["thermal_generators"]), "--area", NORTH]):
+            closure = rig("outage", *name, "--from", PERIODS).stdout
+            assert rig("outage", *name, "--from", PERIODS - 1).status == 0
+            assert rig("outage", *name, "--over").stdout == closure
+
+
 def test_an_operator_corrects_its_periods_before_the_first_run(tmp_path: Path) -> None:
     with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
         real, own = study_of(tmp_path / "real", 12), rig.folder / "credentials/areas" / NORTH

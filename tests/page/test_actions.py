@@ -47,6 +47,33 @@ def test_a_what_if_starts_once_however_often_it_is_sent_and_is_cancelled(
     assert run["submitted_by"] == run["cancelled_by"] == "dispatcher dispatcher"
 
 
+def test_a_run_that_is_rejected_is_not_started_by_an_earlier_try(room: Room, page: Page) -> None:
+    sent: list[Any] = []
+
+    def answer(route: Route) -> None:
+        sent.append(route.request.post_data_json)
+        if not rejecting:
+            route.abort()
+        else:
+            route.fulfill(status=429, json={"message": "there is no room"})
+
+    rejecting = False
+    page.goto(room.links()[0])
+    page.route("**/SubmitRun", answer)
+    press(page, "What-if…")
+    press(page, "Review")
+    press(page, "Start the what-if")
+    expect(page.get_by_role("dialog")).to_contain_text("may or may not have been done")
+    rejecting = True
+    press(page, "Start the what-if")
+    expect(page.get_by_role("dialog")).to_contain_text("no room")
+    # A rejection holds for the copies of its id, so only a try after one may have another.
+    assert all(each == sent[0] for each in sent)
+    with page.expect_request("**/SubmitRun") as again:
+        press(page, "Start the what-if")
+    assert sent[0]["id"] not in str(again.value.post_data)
+
+
 def test_a_tie_is_taken_out_for_the_next_run_and_put_back(room: Room, page: Page) -> None:
     tie, version = max(room.ties()), room.schedule()["version"]
     page.goto(room.links()[0])

@@ -131,12 +131,17 @@ func (a *attempt) lookBack(ctx context.Context, s store.Store, ticket *pb.Ticket
 	if err := store.Read(ctx, s, queries...); err != nil {
 		return err
 	}
+	things := a.answer.Things
 	for _, earlier := range since {
 		if bytes.Equal(earlier.GetRequest(), a.answer.Request) {
 			a.answer, a.answered = earlier, true
 			return nil
 		}
-		if thing, found := shared(a.answer.Things, earlier.GetThings()); found {
+		if thing, found := shared(things, earlier.GetThings()); found {
+			// The other answer stops the requests that are older than it. A late copy must not stop the newer ones.
+			a.answer.Things = slices.DeleteFunc(slices.Clone(a.answer.Things), func(ours string) bool {
+				return slices.ContainsFunc(earlier.Things, func(theirs string) bool { return covers(theirs, ours) })
+			})
 			a.overtaken = machine.InputErrorf("%s: another request to change this has come in between, so nothing was changed. "+
 				"Look at it again, and repeat your change if it is still wanted", strings.TrimSuffix(thing, "/"))
 		}
@@ -150,8 +155,9 @@ func (a *attempt) lookBack(ctx context.Context, s store.Store, ticket *pb.Ticket
 	return nil
 }
 
+func covers(a, b string) bool { return a == b || strings.HasSuffix(a, "/") && strings.HasPrefix(b, a) }
+
 func shared(ours, theirs []string) (string, bool) {
-	covers := func(a, b string) bool { return a == b || strings.HasSuffix(a, "/") && strings.HasPrefix(b, a) }
 	for _, thing := range ours {
 		if slices.ContainsFunc(theirs, func(other string) bool { return covers(thing, other) || covers(other, thing) }) {
 			return thing, true

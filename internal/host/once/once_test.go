@@ -115,3 +115,14 @@ func TestARequestThatIsOlderThanTheRecordHasAnUnknownOutcome(t *testing.T) {
 		t.Fatalf("the oldest answer is kept: %v, and the error is %v", kept, err)
 	}
 }
+
+func TestALateCopyThatFindsNothingToChangeStopsNoLaterRequest(t *testing.T) {
+	g := newGroup(t)
+	late := g.request("x", "one")
+	late.Ticket.Id = "given up"
+	g.expect(g.request("x", "one"), true, "one")
+	next := g.request("x", "two")
+	g.expect(late, true, "one")
+	g.expect(next, true, "two")
+	g.expect(late, true, "two")
+}

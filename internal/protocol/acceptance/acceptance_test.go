@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
@@ -158,6 +159,16 @@ func TestEarlierLimitsCanBeKeptWhileTheGridChanges(t *testing.T) {
 	n.want(answers, n.newRun(grid(100)))
 	n.acceptGrids(map[string]*pb.Grid{"": grid(10)})
 	n.want(pb.Decline_CAUSE_WIDER_LIMIT, n.newRun(grid(100)))
+}
+
+func TestAcceptingTheSameTiesAgainLogsNothing(t *testing.T) {
+	n := newNorth(t)
+	n.acceptGrids(map[string]*pb.Grid{"": grid(100), "calm": grid(10), "gale": grid(1)})
+	n.accept(&pb.AcceptTiesRequest{Grids: map[string]*pb.Grid{"": grid(100)}, KeepEarlier: true})
+	n.acceptGrids(map[string]*pb.Grid{"calm": grid(10)})
+	if log, err := audit.List(t.Context(), n.store, &pb.ListAuditRequest{}); err != nil || len(log.Entries) != 1 {
+		t.Fatalf("got %v, %v", log, err)
+	}
 }
 
 func TestBadInputChangesNothing(t *testing.T) {

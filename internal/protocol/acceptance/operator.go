@@ -55,6 +55,8 @@ func AcceptTies(ctx context.Context, s store.Store, area string, request *pb.Acc
 			return repeated || !request.KeepEarlier && (named || replacesAll)
 		})
 		accepted.Files = append(kept, files...)
+		// Or the same ties in another order would count as a change.
+		slices.SortStableFunc(accepted.Files, func(a, b *pb.TieLimits) int { return cmp.Compare(a.Scenario, b.Scenario) })
 	})
 }
 

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -114,5 +115,25 @@ func TestALateCopyOfARejectedSubmissionStartsNoRun(t *testing.T) {
 	_, _ = d.Cancel(ctx, run.Id)
 	if run, err := submit("b", "3", ""); !errors.Is(err, publish.ErrNoRoom) {
 		t.Fatalf("got %v, %v", run, err)
+	}
+}
+
+// full is a store at its quota.
+type full struct{ store.Store }
+
+func (f full) Write(ctx context.Context, change store.Change) (bool, error) {
+	if change.NewWork {
+		return false, fmt.Errorf("%w: 8 of 8 MiB", store.ErrFull)
+	}
+	return f.Store.Write(ctx, change)
+}
+
+func TestALateCopyOfASubmissionThatAFullStoreTurnedAwayStartsNoRun(t *testing.T) {
+	d, request := loadedFrontend(t), &pb.SubmitRunRequest{Key: "k", Id: "1", Deadline: durationpb.New(time.Hour)}
+	cramped := d
+	cramped.Ledger.Store = full{d.Ledger.Store}
+	_, first := cramped.Submit(t.Context(), request)
+	if run, err := d.Submit(t.Context(), request); !errors.Is(err, store.ErrFull) || err.Error() != first.Error() {
+		t.Fatalf("got %v, and then %v, %v", first, run, err)
 	}
 }

@@ -101,7 +101,7 @@ func (d Frontend) TieOutages(ctx context.Context) (*pb.ListTieOutagesResponse, e
 	latest, err := d.Ledger.Schedule(ctx, 0)
 	response := &pb.ListTieOutagesResponse{
 		Outages: grid.GetOutages(), Start: cmp.Or(latest.GetStart(), grid.GetStart()), PeriodMinutes: grid.GetPeriodMinutes(),
-		GridRevision: revision,
+		GridRevision: revision, Periods: grid.GetPeriods(),
 	}
 	for _, tie := range grid.GetTies() {
 		response.Ties = append(response.Ties, tie.Name)

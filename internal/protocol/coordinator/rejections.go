@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tieline/internal/host/machine"
@@ -18,6 +19,9 @@ const (
 	rejectionsKept = 1000
 )
 
+// turnedAway are the rejections that are no fault of the request.
+var turnedAway = []error{publish.ErrNoRoom, store.ErrFull}
+
 func notRejected(id string) []store.Condition {
 	if id == "" {
 		return nil
@@ -28,7 +32,8 @@ func notRejected(id string) []store.Condition {
 // rejectForGood stores the error of a submission, and returns that of whichever copy was rejected first.
 func (d Frontend) rejectForGood(ctx context.Context, id string, reason error) error {
 	// The run is not found if a condition of its acceptance failed.
-	final := errors.As(reason, &machine.InputError{}) || errors.Is(reason, publish.ErrNoRoom) || errors.Is(reason, publish.ErrNotFound)
+	final := errors.As(reason, &machine.InputError{}) || errors.Is(reason, publish.ErrNotFound) ||
+		slices.ContainsFunc(turnedAway, func(kind error) bool { return errors.Is(reason, kind) })
 	if id == "" || !final {
 		return reason
 	}
@@ -37,9 +42,12 @@ func (d Frontend) rejectForGood(ctx context.Context, id string, reason error) er
 	if err := store.Read(ctx, d.Ledger.Store, store.Names(rejectedPrefix, &ids), store.Bytes(rejectedPrefix+id, &first)); err != nil {
 		return err
 	}
-	if details, noRoom := strings.CutPrefix(string(first), publish.ErrNoRoom.Error()); noRoom {
-		return fmt.Errorf("%w%s", publish.ErrNoRoom, details)
-	} else if first != nil {
+	for _, kind := range turnedAway {
+		if details, found := strings.CutPrefix(string(first), kind.Error()); found {
+			return fmt.Errorf("%w%s", kind, details)
+		}
+	}
+	if first != nil {
 		return machine.InputErrorf("%s", first)
 	}
 	var change store.Change

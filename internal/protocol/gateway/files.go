@@ -20,6 +20,9 @@ import (
 // maxFileGzipBytes leaves room in one write for a run's copy of an area's file and a patch.
 const maxFileGzipBytes = store.MaxChangeBytes / 3
 
+// revisedPrefix marks the patches that an operator has loaded by themselves, and not as part of a study.
+const revisedPrefix = "revised-patch/"
+
 // LoadArea stores an area's file or a scenario's patch. Only the workers interpret its model.
 func LoadArea(ctx context.Context, s store.Store, area string, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {
 	file := "areas/" + area + ".json"
@@ -27,15 +30,43 @@ func LoadArea(ctx context.Context, s store.Store, area string, request *pb.LoadA
 		revision, err := revise(ctx, s, file, request)
 		return &pb.LoadAreaResponse{Revision: revision}, err
 	}
-	key, file := patchPrefix+request.Scenario, "scenarios/"+request.Scenario+"/"+file
-	if len(request.Json) == 0 {
-		return &pb.LoadAreaResponse{}, audit.Delete(ctx, s, key, audit.Files("deleted %s", file))
+	return &pb.LoadAreaResponse{}, setPatch(ctx, s, "scenarios/"+request.Scenario+"/"+file, request)
+}
+
+// setPatch stores or deletes a patch, and in the same write whether it is a revised one.
+func setPatch(ctx context.Context, s store.Store, file string, request *pb.LoadAreaRequest) (err error) {
+	key, revisedKey := patchPrefix+request.Scenario, revisedPrefix+request.Scenario
+	var next []byte
+	change, note := store.Change{Delete: []store.Span{store.Key(key)}}, audit.Files("deleted %s", file)
+	if len(request.Json) > 0 {
+		if next, err = pack(file, request.Json); err != nil {
+			return err
+		}
+		change, note = store.Change{Put: []store.Entry{{Key: key, Value: next}}}, audit.Files("loaded %s", file)
 	}
-	compressed, err := pack(file, request.Json)
-	if err == nil {
-		err = audit.Put(ctx, s, store.Entry{Key: key, Value: compressed}, audit.Files("loaded %s", file))
+	revised := request.Revised && next != nil
+	if revised {
+		change.Put = append(change.Put, store.Entry{Key: revisedKey})
+	} else {
+		change.Delete = append(change.Delete, store.Key(revisedKey))
 	}
-	return &pb.LoadAreaResponse{}, err
+	for done := false; !done && err == nil; {
+		var current []byte
+		var wasRevised bool
+		if err := store.Read(ctx, s, store.Bytes(key, &current), store.Has(revisedKey, &wasRevised)); err != nil {
+			return err
+		}
+		change.If = []store.Condition{{Key: key, Exists: current != nil, Value: current}}
+		switch {
+		case !bytes.Equal(current, next):
+			done, err = audit.Write(ctx, s, change, note)
+		case revised != wasRevised: // No run will differ, so the log has nothing to say.
+			done, err = once.Write(ctx, s, change)
+		default:
+			return nil
+		}
+	}
+	return err
 }
 
 func pack(file string, document []byte) ([]byte, error) {
@@ -112,10 +143,13 @@ func Lacks(ctx context.Context, s store.Store) (file, ties bool, err error) {
 
 // Scenarios lists those for which the area has a patch.
 func Scenarios(ctx context.Context, s store.Store) (*pb.ListScenariosResponse, error) {
-	var names []string
-	err := store.Read(ctx, s, store.Names(patchPrefix, &names))
+	var names, revised []string
+	err := store.Read(ctx, s, store.Names(patchPrefix, &names), store.Names(revisedPrefix, &revised))
 	slices.Sort(names)
-	return &pb.ListScenariosResponse{Scenarios: names}, err
+	slices.Sort(revised)
+	// A replica of an earlier release deletes a patch without its mark.
+	revised = slices.DeleteFunc(revised, func(name string) bool { return !slices.Contains(names, name) })
+	return &pb.ListScenariosResponse{Scenarios: names, Revised: revised}, err
 }
 
 // ReadPlan reads an area's plan for a version or a what-if, and if asked what it was made from.

@@ -31,7 +31,6 @@ var withoutTicket = map[string]string{
 	"CancelRun":     "a run has one outcome, and its id is never used again",
 	"CreateLogin":   "a secret makes one login",
 	"ExchangeTrust": "only a file with a higher serial is taken",
-	"ForgetEpoch":   "it names the one epoch that it removes",
 	"Attend":        "orders and answers are fenced by epochs",
 	"Relay":         "as Attend",
 	"Locate":        "it stores nothing",
@@ -125,8 +124,11 @@ func gatewayChanges(c *cluster) changeable {
 			{accept("gale", 1), accept("", 2)},
 			{sending(c, g, gatewayAPI.CapWhatIfs, &pb.CapWhatIfsRequest{Cap: &pb.WhatIfCap{}}), sending(c, g, gatewayAPI.CapWhatIfs, &pb.CapWhatIfsRequest{})},
 		},
-		lasting: []changer{sending(c, g, gatewayAPI.ConfirmFiles, &pb.ConfirmFilesRequest{}), sending(c, g, gatewayAPI.Leave, &pb.LeaveRequest{})},
-		mark:    func() string { return must(call(c.Context(), g, gatewayAPI.GetArea, &pb.GetAreaRequest{}))(c).Mark },
+		lasting: []changer{
+			sending(c, g, gatewayAPI.ConfirmFiles, &pb.ConfirmFilesRequest{}), sending(c, g, gatewayAPI.Leave, &pb.LeaveRequest{}),
+			sending(c, g, gatewayAPI.ForgetEpoch, &pb.ForgetEpochRequest{Epoch: 1 << 60}),
+		},
+		mark: func() string { return must(call(c.Context(), g, gatewayAPI.GetArea, &pb.GetAreaRequest{}))(c).Mark },
 		changes: func() int {
 			return len(must(call(c.Context(), g, gatewayAPI.ListAudit, &pb.ListAuditRequest{Limit: 1000}))(c).Entries)
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
 	"tieline/internal/host/once"
 	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/gateway"
@@ -30,6 +31,12 @@ func (s *Service) ConfirmFiles(ctx context.Context, request *pb.ConfirmFilesRequ
 func (s *Service) Leave(ctx context.Context, request *pb.LeaveRequest) (*pb.LeaveResponse, error) {
 	_, err := once.Do(ctx, s.area.Store, request, nil, s.area.Leave)
 	return &pb.LeaveResponse{}, err
+}
+
+func (s *Service) ForgetEpoch(ctx context.Context, request *pb.ForgetEpochRequest) (*pb.ForgetEpochResponse, error) {
+	// A restored area cannot reconcile itself while it ignores the coordinator, so this does not wait for that.
+	_, err := once.Do(ctx, s.replica, request, nil, func(ctx context.Context) error { return gateway.ForgetEpoch(ctx, s.replica, request.Epoch) })
+	return &pb.ForgetEpochResponse{}, err
 }
 
 func (s *Service) AcceptTies(ctx context.Context, request *pb.AcceptTiesRequest) (*pb.AcceptTiesResponse, error) {
@@ -82,6 +89,18 @@ func (s *Service) ListScenarios(ctx context.Context, _ *pb.ListScenariosRequest)
 		return nil, err
 	}
 	listed, err := gateway.Scenarios(ctx, s.area.Store)
+	if err == nil {
+		listed.Mark = mark
+	}
+	return listed, err
+}
+
+func (s *Service) ListAudit(ctx context.Context, request *pb.ListAuditRequest) (*pb.ListAuditResponse, error) {
+	mark, err := once.Mark(ctx, s.replica)
+	if err != nil {
+		return nil, err
+	}
+	listed, err := audit.List(ctx, s.replica, request)
 	if err == nil {
 		listed.Mark = mark
 	}

@@ -12,7 +12,6 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
-	"tieline/internal/host/audit"
 	"tieline/internal/host/store"
 	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
@@ -124,15 +123,6 @@ func (s *Service) GetPlan(ctx context.Context, request *pb.GetPlanRequest) (*pb.
 func (s *Service) GetFailure(ctx context.Context, request *pb.GetFailureRequest) (*pb.GetFailureResponse, error) {
 	text, err := gateway.ReadFailure(ctx, s.area.Store, request.Run)
 	return &pb.GetFailureResponse{Text: text}, err
-}
-
-func (s *Service) ForgetEpoch(ctx context.Context, request *pb.ForgetEpochRequest) (*pb.ForgetEpochResponse, error) {
-	// A restored area cannot reconcile itself while it ignores the coordinator, so this does not wait for that.
-	return &pb.ForgetEpochResponse{}, gateway.ForgetEpoch(ctx, s.replica, request.Epoch)
-}
-
-func (s *Service) ListAudit(ctx context.Context, request *pb.ListAuditRequest) (*pb.ListAuditResponse, error) {
-	return audit.List(ctx, s.replica, request)
 }
 
 func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {

@@ -44,8 +44,8 @@ def outage(
         bool,
         Option(
             "--over",
-            help="End the outages that are under way or have no end. To cancel a planned one, "
-            "name it with --from.",
+            help="End the outages that are under way, or begin within the horizon and have no "
+            "end. To cancel a planned one, name it with --from.",
         ),
     ] = False,
     as_json: options.Json = False,

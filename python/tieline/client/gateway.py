@@ -29,17 +29,20 @@ class Gateway(Replicas[GatewayServiceStub]):
         replaces: int = 0,
         outage_changes: str = "",
         mark: str = "",
+        *,
+        revised: bool = False,
     ) -> int:
         """Stores the area's file, or a scenario's patch on it, which may be empty.
 
         Returns the file's revision. With the `replaces` and the `mark` of a reading, it fails if
-        the file has been changed since.
+        the file has been changed since. `tieline load` deletes no patch that is `revised`.
         """
         request = pb.LoadAreaRequest(
             scenario=scenario,
             json=content,
             replaces=replaces,
             outage_changes=outage_changes,
+            revised=revised,
             ticket=self._ticket(mark),
         )
         return self.change(lambda stub: stub.LoadArea, request, self._patience_s).revision
@@ -119,8 +122,10 @@ class Gateway(Replicas[GatewayServiceStub]):
 
     def forget_epoch(self, epoch: int) -> None:
         """Has the area follow the coordinator again, after it was told of a false epoch."""
-        request = pb.ForgetEpochRequest(epoch=epoch)
-        self.call(lambda stub: stub.ForgetEpoch, request, self._patience_s)
+        read = audit_pb2.ListAuditRequest(limit=1)
+        mark = self.call(lambda stub: stub.ListAudit, read, self._patience_s).mark
+        request = pb.ForgetEpochRequest(epoch=epoch, ticket=ticket(mark))
+        self.change(lambda stub: stub.ForgetEpoch, request, self._patience_s)
 
     def audit(self, limit: int = 0, before: int = 0) -> list[audit_pb2.AuditEntry]:
         """The newest entries of the audit log, or those below a number. The newest is first."""

@@ -27,6 +27,7 @@ class Periods:
 
     start: datetime | None
     minutes: float
+    count: int = 0  # in the horizon, or 0 if that is not known
 
     def moment(self, given: Moment) -> int | str:
         """A period becomes a time if it has one, since a roll of the horizon renumbers periods."""
@@ -96,12 +97,19 @@ def _to_end(
 
 
 def _is_open_or_under_way(outage: Outage, periods: Periods) -> bool:
-    """Before the horizon begins, and in a study without times, the present is period 0."""
-    if outage.get("until") is None or not isinstance(outage["from"], str):
+    """Before the horizon begins, and in a study without times, the present is period 0.
+
+    A trip may be recorded from any period of the horizon, but what begins after that is planned.
+    """
+    if not isinstance(outage["from"], str):
         return outage.get("until") is None or outage["from"] == 0
     now = datetime.now(UTC)
     has_begun = read_time(outage["from"]) <= max(now, periods.start or now)
-    return has_begun and now < read_time(outage["until"])
+    if outage.get("until") is not None:
+        return has_begun and now < read_time(outage["until"])
+    if has_begun or not (periods.start and periods.count):
+        return True
+    return _is_before(outage["from"], periods.moment(periods.count))
 
 
 def _is_before(one: int | str, other: int | str) -> bool:
@@ -140,7 +148,8 @@ def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoi
     The coordinator is asked only before the first version, when it alone knows the periods' times.
     """
     latest = _latest(gateway, change)
-    periods = Periods(start_of(latest), latest.period_minutes)
+    count = len(latest.flows[0].mw) if latest.flows else 0
+    periods = Periods(start_of(latest), latest.period_minutes, count)
     if not latest.version and change.needs_periods():
         periods = _first_periods(coordinator, change)
 
@@ -235,9 +244,8 @@ class TieOutages:
         for message in listed.outages:
             outages.setdefault(message.tie, []).append(_from_message(message))
         start = listed.start.ToDatetime(UTC) if listed.HasField("start") else None
-        return cls(
-            Periods(start, listed.period_minutes), [*listed.ties, *outages], outages, listed.mark
-        )
+        periods = Periods(start, listed.period_minutes, listed.periods)
+        return cls(periods, [*listed.ties, *outages], outages, listed.mark)
 
 
 def change_tie(coordinator: Coordinator, tie: str, change: Change) -> None:

@@ -37,7 +37,7 @@ def load_patch(gateway: Gateway, scenario: str, patch: Source) -> int:
     """Loads the area's part of a scenario, and returns the revision that it was checked against."""
     held, file = _held(gateway)
     _check(_accepted(gateway, scenario), file, patch)
-    gateway.load_area(patch.content, scenario, mark=held.mark)
+    gateway.load_area(patch.content, scenario, mark=held.mark, revised=True)
     return held.revision
 
 

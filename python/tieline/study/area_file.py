@@ -158,6 +158,10 @@ class AreaFile(Model):
         return None if network == {} else network
 
 
+class _Recorded(Model):
+    recorded_outages: dict[Name, Outages] = Field(default_factory=dict)
+
+
 class _Length(Model):
     time_periods: Count = Field(ge=1, le=MOST_PERIODS)
 
@@ -207,7 +211,17 @@ def parse_area_sources(
     check_same_start(source, patch)
     area = parse(validate, source, patch)
     check_removals(AreaFile if isinstance(area, AreaFile) else None, source, patch)
-    return area
+    return _with_recorded_outages(area, source, patch) if isinstance(area, AreaFile) else area
+
+
+def _with_recorded_outages(area: AreaFile, source: Source, patch: Source) -> AreaFile:
+    """A scenario cannot put a unit back in service, even if its patch has a copy of the field."""
+    if "recorded_outages" not in patch.decode():
+        return area
+    outages = dict(area.recorded_outages)
+    for unit, own in parse(_Recorded.model_validate, source).recorded_outages.items():
+        outages[unit] = own + [outage for outage in outages.get(unit, []) if outage not in own]
+    return area.model_copy(update={"recorded_outages": outages})
 
 
 def check_same_start(source: Source, patch: Source) -> None:

@@ -935,6 +935,7 @@ class ListScenariosResponse(_message.Message):
 
     SCENARIOS_FIELD_NUMBER: _builtins.int
     OUTDATED_FIELD_NUMBER: _builtins.int
+    REVISED_FIELD_NUMBER: _builtins.int
     MARK_FIELD_NUMBER: _builtins.int
     mark: _builtins.str
     """For the Ticket of a change."""
@@ -948,16 +949,21 @@ class ListScenariosResponse(_message.Message):
         have been loaded again.
         """
 
+    @_builtins.property
+    def revised(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """At a gateway: those whose patch was loaded as `revised`."""
+
     def __init__(
         self,
         *,
         scenarios: _abc.Iterable[_builtins.str] | None = ...,
         outdated: _abc.Iterable[_builtins.str] | None = ...,
+        revised: _abc.Iterable[_builtins.str] | None = ...,
         mark: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["mark", b"mark", "outdated", b"outdated", "scenarios", b"scenarios"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["mark", b"mark", "outdated", b"outdated", "revised", b"revised", "scenarios", b"scenarios"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1038,9 +1044,12 @@ class ListTieOutagesResponse(_message.Message):
     START_FIELD_NUMBER: _builtins.int
     PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
     GRID_REVISION_FIELD_NUMBER: _builtins.int
+    PERIODS_FIELD_NUMBER: _builtins.int
     MARK_FIELD_NUMBER: _builtins.int
     period_minutes: _builtins.float
     grid_revision: _builtins.int
+    periods: _builtins.int
+    """The length of the horizon."""
     mark: _builtins.str
     """For the Ticket of a change."""
     @_builtins.property
@@ -1061,11 +1070,12 @@ class ListTieOutagesResponse(_message.Message):
         start: _timestamp_pb2.Timestamp | None = ...,
         period_minutes: _builtins.float = ...,
         grid_revision: _builtins.int = ...,
+        periods: _builtins.int = ...,
         mark: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid_revision", b"grid_revision", "mark", b"mark", "outages", b"outages", "period_minutes", b"period_minutes", "start", b"start", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid_revision", b"grid_revision", "mark", b"mark", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

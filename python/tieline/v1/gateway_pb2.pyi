@@ -26,6 +26,7 @@ class LoadAreaRequest(_message.Message):
     JSON_FIELD_NUMBER: _builtins.int
     REPLACES_FIELD_NUMBER: _builtins.int
     OUTAGE_CHANGES_FIELD_NUMBER: _builtins.int
+    REVISED_FIELD_NUMBER: _builtins.int
     TICKET_FIELD_NUMBER: _builtins.int
     scenario: _builtins.str
     """The scenario whose JSON Merge Patch this is, or empty for the area's file itself."""
@@ -39,6 +40,8 @@ class LoadAreaRequest(_message.Message):
     """How the file's outages differ from the last one's. Unless it is empty, and if `replaces` is given, the
     file is stored with no outages but its own. Only a gateway of protocol 3 copies the text to its audit log.
     """
+    revised: _builtins.bool
+    """The patch belongs to no study's folder, so `tieline load` does not delete it."""
     @_builtins.property
     def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
@@ -48,11 +51,12 @@ class LoadAreaRequest(_message.Message):
         json: _builtins.bytes = ...,
         replaces: _builtins.int = ...,
         outage_changes: _builtins.str = ...,
+        revised: _builtins.bool = ...,
         ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["json", b"json", "outage_changes", b"outage_changes", "replaces", b"replaces", "scenario", b"scenario", "ticket", b"ticket"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["json", b"json", "outage_changes", b"outage_changes", "replaces", b"replaces", "revised", b"revised", "scenario", b"scenario", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -220,16 +224,20 @@ class ForgetEpochRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     EPOCH_FIELD_NUMBER: _builtins.int
+    TICKET_FIELD_NUMBER: _builtins.int
     epoch: _builtins.int
     """The highest that the area has seen, as its status gives it."""
+    @_builtins.property
+    def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
         self,
         *,
         epoch: _builtins.int = ...,
+        ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["epoch", b"epoch"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["epoch", b"epoch", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

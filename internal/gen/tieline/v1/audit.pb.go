@@ -217,7 +217,9 @@ func (x *ListAuditRequest) GetBefore() uint64 {
 type ListAuditResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Newest first.
-	Entries       []*AuditEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*AuditEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// At a gateway, for the Ticket of a ForgetEpoch. A restored area answers no other read until it follows the coordinator.
+	Mark          string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *ListAuditResponse) GetEntries() []*AuditEntry {
 	return nil
 }
 
+func (x *ListAuditResponse) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
+}
+
 var File_tieline_v1_audit_proto protoreflect.FileDescriptor
 
 const file_tieline_v1_audit_proto_rawDesc = "" +
@@ -280,9 +289,10 @@ const file_tieline_v1_audit_proto_rawDesc = "" +
 	"\rSUBJECT_TRUST\x10\x04\"@\n" +
 	"\x10ListAuditRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x04R\x06before\"E\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"Y\n" +
 	"\x11ListAuditResponse\x120\n" +
-	"\aentries\x18\x01 \x03(\v2\x16.tieline.v1.AuditEntryR\aentriesB\x90\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x16.tieline.v1.AuditEntryR\aentries\x12\x12\n" +
+	"\x04mark\x18< \x01(\tR\x04markB\x90\x01\n" +
 	"\x0ecom.tieline.v1B\n" +
 	"AuditProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
 	"Tieline.V1\xca\x02\n" +

@@ -1779,6 +1779,8 @@ type ListScenariosResponse struct {
 	// Those that an earlier release stored as whole copies of the grid. They cannot be run until they
 	// have been loaded again.
 	Outdated []string `protobuf:"bytes,2,rep,name=outdated,proto3" json:"outdated,omitempty"`
+	// At a gateway: those whose patch was loaded as `revised`.
+	Revised []string `protobuf:"bytes,61,rep,name=revised,proto3" json:"revised,omitempty"`
 	// For the Ticket of a change.
 	Mark          string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1825,6 +1827,13 @@ func (x *ListScenariosResponse) GetScenarios() []string {
 func (x *ListScenariosResponse) GetOutdated() []string {
 	if x != nil {
 		return x.Outdated
+	}
+	return nil
+}
+
+func (x *ListScenariosResponse) GetRevised() []string {
+	if x != nil {
+		return x.Revised
 	}
 	return nil
 }
@@ -1987,6 +1996,8 @@ type ListTieOutagesResponse struct {
 	Start         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	PeriodMinutes float64                `protobuf:"fixed64,4,opt,name=period_minutes,json=periodMinutes,proto3" json:"period_minutes,omitempty"`
 	GridRevision  uint64                 `protobuf:"varint,5,opt,name=grid_revision,json=gridRevision,proto3" json:"grid_revision,omitempty"`
+	// The length of the horizon.
+	Periods uint32 `protobuf:"varint,61,opt,name=periods,proto3" json:"periods,omitempty"`
 	// For the Ticket of a change.
 	Mark          string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2054,6 +2065,13 @@ func (x *ListTieOutagesResponse) GetPeriodMinutes() float64 {
 func (x *ListTieOutagesResponse) GetGridRevision() uint64 {
 	if x != nil {
 		return x.GridRevision
+	}
+	return 0
+}
+
+func (x *ListTieOutagesResponse) GetPeriods() uint32 {
+	if x != nil {
+		return x.Periods
 	}
 	return 0
 }
@@ -3668,10 +3686,11 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x18\n" +
 	"\x16DeleteScenarioResponse\"\x16\n" +
-	"\x14ListScenariosRequest\"e\n" +
+	"\x14ListScenariosRequest\"\x7f\n" +
 	"\x15ListScenariosResponse\x12\x1c\n" +
 	"\tscenarios\x18\x01 \x03(\tR\tscenarios\x12\x1a\n" +
-	"\boutdated\x18\x02 \x03(\tR\boutdated\x12\x12\n" +
+	"\boutdated\x18\x02 \x03(\tR\boutdated\x12\x18\n" +
+	"\arevised\x18= \x03(\tR\arevised\x12\x12\n" +
 	"\x04mark\x18< \x01(\tR\x04mark\"\xd9\x01\n" +
 	"\x17ChangeTieOutagesRequest\x12-\n" +
 	"\x06remove\x18\x01 \x03(\v2\x15.tieline.v1.TieOutageR\x06remove\x12'\n" +
@@ -3680,13 +3699,14 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticketB\x10\n" +
 	"\x0e_grid_revision\"\x1a\n" +
 	"\x18ChangeTieOutagesResponse\"\x17\n" +
-	"\x15ListTieOutagesRequest\"\xef\x01\n" +
+	"\x15ListTieOutagesRequest\"\x89\x02\n" +
 	"\x16ListTieOutagesResponse\x12/\n" +
 	"\aoutages\x18\x01 \x03(\v2\x15.tieline.v1.TieOutageR\aoutages\x12\x12\n" +
 	"\x04ties\x18\x02 \x03(\tR\x04ties\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\x12#\n" +
-	"\rgrid_revision\x18\x05 \x01(\x04R\fgridRevision\x12\x12\n" +
+	"\rgrid_revision\x18\x05 \x01(\x04R\fgridRevision\x12\x18\n" +
+	"\aperiods\x18= \x01(\rR\aperiods\x12\x12\n" +
 	"\x04mark\x18< \x01(\tR\x04mark\"A\n" +
 	"\x13ConfirmFilesRequest\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x16\n" +

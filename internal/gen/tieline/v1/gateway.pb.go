@@ -34,7 +34,9 @@ type LoadAreaRequest struct {
 	Replaces uint64 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// How the file's outages differ from the last one's. Unless it is empty, and if `replaces` is given, the
 	// file is stored with no outages but its own. Only a gateway of protocol 3 copies the text to its audit log.
-	OutageChanges string  `protobuf:"bytes,10,opt,name=outage_changes,json=outageChanges,proto3" json:"outage_changes,omitempty"`
+	OutageChanges string `protobuf:"bytes,10,opt,name=outage_changes,json=outageChanges,proto3" json:"outage_changes,omitempty"`
+	// The patch belongs to no study's folder, so `tieline load` does not delete it.
+	Revised       bool    `protobuf:"varint,61,opt,name=revised,proto3" json:"revised,omitempty"`
 	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -96,6 +98,13 @@ func (x *LoadAreaRequest) GetOutageChanges() string {
 		return x.OutageChanges
 	}
 	return ""
+}
+
+func (x *LoadAreaRequest) GetRevised() bool {
+	if x != nil {
+		return x.Revised
+	}
+	return false
 }
 
 func (x *LoadAreaRequest) GetTicket() *Ticket {
@@ -493,7 +502,8 @@ func (x *GetFailureResponse) GetText() string {
 type ForgetEpochRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest that the area has seen, as its status gives it.
-	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch         uint64  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +543,13 @@ func (x *ForgetEpochRequest) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *ForgetEpochRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 type ForgetEpochResponse struct {
@@ -656,13 +673,14 @@ var File_tieline_v1_gateway_proto protoreflect.FileDescriptor
 const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18tieline/v1/gateway.proto\x12\n" +
-	"tieline.v1\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\xb0\x01\n" +
+	"tieline.v1\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\xca\x01\n" +
 	"\x0fLoadAreaRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x12\x1a\n" +
 	"\breplaces\x18\x03 \x01(\x04R\breplaces\x12%\n" +
 	"\x0eoutage_changes\x18\n" +
-	" \x01(\tR\routageChanges\x12*\n" +
+	" \x01(\tR\routageChanges\x12\x18\n" +
+	"\arevised\x18= \x01(\bR\arevised\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\".\n" +
 	"\x10LoadAreaResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"\x10\n" +
@@ -684,9 +702,10 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x11GetFailureRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"(\n" +
 	"\x12GetFailureResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text\"*\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\"V\n" +
 	"\x12ForgetEpochRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x15\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
+	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x15\n" +
 	"\x13ForgetEpochResponse\":\n" +
 	"\fLeaveRequest\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x0f\n" +
@@ -764,42 +783,43 @@ var file_tieline_v1_gateway_proto_goTypes = []any{
 var file_tieline_v1_gateway_proto_depIdxs = []int32{
 	12, // 0: tieline.v1.LoadAreaRequest.ticket:type_name -> tieline.v1.Ticket
 	13, // 1: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
-	12, // 2: tieline.v1.LeaveRequest.ticket:type_name -> tieline.v1.Ticket
-	0,  // 3: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
-	2,  // 4: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
-	14, // 5: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	15, // 6: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	16, // 7: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	4,  // 8: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
-	6,  // 9: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
-	17, // 10: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
-	18, // 11: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
-	19, // 12: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
-	20, // 13: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
-	10, // 14: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
-	8,  // 15: tieline.v1.GatewayService.ForgetEpoch:input_type -> tieline.v1.ForgetEpochRequest
-	21, // 16: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	22, // 17: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	1,  // 18: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
-	3,  // 19: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
-	23, // 20: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	24, // 21: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	25, // 22: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	5,  // 23: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
-	7,  // 24: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
-	26, // 25: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
-	27, // 26: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
-	28, // 27: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
-	29, // 28: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
-	11, // 29: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
-	9,  // 30: tieline.v1.GatewayService.ForgetEpoch:output_type -> tieline.v1.ForgetEpochResponse
-	30, // 31: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	31, // 32: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	18, // [18:33] is the sub-list for method output_type
-	3,  // [3:18] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	12, // 2: tieline.v1.ForgetEpochRequest.ticket:type_name -> tieline.v1.Ticket
+	12, // 3: tieline.v1.LeaveRequest.ticket:type_name -> tieline.v1.Ticket
+	0,  // 4: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
+	2,  // 5: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
+	14, // 6: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	15, // 7: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	16, // 8: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	4,  // 9: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
+	6,  // 10: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
+	17, // 11: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
+	18, // 12: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
+	19, // 13: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
+	20, // 14: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
+	10, // 15: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
+	8,  // 16: tieline.v1.GatewayService.ForgetEpoch:input_type -> tieline.v1.ForgetEpochRequest
+	21, // 17: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	22, // 18: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	1,  // 19: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
+	3,  // 20: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
+	23, // 21: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	24, // 22: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	25, // 23: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	5,  // 24: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
+	7,  // 25: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
+	26, // 26: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
+	27, // 27: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
+	28, // 28: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
+	29, // 29: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
+	11, // 30: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
+	9,  // 31: tieline.v1.GatewayService.ForgetEpoch:output_type -> tieline.v1.ForgetEpochResponse
+	30, // 32: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	31, // 33: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	19, // [19:34] is the sub-list for method output_type
+	4,  // [4:19] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_gateway_proto_init() }

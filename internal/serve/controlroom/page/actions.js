@@ -1,6 +1,6 @@
 // Starting and cancelling runs.
 
-import { act, callCoordinator, randomId } from "./api.js";
+import { act, callCoordinator, Rejected, randomId } from "./api.js";
 import { choice, confirmFirst } from "./dialog.js";
 import { html } from "./lib/lit-html/lit-html.js";
 import { periodChoices } from "./periods.js";
@@ -57,8 +57,13 @@ function proposeRun(whatIf, { scenario, from, minutes, hold }, latest) {
       inForce !== scenario &&
       `This drops the scenario ${inForce}, which the version in force has.`,
   ];
+  // A rejection must hold for the earlier tries too, whose copies may still be on their way.
+  let id = randomId();
   const send = async () => {
-    const { run } = await act("SubmitRun", { ...request, id: randomId() });
+    const { run } = await act("SubmitRun", { ...request, id }).catch((error) => {
+      if (error instanceof Rejected) id = randomId();
+      throw error;
+    });
     update({ inspected: whatIf ? `run/${run.id}` : null }); // A run that publishes is shown anyway.
   };
   return { sentences, verb: whatIf ? "Start the what-if" : "Start and publish", send };

@@ -220,7 +220,7 @@ def load_scenario(cluster: Cluster, name: str, check: Callable[[], object] = lam
 
         def load_patch(gateway: Gateway, area: str) -> None:
             if area in due or (patches[area] and name not in gateway.scenarios().scenarios):
-                gateway.load_area(patches[area], name)
+                _load_patch(gateway, name, patches[area])
 
         # The coordinator goes last, because that is what makes a scenario known.
         ask_gateways(cluster.access(), list(patches), load_patch)
@@ -229,6 +229,19 @@ def load_scenario(cluster: Cluster, name: str, check: Callable[[], object] = lam
             coordinator.load_scenario(name, checked.study.grid_patch)
         loaded.scenarios[name], loaded.patches[name] = checked.digest, digests
         loaded.write(cluster)
+
+
+def _load_patch(gateway: Gateway, scenario: str, patch: bytes) -> None:
+    """A study that has no patch for the area deletes only one that came from a study."""
+    held = gateway.scenarios()
+    if patch or scenario not in held.revised:
+        gateway.load_area(patch, scenario, mark=held.mark)
+    else:
+        _warn_of_kept(scenario)
+
+
+def _warn_of_kept(scenario: str) -> None:
+    log.warning("the patch that `revise` loaded for scenario %s stays in force", scenario)
 
 
 def _delete_scenario(cluster: Cluster, name: str) -> None:
@@ -256,8 +269,8 @@ def delete_scenario(access: Access, name: str) -> None:
 def load_own_part(access: Access, folder: Path) -> list[str]:
     """Loads an area's files or else the grid, and says which it was.
 
-    The scenarios become those of the folder: the others are deleted. An area also accepts the ties
-    in the public files, and does only that if the folder has no private ones.
+    The scenarios become those of the folder: the others are deleted, except for revised patches.
+    An area also accepts the public files' ties, and does only that if there are no private ones.
     A group that was restored from a backup may publish again once it has its own files.
     """
     from tieline.client import revising
@@ -273,7 +286,7 @@ def load_own_part(access: Access, folder: Path) -> list[str]:
             mark = gateway.scenarios().mark  # A restore from here on may lose what is loaded.
             revising.load_keeping_outages(gateway, study.area_json[area])
             for scenario in scenarios:
-                gateway.load_area(scenario.patch_json[area], scenario.scenario)
+                _load_patch(gateway, scenario.scenario, scenario.patch_json[area])
             _delete_all_but(gateway, names)
             gateway.confirm_files(mark)
     if not access.areas:
@@ -308,8 +321,11 @@ def unconfirmed_groups(access: Access) -> list[str | None]:
 def _delete_all_but(group: Coordinator | Gateway, kept: list[str]) -> None:
     held = group.scenarios()
     for name in sorted({*held.scenarios, *held.outdated} - {*kept}):
-        group.delete_scenario(name)
-        log.warning("scenario %s is deleted, because the study does not have it", name)
+        if name in held.revised:
+            _warn_of_kept(name)
+        else:
+            group.delete_scenario(name)
+            log.warning("scenario %s is deleted, because the study does not have it", name)
 
 
 def _is_loaded(cluster: Cluster, scenario: str) -> bool:
