@@ -50,6 +50,8 @@ type Term struct {
 	Watch func(run string) (done func())
 	// Random returns 64 random bits.
 	Random func() uint64
+	// Secret is drawn for this term, and no area can guess it. See publish.SecretOf.
+	Secret string
 
 	// The rest is for a Recovery. TrustedAreas returns those that have been admitted.
 	TrustedAreas func() []string

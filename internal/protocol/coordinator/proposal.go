@@ -35,6 +35,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		}
 		stateGap(r.proposal, agreement)
 		l.stateHolding(r, r.proposal)
+		r.proposal.Secret = publish.SecretOf(l.Secret, key)
 		r.prepared = map[string]bool{}
 		clear(r.orders)
 	}
@@ -45,7 +46,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		r.progress.WaitingFor = append(r.progress.WaitingFor, area)
 		if !r.orders.awaits(area) {
 			flows := publish.FlowsOn(publish.TiesOf(area, r.grid), agreement.Flows)
-			prepare := &pb.Prepare{Key: r.proposal.Key, State: agreement.States[area], Flows: flows}
+			prepare := &pb.Prepare{Key: r.proposal.Key, State: agreement.States[area], Flows: flows, Seal: publish.SealOf(r.proposal.Secret)}
 			l.order(r, area, &pb.Order{Want: &pb.Order_Prepare{Prepare: prepare}})
 		}
 	}

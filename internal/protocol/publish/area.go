@@ -88,7 +88,7 @@ func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, p
 		}
 		conditions = append(conditions, store.CounterAt(installedKey, base))
 	}
-	holding := &pb.Holding{Version: &pb.Version{Key: order.Key, Flows: order.Flows}, Ties: brief.Ties}
+	holding := &pb.Holding{Version: &pb.Version{Key: order.Key, Flows: order.Flows}, Ties: brief.Ties, Seal: order.Seal}
 	stored, err := a.Store.Write(ctx, store.Change{
 		If:  append(conditions, store.Absent(key)),
 		Put: []store.Entry{store.Record(key, &records.Prepared{Holding: holding, PlanGzip: planGzip}), store.Record(briefKey(order.Key), brief)},

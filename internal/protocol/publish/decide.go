@@ -64,8 +64,8 @@ func (l Ledger) commit(ctx context.Context, run *pb.Run, proposal *records.Propo
 	base := proposal.Key.BaseVersion
 	number := base + 1
 	run.Outcome, run.Version, run.LatestVersion = pb.Run_OUTCOME_COMMITTED, number, number
-	version := &pb.Version{Number: number, Key: proposal.Key, Flows: proposal.Flows, Origin: originOf(run)}
-	return l.decide(ctx, &records.Run{Run: run, Key: proposal.Key}, base,
+	version := &pb.Version{Number: number, Key: proposal.Key, Flows: proposal.Flows, Origin: originOf(run), Secret: proposal.Secret}
+	return l.decide(ctx, &records.Run{Run: run, Key: proposal.Key, Secret: proposal.Secret}, base,
 		store.Record(versionKey(number), version),
 		store.Record(basisKey(number), proposal.Basis),
 		store.Counter(latestKey, number), store.Counter(UnheardKey, number))

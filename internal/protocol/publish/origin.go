@@ -100,9 +100,9 @@ func rebuiltRun(base Base) []store.Entry {
 	return entries
 }
 
-// sameVersion overlooks the origins, which a restore may have lost.
+// sameVersion overlooks the origins and the secrets, which a restore may have lost.
 func sameVersion(a, b *pb.Version) bool {
 	a, b = proto.CloneOf(a), proto.CloneOf(b)
-	a.Origin, b.Origin = nil, nil
+	a.Origin, b.Origin, a.Secret, b.Secret = nil, nil, nil, nil
 	return proto.Equal(a, b)
 }

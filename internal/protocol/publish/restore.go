@@ -60,7 +60,7 @@ func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error
 		return nil, err
 	}
 	for _, plan := range prepared {
-		recollection.Prepared = append(recollection.Prepared, &pb.Holding{Version: plan.Holding.GetVersion(), Ties: plan.Holding.GetTies()})
+		recollection.Prepared = append(recollection.Prepared, &pb.Holding{Version: plan.Holding.GetVersion(), Ties: plan.Holding.GetTies(), Seal: plan.Holding.GetSeal()})
 	}
 	plans := make([]*records.Prepared, nextVersions(after, recollection.InstalledVersion))
 	var queries []store.Query
@@ -158,7 +158,7 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recolle
 	if version.Origin != nil {
 		run.Decided = fromUnixMS(version.Origin.DecidedUnixMs)
 	}
-	_, err = l.commit(ctx, run, &records.Proposal{Key: version.Key, Flows: version.Flows, Basis: base.Basis})
+	_, err = l.commit(ctx, run, &records.Proposal{Key: version.Key, Flows: version.Flows, Basis: base.Basis, Secret: version.Secret})
 	return err
 }
 

@@ -156,7 +156,7 @@ func News(record *records.Run, ties []*pb.Tie) *pb.Decisions {
 	run := record.Run
 	news := &pb.Decisions{LatestVersion: run.LatestVersion, Endings: []*pb.Decisions_Ending{ending(run.Id, record)}}
 	if run.Outcome == pb.Run_OUTCOME_COMMITTED {
-		news.Versions = []*pb.Version{{Number: run.Version, Key: record.Key, Flows: FlowsOn(ties, run.Flows), Origin: originOf(run)}}
+		news.Versions = []*pb.Version{{Number: run.Version, Key: record.Key, Flows: FlowsOn(ties, run.Flows), Origin: originOf(run), Secret: record.Secret}}
 	}
 	return news
 }

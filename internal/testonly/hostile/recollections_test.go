@@ -22,6 +22,8 @@ type history struct {
 	versions []publish.Base
 	// unaware lists the areas that have yet to hear of the last decision.
 	unaware []string
+	// seal is what the areas were given when they last prepared.
+	seal *pb.Token
 }
 
 func newHistory(t testing.TB) *history {
@@ -30,7 +32,12 @@ func newHistory(t testing.TB) *history {
 	h.lead()
 	for number := uint64(1); number <= 3; number++ {
 		h.submit()
-		h.serve(h.obey)
+		h.serve(func(l letter) {
+			if prepare := l.GetOrder().GetPrepare(); prepare != nil {
+				h.seal = prepare.Seal
+			}
+			h.obey(l)
+		})
 		if h.versions = append(h.versions, h.version(number)); number == 1 {
 			h.backup = maps.Clone(h.store)
 		}
@@ -52,7 +59,7 @@ func (h *history) memoryOf(area string, after uint64) *pb.Recollection {
 		version.Flows = publish.FlowsOn(ties, version.Flows)
 		holding := &pb.Holding{Version: version, Ties: ties}
 		if slices.Contains(h.unaware, area) && version.Number == 3 {
-			version.Number, memory.Prepared = 0, []*pb.Holding{holding}
+			version.Number, version.Secret, holding.Seal, memory.Prepared = 0, nil, h.seal, []*pb.Holding{holding}
 		} else if memory.InstalledVersion = version.Number; version.Number > after {
 			memory.Installed = append(memory.Installed, holding)
 		}
@@ -118,6 +125,7 @@ var lies = map[string]func(*pb.Recollection){
 	"a version is void":           func(r *pb.Recollection) { r.Installed[0].Version.Void = true },
 	"a version has no key":        func(r *pb.Recollection) { r.Installed[0].Version.Key = nil },
 	"a version repeats the first": func(r *pb.Recollection) { r.Installed[1].Version.Repeats = 1 },
+	"another secret":              func(r *pb.Recollection) { r.Installed[0].Version.Secret = &pb.Token{} },
 	"a holding is empty":          func(r *pb.Recollection) { r.Installed[0].Reset() },
 	"another flow":                func(r *pb.Recollection) { r.Installed[0].Version.Flows[0].Mw[0]++ },
 	"a tie ends elsewhere":        func(r *pb.Recollection) { r.Installed[0].Ties[0].ToArea = "west" },
@@ -141,19 +149,37 @@ func forge(version *pb.Version) {
 	version.Key.Digest = publish.Digest(version.Flows)
 }
 
-// All three areas prepared plans for a third version, and its run was refused just before the coordinator was lost.
-func TestOneAreaCannotHaveARefusedRunCommitted(t *testing.T) {
+// restoredWithOneWitness returns the third version as a restored coordinator has it, if only the rogue claims to have heard of it.
+func restoredWithOneWitness(t *testing.T, secret func(*history) *pb.Token) (got, claimed *pb.Version) {
 	h := newHistory(t)
-	lie := h.memoryOf("rogue", 1)
+	claim := h.memoryOf("rogue", 1)
+	claim.Installed[1].Version.Secret = secret(h)
 	clear(h.store)
 	maps.Copy(h.store, h.backup)
 	h.store[store.RestoredKey] = store.Entry{Key: store.RestoredKey}
 	h.unaware = []string{"south", "west"}
-	h.recover(lie)
+	h.recover(claim)
 
-	third, err := publish.Ledger{Store: store.Reconciled(h.store)}.Base(t.Context(), 3)
-	if err == nil && proto.Equal(third.Version.Key, h.versions[2].Version.Key) {
-		t.Skip("known issue S13: after a restore, one area's word commits plans that all had prepared")
+	third, _ := publish.Ledger{Store: store.Reconciled(h.store)}.Base(t.Context(), 3)
+	return third.Version, h.versions[2].Version
+}
+
+// All three areas prepared plans for a third version, and its run was refused just before the coordinator was lost.
+func TestOneAreaCannotHaveARefusedRunCommitted(t *testing.T) {
+	for name, guess := range map[string]func(*history) *pb.Token{
+		"nothing":           func(*history) *pb.Token { return nil },
+		"the seal":          func(h *history) *pb.Token { return h.seal },
+		"an earlier secret": func(h *history) *pb.Token { return h.versions[1].Version.Secret },
+	} {
+		if got, claimed := restoredWithOneWitness(t, guess); proto.Equal(got.GetKey(), claimed.Key) {
+			t.Errorf("the run was committed on the word of an area that showed %s", name)
+		}
 	}
-	t.Fatal("known issue S13 is gone: make this an ordinary test")
+}
+
+func TestAVersionOfWhichOnlyOneAreaHeardIsRecovered(t *testing.T) {
+	told := func(h *history) *pb.Token { return h.versions[2].Version.Secret }
+	if got, claimed := restoredWithOneWitness(t, told); !proto.Equal(got, claimed) {
+		t.Errorf("recovered %v instead of %v", got, claimed)
+	}
 }

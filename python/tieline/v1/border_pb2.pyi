@@ -1252,6 +1252,7 @@ class Prepare(_message.Message):
     KEY_FIELD_NUMBER: _builtins.int
     STATE_FIELD_NUMBER: _builtins.int
     FLOWS_FIELD_NUMBER: _builtins.int
+    SEAL_FIELD_NUMBER: _builtins.int
     state: _builtins.int
     """The `state` of the Answer that confirmed the plan."""
     @_builtins.property
@@ -1260,20 +1261,49 @@ class Prepare(_message.Message):
     def flows(self) -> _containers.RepeatedCompositeFieldContainer[Global___Flow]:
         """The agreed flows on the area's own ties."""
 
+    @_builtins.property
+    def seal(self) -> Global___Token:
+        """The digest of the `secret` that the version will have. Earlier releases neither send nor store it."""
+
     def __init__(
         self,
         *,
         key: Global___PlanKey | None = ...,
         state: _builtins.int = ...,
         flows: _abc.Iterable[Global___Flow] | None = ...,
+        seal: Global___Token | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "seal", b"seal"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "key", b"key", "state", b"state"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "key", b"key", "seal", b"seal", "state", b"state"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Prepare: _TypeAlias = Prepare  # noqa: Y015
+
+@_typing.final
+class Token(_message.Message):
+    """Token is 128 bits that the coordinator has chosen."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    HIGH_FIELD_NUMBER: _builtins.int
+    LOW_FIELD_NUMBER: _builtins.int
+    high: _builtins.int
+    low: _builtins.int
+    def __init__(
+        self,
+        *,
+        high: _builtins.int = ...,
+        low: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["high", b"high", "low", b"low"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Token: _TypeAlias = Token  # noqa: Y015
 
 @_typing.final
 class Report(_message.Message):
@@ -1650,6 +1680,7 @@ class Version(_message.Message):
     ABSENT_FIELD_NUMBER: _builtins.int
     UNREAD_FIELD_NUMBER: _builtins.int
     ORIGIN_FIELD_NUMBER: _builtins.int
+    SECRET_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     void: _builtins.bool
     """The number may have been used before the coordinator was restored. It has no content."""
@@ -1669,6 +1700,10 @@ class Version(_message.Message):
     def origin(self) -> Global___Origin:
         """Earlier releases did not record it."""
 
+    @_builtins.property
+    def secret(self) -> Global___Token:
+        """The coordinator tells this to nobody unless the run commits. With it, one area can prove that it did."""
+
     def __init__(
         self,
         *,
@@ -1680,10 +1715,11 @@ class Version(_message.Message):
         absent: _builtins.bool = ...,
         unread: _builtins.bool = ...,
         origin: Global___Origin | None = ...,
+        secret: Global___Token | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "origin", b"origin"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "origin", b"origin", "secret", b"secret"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "repeats", b"repeats", "unread", b"unread", "void", b"void"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "repeats", b"repeats", "secret", b"secret", "unread", b"unread", "void", b"void"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1816,19 +1852,25 @@ class Holding(_message.Message):
 
     VERSION_FIELD_NUMBER: _builtins.int
     TIES_FIELD_NUMBER: _builtins.int
+    SEAL_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def version(self) -> Global___Version: ...
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]: ...
+    @_builtins.property
+    def seal(self) -> Global___Token:
+        """As in the Prepare, for a plan that is undecided."""
+
     def __init__(
         self,
         *,
         version: Global___Version | None = ...,
         ties: _abc.Iterable[Global___Tie] | None = ...,
+        seal: Global___Token | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["version", b"version"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["seal", b"seal", "version", b"version"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ties", b"ties", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["seal", b"seal", "ties", b"ties", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

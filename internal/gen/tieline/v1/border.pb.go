@@ -345,7 +345,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -395,7 +395,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // Archived says which of the versions in the coordinator's archive the area can do without.
@@ -445,7 +445,7 @@ func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inquiry_Archived.Descriptor instead.
 func (Inquiry_Archived) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -2707,7 +2707,9 @@ type Prepare struct {
 	// The `state` of the Answer that confirmed the plan.
 	State uint64 `protobuf:"fixed64,2,opt,name=state,proto3" json:"state,omitempty"`
 	// The agreed flows on the area's own ties.
-	Flows         []*Flow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
+	Flows []*Flow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
+	// The digest of the `secret` that the version will have. Earlier releases neither send nor store it.
+	Seal          *Token `protobuf:"bytes,21,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2763,6 +2765,66 @@ func (x *Prepare) GetFlows() []*Flow {
 	return nil
 }
 
+func (x *Prepare) GetSeal() *Token {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+// Token is 128 bits that the coordinator has chosen.
+type Token struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	High          uint64                 `protobuf:"fixed64,1,opt,name=high,proto3" json:"high,omitempty"`
+	Low           uint64                 `protobuf:"fixed64,2,opt,name=low,proto3" json:"low,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Token) Reset() {
+	*x = Token{}
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Token) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Token) ProtoMessage() {}
+
+func (x *Token) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Token.ProtoReflect.Descriptor instead.
+func (*Token) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Token) GetHigh() uint64 {
+	if x != nil {
+		return x.High
+	}
+	return 0
+}
+
+func (x *Token) GetLow() uint64 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
 // Report is a message from a gateway's leader.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2783,7 +2845,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2857,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2870,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -2924,7 +2986,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +2998,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3011,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -2988,7 +3050,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3062,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3075,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -3075,7 +3137,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3149,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3162,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -3146,7 +3208,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3220,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3233,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -3216,7 +3278,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3290,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3303,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -3287,7 +3349,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3361,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3374,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -3359,14 +3421,16 @@ type Version struct {
 	// `absent` is set too, for earlier releases. The area asks again whenever somebody wants the version.
 	Unread bool `protobuf:"varint,21,opt,name=unread,proto3" json:"unread,omitempty"`
 	// Earlier releases did not record it.
-	Origin        *Origin `protobuf:"bytes,22,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin *Origin `protobuf:"bytes,22,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The coordinator tells this to nobody unless the run commits. With it, one area can prove that it did.
+	Secret        *Token `protobuf:"bytes,23,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3442,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3455,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -3450,6 +3514,13 @@ func (x *Version) GetOrigin() *Origin {
 	return nil
 }
 
+func (x *Version) GetSecret() *Token {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
 // Origin is what the areas remember of a version's run, for a coordinator that has been restored.
 type Origin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3469,7 +3540,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3552,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3565,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Origin) GetKeyDigestHigh() uint64 {
@@ -3564,7 +3635,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3576,7 +3647,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3589,7 +3660,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -3621,7 +3692,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +3704,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3717,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -3700,16 +3771,18 @@ func (x *Recollection) GetEarlier() []*Version {
 
 // Holding is the public side of a plan that an area has stored.
 type Holding struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	Ties          []*Tie                 `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Ties    []*Tie                 `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
+	// As in the Prepare, for a plan that is undecided.
+	Seal          *Token `protobuf:"bytes,21,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3721,7 +3794,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3734,7 +3807,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -3751,6 +3824,13 @@ func (x *Holding) GetTies() []*Tie {
 	return nil
 }
 
+func (x *Holding) GetSeal() *Token {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
 // OpenOrder says that the leader awaits this area's reply in one branch of a run.
 type Agenda_OpenOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3762,7 +3842,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3774,7 +3854,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3816,7 +3896,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3908,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3921,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -4066,11 +4146,15 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aprepare\x18\x05 \x01(\v2\x13.tieline.v1.PrepareH\x00R\aprepare\x12.\n" +
 	"\x04hold\x18\x14 \x01(\v2\x18.tieline.v1.HoldQuestionH\x00R\x04holdB\x06\n" +
 	"\x04want\"\x0e\n" +
-	"\fHoldQuestion\"n\n" +
+	"\fHoldQuestion\"\x95\x01\n" +
 	"\aPrepare\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12&\n" +
-	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\"\xba\x02\n" +
+	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12%\n" +
+	"\x04seal\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x04seal\"-\n" +
+	"\x05Token\x12\x12\n" +
+	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
+	"\x03low\x18\x02 \x01(\x06R\x03low\"\xba\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
@@ -4136,7 +4220,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\topen_runs\x18\x04 \x03(\tR\bopenRuns\x1aM\n" +
 	"\x06Ending\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x121\n" +
-	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xfa\x01\n" +
+	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xa5\x02\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
@@ -4145,7 +4229,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\arepeats\x18\x05 \x01(\x04R\arepeats\x12\x16\n" +
 	"\x06absent\x18\x06 \x01(\bR\x06absent\x12\x16\n" +
 	"\x06unread\x18\x15 \x01(\bR\x06unread\x12*\n" +
-	"\x06origin\x18\x16 \x01(\v2\x12.tieline.v1.OriginR\x06origin\"\xbd\x02\n" +
+	"\x06origin\x18\x16 \x01(\v2\x12.tieline.v1.OriginR\x06origin\x12)\n" +
+	"\x06secret\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\x06secret\"\xbd\x02\n" +
 	"\x06Origin\x12&\n" +
 	"\x0fkey_digest_high\x18\x01 \x01(\x06R\rkeyDigestHigh\x12$\n" +
 	"\x0ekey_digest_low\x18\x02 \x01(\x06R\fkeyDigestLow\x12\x1f\n" +
@@ -4166,10 +4251,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bprepared\x18\x04 \x03(\v2\x13.tieline.v1.HoldingR\bprepared\x12\x1a\n" +
 	"\brestored\x18\x05 \x01(\bR\brestored\x12\x18\n" +
 	"\aleaving\x18\x06 \x01(\bR\aleaving\x12-\n" +
-	"\aearlier\x18\x15 \x03(\v2\x13.tieline.v1.VersionR\aearlier\"]\n" +
+	"\aearlier\x18\x15 \x03(\v2\x13.tieline.v1.VersionR\aearlier\"\x84\x01\n" +
 	"\aHolding\x12-\n" +
 	"\aversion\x18\x01 \x01(\v2\x13.tieline.v1.VersionR\aversion\x12#\n" +
-	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties*\xb5\x01\n" +
+	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12%\n" +
+	"\x04seal\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x04seal*\xb5\x01\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x10VOTE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rVOTE_PREPARED\x10\x01\x12\x12\n" +
@@ -4201,7 +4287,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
@@ -4236,20 +4322,21 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*Order)(nil),            // 30: tieline.v1.Order
 	(*HoldQuestion)(nil),     // 31: tieline.v1.HoldQuestion
 	(*Prepare)(nil),          // 32: tieline.v1.Prepare
-	(*Report)(nil),           // 33: tieline.v1.Report
-	(*Decline)(nil),          // 34: tieline.v1.Decline
-	(*Receipt)(nil),          // 35: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 36: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 37: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 38: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 39: tieline.v1.Decisions
-	(*Version)(nil),          // 40: tieline.v1.Version
-	(*Origin)(nil),           // 41: tieline.v1.Origin
-	(*Recall)(nil),           // 42: tieline.v1.Recall
-	(*Recollection)(nil),     // 43: tieline.v1.Recollection
-	(*Holding)(nil),          // 44: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 45: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 46: tieline.v1.Decisions.Ending
+	(*Token)(nil),            // 33: tieline.v1.Token
+	(*Report)(nil),           // 34: tieline.v1.Report
+	(*Decline)(nil),          // 35: tieline.v1.Decline
+	(*Receipt)(nil),          // 36: tieline.v1.Receipt
+	(*LocateRequest)(nil),    // 37: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 38: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 39: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 40: tieline.v1.Decisions
+	(*Version)(nil),          // 41: tieline.v1.Version
+	(*Origin)(nil),           // 42: tieline.v1.Origin
+	(*Recall)(nil),           // 43: tieline.v1.Recall
+	(*Recollection)(nil),     // 44: tieline.v1.Recollection
+	(*Holding)(nil),          // 45: tieline.v1.Holding
+	(*Agenda_OpenOrder)(nil), // 46: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil), // 47: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
@@ -4278,47 +4365,50 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	3,  // 23: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
 	29, // 24: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
 	30, // 25: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	39, // 26: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	42, // 27: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	45, // 28: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	40, // 26: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	43, // 27: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	46, // 28: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
 	9,  // 29: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
 	10, // 30: tieline.v1.Order.task:type_name -> tieline.v1.Task
 	32, // 31: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
 	31, // 32: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
 	27, // 33: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
 	8,  // 34: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	35, // 35: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	26, // 36: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 37: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	43, // 38: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	34, // 39: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	4,  // 40: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	5,  // 41: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	6,  // 42: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	40, // 43: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	46, // 44: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	27, // 45: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	8,  // 46: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	41, // 47: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	44, // 48: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	44, // 49: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	40, // 50: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	40, // 51: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	7,  // 52: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	27, // 53: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	33, // 54: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	33, // 55: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	36, // 56: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	38, // 57: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	28, // 58: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	28, // 59: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	37, // 60: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	39, // 61: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	58, // [58:62] is the sub-list for method output_type
-	54, // [54:58] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	33, // 35: tieline.v1.Prepare.seal:type_name -> tieline.v1.Token
+	36, // 36: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	26, // 37: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 38: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	44, // 39: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	35, // 40: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	4,  // 41: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	5,  // 42: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	6,  // 43: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	41, // 44: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	47, // 45: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	27, // 46: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	8,  // 47: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	42, // 48: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	33, // 49: tieline.v1.Version.secret:type_name -> tieline.v1.Token
+	45, // 50: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	45, // 51: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	41, // 52: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	41, // 53: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	7,  // 54: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	33, // 55: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
+	27, // 56: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	34, // 57: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	34, // 58: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	37, // 59: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	39, // 60: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	28, // 61: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	28, // 62: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	38, // 63: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	40, // 64: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	61, // [61:65] is the sub-list for method output_type
+	57, // [57:61] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -4354,21 +4444,21 @@ func file_tieline_v1_border_proto_init() {
 		(*Order_Prepare)(nil),
 		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[26].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[27].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
 		(*Report_Recollection)(nil),
 		(*Report_Decline)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[28].OneofWrappers = []any{}
+	file_tieline_v1_border_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

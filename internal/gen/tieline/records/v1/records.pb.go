@@ -128,7 +128,9 @@ type Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   *v1.Run                `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// The plans of a committed or evaluated run.
-	Key           *v1.PlanKey `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Key *v1.PlanKey `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// As in the version, if the run committed.
+	Secret        *v1.Token `protobuf:"bytes,21,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *Run) GetRun() *v1.Run {
 func (x *Run) GetKey() *v1.PlanKey {
 	if x != nil {
 		return x.Key
+	}
+	return nil
+}
+
+func (x *Run) GetSecret() *v1.Token {
+	if x != nil {
+		return x.Secret
 	}
 	return nil
 }
@@ -400,8 +409,10 @@ type Proposal struct {
 	Basis    *Basis                 `protobuf:"bytes,4,opt,name=basis,proto3" json:"basis,omitempty"`
 	Progress *v1.Progress           `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	// As in the run's outcome.
-	NoGapBound    string `protobuf:"bytes,10,opt,name=no_gap_bound,json=noGapBound,proto3" json:"no_gap_bound,omitempty"`
-	WideGap       bool   `protobuf:"varint,11,opt,name=wide_gap,json=wideGap,proto3" json:"wide_gap,omitempty"`
+	NoGapBound string `protobuf:"bytes,10,opt,name=no_gap_bound,json=noGapBound,proto3" json:"no_gap_bound,omitempty"`
+	WideGap    bool   `protobuf:"varint,11,opt,name=wide_gap,json=wideGap,proto3" json:"wide_gap,omitempty"`
+	// As in the version that it may become.
+	Secret        *v1.Token `protobuf:"bytes,21,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +494,13 @@ func (x *Proposal) GetWideGap() bool {
 		return x.WideGap
 	}
 	return false
+}
+
+func (x *Proposal) GetSecret() *v1.Token {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
 }
 
 // Checkpoint lets a new leader of the coordinator resume a negotiation.
@@ -1096,10 +1114,11 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"6\n" +
 	"\bPresence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"O\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"z\n" +
 	"\x03Run\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x12%\n" +
-	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\"x\n" +
+	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12)\n" +
+	"\x06secret\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x06secret\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
 	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\xba\x02\n" +
@@ -1121,7 +1140,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tfrom_area\x18\x02 \x01(\tR\bfromArea\x12\x17\n" +
 	"\ato_area\x18\x03 \x01(\tR\x06toArea\x12\x0e\n" +
-	"\x02mw\x18\x04 \x01(\x01R\x02mw\"\x96\x02\n" +
+	"\x02mw\x18\x04 \x01(\x01R\x02mw\"\xc1\x02\n" +
 	"\bProposal\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x1b\n" +
@@ -1131,7 +1150,8 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\fno_gap_bound\x18\n" +
 	" \x01(\tR\n" +
 	"noGapBound\x12\x19\n" +
-	"\bwide_gap\x18\v \x01(\bR\awideGap\"\xb6\x01\n" +
+	"\bwide_gap\x18\v \x01(\bR\awideGap\x12)\n" +
+	"\x06secret\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x06secret\"\xb6\x01\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12 \n" +
@@ -1207,43 +1227,46 @@ var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*Carried_Tie)(nil),           // 15: tieline.records.v1.Carried.Tie
 	(*v1.Run)(nil),                // 16: tieline.v1.Run
 	(*v1.PlanKey)(nil),            // 17: tieline.v1.PlanKey
-	(*v1.Timetable)(nil),          // 18: tieline.v1.Timetable
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
-	(*v1.Grid)(nil),               // 20: tieline.v1.Grid
-	(*v1.Price)(nil),              // 21: tieline.v1.Price
-	(*v1.Flow)(nil),               // 22: tieline.v1.Flow
-	(*v1.Progress)(nil),           // 23: tieline.v1.Progress
-	(*v1.Progress_Sample)(nil),    // 24: tieline.v1.Progress.Sample
-	(*v1.Brief)(nil),              // 25: tieline.v1.Brief
-	(*v1.Answer)(nil),             // 26: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 27: tieline.v1.Holding
+	(*v1.Token)(nil),              // 18: tieline.v1.Token
+	(*v1.Timetable)(nil),          // 19: tieline.v1.Timetable
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(*v1.Grid)(nil),               // 21: tieline.v1.Grid
+	(*v1.Price)(nil),              // 22: tieline.v1.Price
+	(*v1.Flow)(nil),               // 23: tieline.v1.Flow
+	(*v1.Progress)(nil),           // 24: tieline.v1.Progress
+	(*v1.Progress_Sample)(nil),    // 25: tieline.v1.Progress.Sample
+	(*v1.Brief)(nil),              // 26: tieline.v1.Brief
+	(*v1.Answer)(nil),             // 27: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 28: tieline.v1.Holding
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
 	16, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
 	17, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	18, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
-	19, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
-	20, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	21, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	22, // 6: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
-	22, // 7: tieline.records.v1.Basis.carried_flows:type_name -> tieline.v1.Flow
-	5,  // 8: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
-	15, // 9: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
-	17, // 10: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	22, // 11: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
-	4,  // 12: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	23, // 13: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	23, // 14: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	24, // 15: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	19, // 16: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	25, // 17: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	26, // 18: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	27, // 19: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 2: tieline.records.v1.Run.secret:type_name -> tieline.v1.Token
+	19, // 3: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	20, // 4: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	21, // 5: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	22, // 6: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	23, // 7: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
+	23, // 8: tieline.records.v1.Basis.carried_flows:type_name -> tieline.v1.Flow
+	5,  // 9: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
+	15, // 10: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
+	17, // 11: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	23, // 12: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	4,  // 13: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
+	24, // 14: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	18, // 15: tieline.records.v1.Proposal.secret:type_name -> tieline.v1.Token
+	24, // 16: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	25, // 17: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	20, // 18: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	26, // 19: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	27, // 20: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	28, // 21: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
