@@ -11,3 +11,6 @@
 **Test.** `test_a_model_that_covers_tomorrow_serves_today`.
 
 **Cost.** The whole model is solved in each request, and each later variable is a series of the plan, since the check needs its value.
+
+**A second reader** ran intraday runs on the second day, and a model that starts at noon, which worked. A model of more than two horizons stopped every run once its start lay over a horizon back.
+Plans now carry the past variables of rows that still bind, as series under `history/`. `test_a_model_serves_more_than_two_horizons` failed before that.

@@ -11,3 +11,5 @@
 **Test.** `test_an_engine_that_may_be_too_poor_for_a_run_is_not_passed_in_silence`.
 
 **Cost.** An exact engine that gives no bound is warned of too.
+
+**A second reader** compared this with the review, which asks that `conform` notice a wide gap or slow calls and "not pass them in silence". A warning is that. This was checked by reading only.

@@ -14,3 +14,5 @@ and compiled code. `__init__` and `network` are interrupted like any other call.
 **Tests.** The last two in `tests/area/worker/test_lane.py`, and `test_an_engine_that_hangs_while_it_reads_its_file_is_stopped`.
 
 **Cost.** An engine that rightly waits for over a minute while it loads needs a higher `idle_limit_s`. A daemon that has left the process group is not killed.
+
+**A second reader** read the fix and found no way round it, but ran no new case.

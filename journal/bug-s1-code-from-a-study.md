@@ -23,3 +23,9 @@ evaluated. The solver's process starts with `-P`, and the supervisor with `-I`.
 
 **Cost.** An engine that is only installed must now be named. A solver must be written as `module:Class`. One's own `matplotlibrc`
 in the current folder applies only if the script imports matplotlib first.
+
+**A second reader** traced which files of the current folder `conform` opens for a PyPSA area, and found two ways left. PyPSA imports matplotlib, which then read the study's
+`matplotlibrc`, so a later plot in the same process would import the backend that it named. Each of the three libraries is now kept from all three files. And the name of a built-in solver counted
+as named code, so a file with `"solver": "default"` had `up` import any module called `default`. Besides, `up` now gives its nodes `PYTHONPATH` as absolute
+folders, since they run in folders of their own. All three have tests that failed first. An empty entry in the user's own `PYTHONPATH` is obeyed by Python before Tieline starts, and the documents now say so.
+The changed cases of `test_own_file.py` are as strict as before.

@@ -1,6 +1,6 @@
 # S13: what a residual reveals, and one area's word after a restore
 
-**State:** open. The first part has no fix within the fifth promise. The second has one, which was not built.
+**State:** partly fixed. The first part has no fix within the fifth promise. The second is fixed.
 
 **(a) At multipliers of zero, a residual is most of an area's cost.** We considered having the gateway withhold a residual at multipliers far from the area's last ones, or above
 some share of its cost. That would hide nothing. A multiplier is the slope of the area's cost, and the promise lets multipliers and tie values leave, so a coordinator gets the same
@@ -8,7 +8,17 @@ number by adding them up along a path of exports. `test_multipliers_alone_give_a
 `gap_bound`, and its threshold would itself tell the cost. Only [accepted ties](acceptance.md) limit how much of the curve can be reached.
 `test_a_residual_does_not_give_away_the_cost` is expected to fail.
 
-**(b) After a restore, one dishonest area can have a refused run committed.** It needs plans that every area had prepared and validated, and a coordinator that was lost before any honest
-area heard of the refusal. The honest areas then remember exactly what they would if the run had committed and only that one area had been told. Asking for two witnesses would void a version that one honest
-area has served, which is lost data. So the decision must prove itself: the coordinator would sign it, gateways would store the signature, and a restored coordinator would need its
-earlier keys. [That was weighed before](border-testing.md#1-one-area-could-rewrite-history-after-a-restore), and has not been tried. `TestOneAreaCannotHaveARefusedRunCommitted` shows the bug, and is expected to fail.
+**(b) After a restore, one dishonest area could have a refused run committed.** It needed plans that every area had prepared and validated, and a coordinator that was lost before any honest
+area heard of the refusal. The honest areas then remembered exactly what they would if the run had committed and only that one area had been told. Asking for two witnesses would void a version that one honest
+area has served, which is lost data. [Signatures](border-testing.md#1-one-area-could-rewrite-history-after-a-restore) would need the lost coordinator's keys.
+
+**Fix.** A hash commitment needs none. Each `Prepare` has a seal, which is the digest of a secret, and the gateway stores it with the plan. Only the committed version has the secret. A restored coordinator
+takes a version that some area has merely prepared only if another shows the secret of that seal, and otherwise waits, as for any contradiction. The seal is not in the `PlanKey`, because an earlier
+coordinator drops unknown fields from reports, and keys would then differ.
+
+**Tests.** `TestOneAreaCannotHaveARefusedRunCommitted`, which was an expected failure, `TestAVersionOfWhichOnlyOneAreaHeardIsRecovered`, and `publish/seal_test.go`.
+
+**Cost.** Three new fields on the border, of about 20 bytes each. It holds once the coordinator and at least one honest gateway have been upgraded. If a leader of protocol 3 commits a proposal that one of
+protocol 4 had stored, the version has no secret. Should the coordinator then be lost before every area has that version, the restored one waits until the gateway that lacks it is restored too.
+
+**A second reader** agrees with the argument in (a): for an area that can be relaxed, the multipliers that the promise lets out add up to the same number. That reader made the fix in (b).

@@ -49,3 +49,6 @@ within 0.57%. The median run of that kind now uses its whole two minutes.
 
 The gateway reads the area's files once more in each run. An area's consent is enforced once its own gateway has been upgraded: an
 older gateway with older workers still sends offers. An upgraded coordinator drops those on arrival, so they become nobody's bids. Older workers reject a file that has the new field.
+
+**A second reader** went through the schema again, field by field, and agrees with each ruling. The gateway's test covers scenarios that give and withdraw consent, and workers that offer regardless.
+No leak was found. `Version.secret`, `Holding.seal` and both fields of `Token` came later, with S13, and are control: random numbers that the coordinator chose. The changed tests keep offers under test, and are as strict.

@@ -1,6 +1,6 @@
 # W10: false proofs that an own solver's area has no plan
 
-**State:** fixed for model files and PyPSA networks. For an operator's own `Solver` that cannot ignore its costs, the assumption is a thousand times wider.
+**State:** partly fixed. It is fixed for model files and PyPSA networks. For an operator's own `Solver` that cannot ignore its costs, the assumption is a thousand times wider.
 
 **How it showed.** Once a budget was used up, intraday runs on unchanged files were infeasible (a). With wind at 0.01, a feasible study had "no agreement" (b).
 
@@ -15,3 +15,6 @@ times the price, and the weaker claim counts. Token costs no longer set a networ
 **Tests.** In `tests/adapter/test_past.py`: the budget that is used up, the dearest plant, and token costs.
 
 **Cost.** One more solve for each infeasible request of an intraday run, and for each try at a proof.
+
+**A second reader** showed the remainder with a plant at 1e13 an hour: `test_a_proof_allows_for_the_dearest_plant_of_any_solver` is expected to fail. A request cannot impose a limit in a proof's direction,
+since the interface promises that the charges keep their form. So the only sound alternative is to take no proof from such a solver, which would leave every truly infeasible run with one to its deadline. That was not done.

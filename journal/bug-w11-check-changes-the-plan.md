@@ -11,3 +11,5 @@
 **Test.** `test_an_engine_can_change_neither_its_file_nor_the_plan_that_it_checks`.
 
 **Cost.** Two copies of a plan and one of the file for each check.
+
+**A second reader** read the fix and found no way round it, but ran no new case.

@@ -14,3 +14,5 @@ full disk leaves the earlier result. The folder is not swapped as a whole, since
 **Tests.** The last three in `tests/study/test_result.py`.
 
 **Cost.** A command waits for another that is writing the same folder.
+
+**A second reader** read the fix and found no way round it, but ran no new case.

@@ -15,3 +15,9 @@ differ on, and name the line. Two ties cannot share a series, nor two variables 
 **Tests.** `tests/adapter/test_model_reading.py`, and `test_a_bad_file_names_its_field`.
 
 **Cost.** Some files that were accepted are now rejected: names with spaces, comments in the style of C, and integers without a bound in an MPS file.
+
+**A second reader** wrote 70 random models with each of Gurobi, CPLEX, DOcplex, Pyomo and two releases of PuLP, and five with linopy, in both formats, and compared our readers with HiGHS's, and with Gurobi's where they differed.
+Some 160 variations were also written by hand. These were misread: a misspelt heading after `General`, which became a variable; names in CPLEX's Latin-1, which could merge in an MPS file; a constraint without
+variables before one without a name; and terms after a comment that seemed closed. These were rejected without need: names with `/` or `;`, lazy constraints and user cuts, the heading `Int`, an empty `SOS` section, `$` comments,
+and an ordinary comment that began with "sense:". All are mended, with tests that failed first. A misspelt name under `Bounds` is still a new variable, as for HiGHS, since writers list unused variables there.
+An LP file of 24 MB takes 12 s to read, once in each process. The changed message in `test_model_file.py` is as strict.

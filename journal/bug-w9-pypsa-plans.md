@@ -16,3 +16,5 @@ the file is rejected with what to do. `write_area` rejects (e) and (f).
 
 **Cost.** A plan has one more series for each generator, two for each store, and three for each budget. Earlier builds' plans have no counters, so periods that they planned are counted as
 before, from one horizon and today's components. A store loses nothing by standing while the file lacks it, since its rate is then not known.
+
+**A second reader** revised a budget, dropped it for a run and brought it back across rolls. It was kept exactly.

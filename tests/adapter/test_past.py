@@ -13,11 +13,12 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator import validate
 from tieline.common.arrays import Floats
+from tieline.common.engine_error import EngineError
 from tieline.solvers.relaxation import prices_only
 from tieline.study import InputError, load_study
 from tieline.study.documents import merge_patch
 
-from tests.adapter.example import faults
+from tests.adapter.example import example_study, faults
 from tests.cluster.rig import write_json
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
@@ -195,3 +196,31 @@ def test_a_model_that_covers_tomorrow_serves_today(tmp_path: Path) -> None:
     assert days.committed("gas_{t}").sum() == pytest.approx(550)
     Days(tmp_path, limit_mw=10).inputs(file)
     assert faults(load_study(tmp_path, only=["own"]), "own") == {}
+
+
+@pytest.mark.parametrize("step", [1, 4])
+def test_a_model_serves_more_than_two_horizons(step: int, tmp_path: Path) -> None:
+    days = Days(tmp_path)
+    file = days.model_file(16, "fuel: " + " + ".join(f"gas_{t}" for t in range(16)) + " <= 1450")
+    for hour in range(0, 13, step):
+        for from_period in (0, 1):
+            days.run(file, hour, from_period)
+    assert days.committed("gas_{t}").sum() == pytest.approx(1450)
+    with pytest.raises(EngineError, match="no published plan"):
+        days.run(file | {"start": time(1)}, 13)
+
+
+@pytest.mark.usefixtures("named_engines")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W10: a Solver that cannot ignore its costs is taken to have no plant "
+    "dearer than 100 million typical prices",
+)
+def test_a_proof_allows_for_the_dearest_plant_of_any_solver(tmp_path: Path) -> None:
+    def most_exported_mw(per_hour: float) -> float:
+        study = load_study(example_study(tmp_path, gas={"per_hour": per_hour}))
+        engine = OwnEngine(AreaInputs.from_study(study, "valley"))
+        return -engine.least_exports(-np.ones(engine.terms.shape), 1e6)
+
+    assert most_exported_mw(1e13) == pytest.approx(most_exported_mw(0))

@@ -17,6 +17,7 @@ from tieline.common.engine_error import EngineError
 from tieline.common.known_fields import suggestion
 from tieline.study.errors import FieldError
 from tieline.study.fields import Amount, Model, Positive, Time
+from tieline.study.times import time_text
 
 
 class ModelFile(Model):
@@ -162,14 +163,42 @@ class ModelFileSolver(Solver):
         return periods[:-1]
 
     @cached_property
+    def _known(self) -> int:
+        """How many of the model's past periods the published plans cover."""
+        return min(self._area.from_period, max(map(len, self._area.past.values()), default=0))
+
+    @cached_property
+    def _binding_past(self) -> dict[str, int]:
+        """The past variables in rows that still bind, by the names under which plans carry them.
+
+        A run is given one horizon of its past, and a budget in a longer model reaches further back.
+        """
+        start, rows = self._area.from_period, abs(self._named.matrix.rows)
+        if not (start and (self._later_numbers or self._known < start)):
+            return {}
+        is_past = self._periods < start
+        binding = is_past & (rows.T @ (rows @ ~is_past > 0) > 0)
+        # The same name in a model that starts at another time is another variable.
+        folder = f"history/{time_text(self._file.start) if self._file.start else ''}"
+        return {f"{folder}/{self._named.variables[v]}": v for v in np.flatnonzero(binding).tolist()}
+
+    @cached_property
     def _matrix(self) -> Matrix:
         """The past is fixed and costs nothing, and rows of the past alone no longer bind."""
         matrix, area, start = self._named.matrix, self._area, self._area.from_period
         fixed, values = np.append(self._periods < start, False), np.zeros(len(matrix.costs) + 1)
-        if start and min(map(len, area.past.values()), default=0) < start:
-            raise EngineError(f"no published plan covers the model's first {start} periods")
+        unknown = EngineError(f"no published plan covers the model's first {start} periods")
+        if start and not self._known:
+            raise unknown
         for name, row in self._whole.items():
-            values[row[:start]] = area.past[name][-start:] if start and name in area.past else 0
+            if self._known and name in area.past:
+                past = area.past[name][-self._known :]  # A series that is new has less.
+                values[row[start - len(past) : start]] = past
+        for name, variable in self._binding_past.items():
+            if self._periods[variable] < start - self._known:
+                if name not in area.past:
+                    raise unknown
+                values[variable] = max(area.past[name], key=abs)  # It is 0 before it was carried.
         for tie in self._file.exports.keys() - {*area.ties}:  # the grid has lost this tie
             fixed[self._open[self._file.exports[tie]]] = True
         fixed, values = fixed[:-1], values[:-1]
@@ -191,7 +220,9 @@ class ModelFileSolver(Solver):
     @cached_property
     def _model(self) -> MatrixModel:
         searches = self._file.mip_gap, self._file.time_limit_s
-        area = MatrixArea(self._matrix, self._exports, self._open, self.typical_price, *searches)
+        carried = {name: np.full(self._area.periods, v) for name, v in self._binding_past.items()}
+        series = self._open | carried
+        area = MatrixArea(self._matrix, self._exports, series, self.typical_price, *searches)
         return MatrixModel(replace(area, has_past=self._area.from_period > 0))
 
     def _values(self, dispatch: Dispatch) -> Floats:
