@@ -82,7 +82,7 @@ func TestTheSchedulesCatchPlantedBugs(t *testing.T) {
 			} else if strings.Contains(bug.name, "clock") {
 				test = "^TestSchedulesWithAWrongClock$"
 			}
-			output, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", test, ".").CombinedOutput()
+			output, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", test, ".", "-promise", bug.breaks).CombinedOutput()
 			for line := range strings.Lines(string(output)) {
 				if strings.Contains(line, "BROKEN") && strings.Contains(line, bug.breaks) {
 					t.Log(strings.TrimSpace(line))

@@ -21,6 +21,8 @@ import (
 var (
 	schedules = flag.Uint64("schedules", 10_000, "how many seeds to simulate")
 	onlySeed  = flag.Uint64("seed", 0, "simulate this seed alone, with a trace")
+	// A planted bug may break several promises, and which is broken first depends on the number of processors.
+	onlyPromise = flag.String("promise", "", "go on until this promise is broken, whatever happens to the others")
 )
 
 // storm is how long the faults go on. An undisturbed run takes about a tenth of it.
@@ -230,7 +232,7 @@ func simulateAll(t *testing.T, seeds uint64, simulate func(uint64, func(*schedul
 		simulators.Go(func() {
 			for seed := next.Add(1); seed <= seeds && !t.Failed(); seed = next.Add(1) {
 				s := simulate(seed, twist, nil)
-				if violations := s.promises.violations; len(violations) > 0 {
+				if violations := s.promises.violations; len(violations) > 0 && strings.Contains(violations[0], *onlyPromise) {
 					t.Errorf("seed %d: %s", seed, violations[0])
 				}
 				mu.Lock()
