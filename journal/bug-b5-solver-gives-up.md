@@ -12,3 +12,5 @@ Relaxed solutions alone do not contradict the claim that there is no integer one
 **Test.** `tests/adapter/test_giving_up.py`.
 
 **Cost.** None.
+
+**A second reader** read the fix and ran no new case. `None` from the first solve of a run still means that there is no plan, as the interface says.
