@@ -168,8 +168,9 @@ func (l *Leader) announce() {
 	for _, r := range slices.SortedStableFunc(slices.Values(l.runs), byTurn) {
 		openRuns = append(openRuns, r.Id)
 	}
+	givingWay := l.givingWay()
 	for _, area := range l.attending {
-		agenda := &pb.Agenda{LatestVersion: l.latest.Version.Number, OpenRuns: openRuns, OpenOrders: l.openOrders(area)}
+		agenda := &pb.Agenda{LatestVersion: l.latest.Version.Number, OpenRuns: openRuns, OpenOrders: l.openOrders(area), GivingWay: givingWay}
 		l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Agenda{Agenda: agenda}})
 	}
 	l.nextAgenda = l.Host.Now().Add(agendaInterval)

@@ -57,6 +57,7 @@ type run struct {
 	// one are numbered from there, so that no round's name gets a second content.
 	earlier  *pb.Progress
 	progress *pb.Progress
+	headway  headway
 	// pagedLines is how much of the run's trace is known to be stored in pages.
 	pagedLines uint32
 	// nextRound is above every round that has been ordered.
@@ -199,7 +200,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	if r.base != l.latest.Version.Number && !l.staysBehind(r) {
 		r.base, r.holding = l.latest.Version.Number, holding{}
 	}
-	r.grid, r.unsaved = grid, true
+	r.grid, r.unsaved, r.headway = grid, true, headway{}
 	r.past, r.startingFlows = past, past.StartingFlows(grid.Ties, r.horizon(), from)
 	clear(r.orders)
 	flows := past.FlowsIn(r.horizon())
@@ -283,6 +284,7 @@ func (l *Leader) askAreas(r *run) {
 		progress.History = extend(progress.History, sample, r.pagedLines)
 	}
 	r.progress = progress
+	r.headway.note(progress)
 	switch {
 	case failure != nil && !r.awaitsHoldVote(failure):
 		r.refuse(failure.Refusal, failure.Reason, failure.Areas...)

@@ -33,7 +33,7 @@ func malformed(instruction *pb.Instruction) string {
 	order, agenda := instruction.GetOrder(), instruction.GetAgenda()
 	run := order.GetBrief().GetRun()
 	switch {
-	case len(agenda.GetOpenRuns()) > 10*mostRuns || len(agenda.GetOpenOrders()) > mostRuns*publish.MostBranches:
+	case max(len(agenda.GetOpenRuns()), len(agenda.GetGivingWay())) > 10*mostRuns || len(agenda.GetOpenOrders()) > mostRuns*publish.MostBranches:
 		return "the agenda is too long"
 	case order == nil:
 		return ""

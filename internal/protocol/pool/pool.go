@@ -43,7 +43,7 @@ type Branch struct {
 	id             string
 	whatIf         bool
 	deadlineUnixMs int64
-	// place is a what-if's position in the coordinator's agenda.
+	// place is a what-if's position in the coordinator's agenda. A publishing run's is 1 while it gives way.
 	place int
 	// turn is how often a publishing run has had turnRounds.
 	turn uint32
@@ -107,9 +107,8 @@ func (r *Branch) Reached(round uint32) {
 func (p *Pool) Rank(agenda *pb.Agenda) {
 	for _, r := range p.runs {
 		if !r.whatIf {
-			continue
-		}
-		if r.place = slices.Index(agenda.GetOpenRuns(), r.id); r.place < 0 {
+			r.place = last(slices.Contains(agenda.GetGivingWay(), r.id), false)
+		} else if r.place = slices.Index(agenda.GetOpenRuns(), r.id); r.place < 0 {
 			r.place = unplaced
 		}
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -192,6 +193,51 @@ func TestAPublishingRunThatNeverConvergesDoesNotStarveTheNext(t *testing.T) {
 
 	rounds = 50
 	s.wantWithin(30*time.Second, s.submit(dayAhead(time.Minute)))
+}
+
+func TestARunThatMakesNoHeadwayLeavesALaterOneHalfOfItsTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		hopeless int
+		failover bool
+	}{"one": {1, false}, "two": {2, false}, "with a failover": {1, true}} {
+		t.Run(name, func(t *testing.T) {
+			s := newPools(t, 0, 1, 400*ms) // The deadlines pass long before 300 rounds have.
+			rounds := 1_000_000
+			s.method.New = func(problem method.Problem) coordinator.Negotiation { return toy.Method(rounds).New(problem) }
+			s.limit(coordinator.Limits{})
+			for range c.hopeless {
+				s.submit(dayAhead(time.Minute))
+				s.runFor(time.Second)
+			}
+
+			rounds = 30
+			later := s.submit(dayAhead(time.Minute))
+			if s.runFor(20 * time.Second); c.failover {
+				s.kill(s.coordinator.leader())
+			}
+			s.wantCommitted(later, 1)
+		})
+	}
+}
+
+// converging halves its mismatch every five rounds.
+type converging struct{ coordinator.Negotiation }
+
+func (c converging) Progress() *pb.Progress {
+	progress := c.Negotiation.Progress()
+	progress.MismatchMw = 1e9 * math.Exp2(-float64(progress.Round)/5)
+	return progress
+}
+
+func TestARunThatMakesHeadwayKeepsItsWorker(t *testing.T) {
+	s := newPools(t, 0, 1, 400*ms)
+	s.method.New = func(problem method.Problem) coordinator.Negotiation { return converging{toy.Method(110).New(problem)} }
+	s.limit(coordinator.Limits{})
+	first := s.submit(dayAhead(time.Minute))
+	s.runFor(time.Second)
+
+	s.submit(dayAhead(time.Minute))
+	s.wantCommitted(first, 1)
 }
 
 func TestEachWhatIfStartsColdOnceInEachArea(t *testing.T) {

@@ -1142,6 +1142,7 @@ class Agenda(_message.Message):
     LATEST_VERSION_FIELD_NUMBER: _builtins.int
     OPEN_RUNS_FIELD_NUMBER: _builtins.int
     OPEN_ORDERS_FIELD_NUMBER: _builtins.int
+    GIVING_WAY_FIELD_NUMBER: _builtins.int
     latest_version: _builtins.int
     @_builtins.property
     def open_runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
@@ -1149,16 +1150,21 @@ class Agenda(_message.Message):
     def open_orders(self) -> _containers.RepeatedCompositeFieldContainer[Global___Agenda.OpenOrder]:
         """An order with a lower sequence than the agenda's has been withdrawn unless it is listed here."""
 
+    @_builtins.property
+    def giving_way(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The publishing runs that make no headway, and go behind the others while a later one is short of time."""
+
     def __init__(
         self,
         *,
         latest_version: _builtins.int = ...,
         open_runs: _abc.Iterable[_builtins.str] | None = ...,
         open_orders: _abc.Iterable[Global___Agenda.OpenOrder] | None = ...,
+        giving_way: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["latest_version", b"latest_version", "open_orders", b"open_orders", "open_runs", b"open_runs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["giving_way", b"giving_way", "latest_version", b"latest_version", "open_orders", b"open_orders", "open_runs", b"open_runs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -2460,7 +2460,9 @@ type Agenda struct {
 	LatestVersion uint64                 `protobuf:"varint,1,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
 	OpenRuns      []string               `protobuf:"bytes,2,rep,name=open_runs,json=openRuns,proto3" json:"open_runs,omitempty"`
 	// An order with a lower sequence than the agenda's has been withdrawn unless it is listed here.
-	OpenOrders    []*Agenda_OpenOrder `protobuf:"bytes,3,rep,name=open_orders,json=openOrders,proto3" json:"open_orders,omitempty"`
+	OpenOrders []*Agenda_OpenOrder `protobuf:"bytes,3,rep,name=open_orders,json=openOrders,proto3" json:"open_orders,omitempty"`
+	// The publishing runs that make no headway, and go behind the others while a later one is short of time.
+	GivingWay     []string `protobuf:"bytes,4,rep,name=giving_way,json=givingWay,proto3" json:"giving_way,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2512,6 +2514,13 @@ func (x *Agenda) GetOpenRuns() []string {
 func (x *Agenda) GetOpenOrders() []*Agenda_OpenOrder {
 	if x != nil {
 		return x.OpenOrders
+	}
+	return nil
+}
+
+func (x *Agenda) GetGivingWay() []string {
+	if x != nil {
+		return x.GivingWay
 	}
 	return nil
 }
@@ -4126,12 +4135,14 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x05order\x18\x04 \x01(\v2\x11.tieline.v1.OrderH\x00R\x05order\x125\n" +
 	"\tdecisions\x18\x05 \x01(\v2\x15.tieline.v1.DecisionsH\x00R\tdecisions\x12,\n" +
 	"\x06recall\x18\x06 \x01(\v2\x12.tieline.v1.RecallH\x00R\x06recallB\x06\n" +
-	"\x04body\"\xc2\x01\n" +
+	"\x04body\"\xe1\x01\n" +
 	"\x06Agenda\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12\x1b\n" +
 	"\topen_runs\x18\x02 \x03(\tR\bopenRuns\x12=\n" +
 	"\vopen_orders\x18\x03 \x03(\v2\x1c.tieline.v1.Agenda.OpenOrderR\n" +
-	"openOrders\x1a5\n" +
+	"openOrders\x12\x1d\n" +
+	"\n" +
+	"giving_way\x18\x04 \x03(\tR\tgivingWay\x1a5\n" +
 	"\tOpenOrder\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06branch\x18\x02 \x01(\rR\x06branch\"\xba\x02\n" +
