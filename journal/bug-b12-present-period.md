@@ -5,11 +5,21 @@
 A slot's horizon began at the midnight before its first open period, or before its gate. For the last slots of a day without a gate,
 and for a gate at or just after midnight, that midnight was still ahead. The latest version then lacked the present period.
 
-A horizon now never begins after its slot opens. It begins at the midnight before, and is rolled in the next day's first slots. If a horizon
-from that midnight would not reach the periods that the slot is for, it begins with the present period. That needs a horizon of one day, or a
-day-ahead slot across midnight with no intraday slots. We chose that over rejecting such timetables, which would have stopped stored ones.
+A version now never begins after it is committed. Its horizon begins at the midnight before, and is rolled in the next day's first slots.
+There are two cases in which such a horizon would not reach the periods that the slot is for. We did not reject these timetables, since that would have stopped stored ones.
 
-**Test:** `TestTheLatestVersionAlwaysHasThePresentPeriod`.
+- A day-ahead slot spans midnight, and there are no intraday slots. Its run rolls to that midnight, and waits for it before it commits.
+- The horizon is one day long. It then begins with the present period, for the day's last slots.
 
-**Cost.** With a gate at midnight, the day-ahead run brings in the day that begins then, and no longer the one after as well. In the two cases above,
-a horizon does not begin at midnight. The series of a file without a `start` begin with it, as they do after any `--start`, and so are early for those versions.
+**Tests:** `TestTheLatestVersionAlwaysHasThePresentPeriod`, `TestADayAheadRunAcrossMidnightKeepsItsHorizonAndWaitsForIt`,
+`TestSeriesWithoutAStartStayAlignedToTheDayWhenTheHorizonLeavesMidnight`, `tests/area/model/test_aligned_to_day.py`.
+
+**A second reader** found that the first fix gave a wrong answer. It began the horizon off midnight in both cases, and files without a `start` began with it.
+So their demand and limits came early by an hour or more, in the first case for ever. That case now keeps its horizon at midnight. In the second, the run's
+grid and brief say `aligned_to_day`, and such files are laid from midnight, for every run on that horizon. The plan records it, for `tieline check`.
+The first test now lets the run of the first case commit at midnight, and requires its horizon to begin then.
+
+**Cost.** With a gate at midnight, the day-ahead run brings in the day that begins then, and no longer the one after as well. A lone day-ahead slot across midnight
+has only its part after midnight in which to publish. `Brief.aligned_to_day` crosses the border, and a worker of protocol 3 ignores it, so files without a `start` are aligned
+only once all have upgraded. On such a horizon, an own solver whose file has no `start` cannot plan the periods before midnight, as a what-if from period 0 would.
+A restore of the coordinator forgets the mark until the next slot.

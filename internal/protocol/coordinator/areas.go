@@ -32,7 +32,7 @@ func areasAfter(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
 	for _, tie := range base.Basis.Grid.Ties {
 		if endsIn(tie, forgotten) {
 			grid.Ties = slices.DeleteFunc(grid.Ties, func(other *pb.Tie) bool { return other.Name == tie.Name })
-			grid.Ties = append(grid.Ties, shifted(tie, shift))
+			grid.Ties = append(grid.Ties, shifted(tie, shift, false))
 		}
 	}
 	sortTies(grid)

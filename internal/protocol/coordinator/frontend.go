@@ -159,7 +159,7 @@ func (d Frontend) accept(ctx context.Context, request *pb.SubmitRunRequest, now 
 	provided := notRejected(request.Id)
 	request = proto.CloneOf(request)
 	request.Id = ""
-	work, err := d.draft(ctx, request, now)
+	work, err := d.draft(ctx, request, now, false)
 	if err == nil && request.BackToVersion != 0 {
 		err = d.warnOfUsedSlots(ctx, work.Run)
 	}
@@ -181,7 +181,7 @@ func (d Frontend) accept(ctx context.Context, request *pb.SubmitRunRequest, now 
 }
 
 // draft checks a request, and returns its run and the grid over its horizon.
-func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.Time) (*publish.Work, error) {
+func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.Time, alignedToDay bool) (*publish.Work, error) {
 	// The grid is read last, so that it is no older than the version's, nor than a confirmation.
 	latest, err := d.Ledger.LatestBase(ctx)
 	var backTo publish.Base
@@ -199,7 +199,7 @@ func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now t
 		grid, revision, err = d.gridFor(ctx, request)
 	}
 	if err == nil {
-		grid, err = followLatest(request, grid, past)
+		grid, err = followLatest(request, grid, past, alignedToDay)
 	}
 	if err == nil {
 		grid, err = d.fixShape(ctx, grid, revision, latest)
@@ -237,11 +237,11 @@ func (d Frontend) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (gr
 }
 
 // followLatest places the grid in time, and checks that the run can follow the latest version.
-func followLatest(request *pb.SubmitRunRequest, grid *pb.Grid, base publish.Base) (*pb.Grid, error) {
+func followLatest(request *pb.SubmitRunRequest, grid *pb.Grid, base publish.Base, alignedToDay bool) (*pb.Grid, error) {
 	if request.FromPeriod > 0 && base.Version.Key == nil {
 		return nil, machine.InputErrorf("from_period: no version has been committed, so there are no earlier periods to keep")
 	}
-	grid, err := place(grid, request, base)
+	grid, err := place(grid, request, base, alignedToDay)
 	if err == nil {
 		_, err = gridAfter(grid, int(request.FromPeriod), base)
 	}

@@ -155,7 +155,7 @@ func (d Frontend) updateGrid(ctx context.Context, id string, latest publish.Base
 		grid, revision, err := d.gridFor(ctx, work.Run.Request)
 		if err == nil {
 			work.Run = caughtUp(work.Run, grid, latest, now)
-			grid, err = overHorizonOf(work.Run, grid, latest)
+			grid, err = overHorizonOf(work.Run, grid, latest, work.Grid.GetAlignedToDay())
 		}
 		if err == nil {
 			grid, err = d.fixShape(ctx, grid, revision, latest)
@@ -170,10 +170,10 @@ func (d Frontend) updateGrid(ctx context.Context, id string, latest publish.Base
 }
 
 // overHorizonOf returns a grid as a run would get it if it were submitted now, for the same horizon.
-func overHorizonOf(run *pb.Run, grid *pb.Grid, latest publish.Base) (_ *pb.Grid, err error) {
+func overHorizonOf(run *pb.Run, grid *pb.Grid, latest publish.Base, alignedToDay bool) (_ *pb.Grid, err error) {
 	if run.Start == nil {
 		grid.Start = nil
-	} else if grid, err = place(grid, &pb.SubmitRunRequest{Start: run.Start}, latest); err != nil {
+	} else if grid, err = place(grid, &pb.SubmitRunRequest{Start: run.Start}, latest, alignedToDay); err != nil {
 		return nil, machine.InputErrorf("%w", err)
 	}
 	return grid, nil

@@ -87,7 +87,7 @@ func caughtUp(run *pb.Run, grid *pb.Grid, latest publish.Base, now time.Time) *p
 	if shift < 0 {
 		moved.Start = publish.StartOf(latest.Version.Key)
 	}
-	grid, err := overHorizonOf(moved, grid, latest)
+	grid, err := overHorizonOf(moved, grid, latest, false)
 	if err == nil && run.Slot != nil {
 		from := begun(publish.HorizonOf(grid, moved.Start), latest, run.Slot.Closes.AsTime())
 		moved.Request.Start, moved.Request.FromPeriod = moved.Start, uint32(from)

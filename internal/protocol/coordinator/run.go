@@ -288,7 +288,7 @@ func (l *Leader) askAreas(r *run) {
 	switch {
 	case failure != nil && !r.awaitsHoldVote(failure):
 		r.refuse(failure.Refusal, failure.Reason, failure.Areas...)
-	case agreement != nil && l.waitsItsTurn(r):
+	case agreement != nil && (l.waitsItsTurn(r) || l.awaitsMidnight(r)):
 		r.withdraw()
 	case agreement != nil:
 		l.propose(r, agreement)

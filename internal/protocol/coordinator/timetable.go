@@ -177,7 +177,7 @@ func (d Frontend) draftSlot(ctx context.Context, rules *pb.Timetable, slot *pb.S
 	start, from := t.Plan(slot, horizon)
 	request.Start, request.FromPeriod = timestamppb.New(start), uint32(from)
 	request.RewritePast = true // The timetable has chosen what to keep, by the slot's closing time.
-	return d.draft(audit.WithCaller(ctx, audit.Caller{Name: "the timetable"}), request, now)
+	return d.draft(audit.WithCaller(ctx, audit.Caller{Name: "the timetable"}), request, now, t.LeavesMidnight(start, horizon))
 }
 
 // rankedDeadline is the deadline by which the areas rank a run. A slot's run counts as due in the
@@ -188,6 +188,17 @@ func (r *run) rankedDeadline() time.Time {
 	}
 	opens := r.Slot.Opens.AsTime()
 	return opens.Add(r.Slot.Closes.AsTime().Sub(opens) / 2)
+}
+
+// awaitsMidnight reports whether a day-ahead slot spans the midnight to which its run rolls the horizon, and that is
+// still ahead. The run then keeps its agreement until midnight, since the latest version must have the present period.
+func (l *Leader) awaitsMidnight(r *run) bool {
+	if r.Slot == nil || r.Start == nil || r.phase != negotiating {
+		return false
+	}
+	shift, _ := l.latest.Shift(r.horizon())
+	stays := l.latest.Version.Number > 0 && shift == 0
+	return !stays && l.timeOfDay().Before(r.Start.AsTime()) && r.Start.AsTime().Before(r.Slot.Closes.AsTime())
 }
 
 // followTimetable starts each slot's run when the slot opens, and notices changes to the timetable.

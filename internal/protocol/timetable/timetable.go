@@ -151,17 +151,22 @@ func (t Timetable) Plan(s *pb.Slot, latest publish.Horizon) (start time.Time, fr
 // the present period. It goes back to the midnight before, if the horizon then still has what the slot is for.
 func (t Timetable) withThePresent(start time.Time, s *pb.Slot, first time.Time, h publish.Horizon) time.Time {
 	opens, length := s.Opens.AsTime(), time.Duration(h.Periods)*h.Period
-	// No later slot would bring in the day after such a gate.
+	// No later slot would bring in the day after such a gate. Its run waits for midnight instead.
 	aloneAcrossMidnight := t.intradayEvery == 0 && s.Closes.AsTime().After(start)
 	switch today, now := floor(opens, t.day), floor(opens, h.Period); {
-	case !start.After(opens):
+	case !start.After(opens) || aloneAcrossMidnight:
 		return start
-	case first.Before(today.Add(length)) && !aloneAcrossMidnight:
+	case first.Before(today.Add(length)):
 		return today
 	case first.Before(now.Add(length)):
 		return now
 	}
 	return start
+}
+
+// LeavesMidnight reports whether a horizon of one day begins at another time, as it must for a day's last slots.
+func (t Timetable) LeavesMidnight(start time.Time, h publish.Horizon) bool {
+	return time.Duration(h.Periods)*h.Period == t.day && !floor(start, t.day).Equal(start)
 }
 
 // rolls reports whether a slot moves the horizon on even if the present one has periods left.

@@ -86,7 +86,7 @@ func TestTheLatestVersionAlwaysHasThePresentPeriod(t *testing.T) {
 		"a gate just after":              {5 * time.Minute, quarter, quarter, 48, true},
 		"a gate just before":             {23*time.Hour + 50*time.Minute, quarter, quarter, 48, true},
 		"only a gate at midnight":        {0, quarter, 0, 48, true},
-		"only a gate just after":         {5 * time.Minute, quarter, 0, 48, false},
+		"only a gate just after":         {5 * time.Minute, quarter, 0, 48, true},
 		"no gate":                        {0, 0, quarter, 48, true},
 		"no gate, and one day's horizon": {0, 0, quarter, 24, false},
 		"the same, every six hours":      {0, 0, 6 * time.Hour, 24, false},
@@ -97,7 +97,14 @@ func TestTheLatestVersionAlwaysHasThePresentPeriod(t *testing.T) {
 			start, from := table.Plan(s, latest)
 			latest.Start = start
 			replaced, end := table.Next(s.Opens.AsTime()).Closes.AsTime(), start.Add(time.Duration(c.periods)*time.Hour)
-			if start.After(s.Opens.AsTime()) || end.Before(replaced) || from >= c.periods || c.atMidnight && start.Hour() != 0 {
+			commits := s.Opens.AsTime()
+			if start.After(commits) && start.Before(s.Closes.AsTime()) { // The coordinator holds such a run until its start.
+				commits = start
+			}
+			if c.every == 0 { // And it holds the next, which may commit as soon as its own horizon begins.
+				replaced = replaced.Truncate(24 * time.Hour)
+			}
+			if start.After(commits) || end.Before(replaced) || from >= c.periods || c.atMidnight && start.Hour() != 0 {
 				t.Errorf("%s: the slot of %v plans from period %d of %v", name, s.Opens.AsTime(), from, start)
 			}
 		}

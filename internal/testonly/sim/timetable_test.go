@@ -349,3 +349,71 @@ func TestARunThatNeverConvergesDoesNotMakeASlotMiss(t *testing.T) {
 		})
 	}
 }
+
+func TestADayAheadRunAcrossMidnightKeepsItsHorizonAndWaitsForIt(t *testing.T) {
+	s := newStory(t, 1)
+	s.startTimetable()
+	alone := &pb.Timetable{Day: everyPeriod.Day, DayAheadCloses: durationpb.New(period / 2), DayAheadTakes: durationpb.New(period)}
+	s.do(func() { s.setTimetable(alone) })
+	defer s.endOtherTimetable()
+	for version := range uint64(2) {
+		midnight := time.Duration(version+1) * day
+		s.runTo(midnight - period/8)
+		if early := s.latestSchedule(); early.GetVersion() != version {
+			t.Fatalf("version %d was committed before its horizon began", early.GetVersion())
+		}
+		s.runTo(midnight + period/2)
+		if got := s.latestSchedule(); got.GetVersion() != version+1 || !got.Start.AsTime().Equal(dawn.Add(midnight)) {
+			t.Fatalf("want version %d from midnight, got %v", version+1, got)
+		}
+	}
+}
+
+// endOtherTimetable stops a timetable whose slots auditSlots does not know, and has their runs audited.
+func (s *story) endOtherTimetable() {
+	s.do(func() { s.setTimetable(nil) })
+	s.runFor(2 * period)
+	for _, run := range s.promises.slotRuns {
+		s.promises.decided(run)
+	}
+}
+
+func (s *story) latestSchedule() (latest *pb.Schedule) {
+	s.do(func() { latest, _ = s.ledger().Schedule(ctx, 0) })
+	return latest
+}
+
+func TestSeriesWithoutAStartStayAlignedToTheDayWhenTheHorizonLeavesMidnight(t *testing.T) {
+	s := newStory(t, 1)
+	s.startTimetable()
+	limits := []float64{1001, 1002, 1003, 1004, 1005, 1006}
+	grid := toy.Grid(s.areaNames()...)
+	grid.Periods, grid.PeriodMinutes = uint32(len(limits)), period.Minutes()
+	for _, tie := range grid.Ties {
+		tie.LimitMw, tie.ReverseLimitMw = limits, limits
+	}
+	s.acceptTies("", grid)
+	s.do(func() {
+		if err := s.frontend(&process{}).LoadGrid(ctx, grid); err != nil {
+			t.Error(err)
+		}
+		s.setTimetable(&pb.Timetable{Day: durationpb.New(6 * period), IntradayEvery: durationpb.New(period)})
+	})
+	defer s.endOtherTimetable()
+	wantLimits := func(when string, want []float64) {
+		t.Helper()
+		var latest publish.Base
+		s.do(func() { latest, _ = s.ledger().LatestBase(ctx) })
+		if got := latest.Basis.GetGrid().GetTies()[0].LimitMw; !slices.Equal(got, want) {
+			t.Errorf("%s the limits are %v", when, got)
+		}
+	}
+	lastFirst := slices.Concat(limits[5:], limits[:5])
+
+	s.runTo(5*period + period/4)
+	wantLimits("after the day's last slot", lastFirst)
+	s.wantCommitted(s.submit(dayAhead(period/2)), 6)
+	wantLimits("after a run by hand", lastFirst)
+	s.runTo(6*period + period/2)
+	wantLimits("after midnight", limits)
+}

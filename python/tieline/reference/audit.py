@@ -48,7 +48,8 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
 
     An intraday or rolled result needs `base`, the version that it continues.
     """
-    study, periods = replace(study, grid=study.grid.at(result.start)), study.grid.periods
+    aligned, periods = _is_aligned_to_day(study, result), study.grid.periods
+    study = replace(study, grid=study.grid.at(result.start, aligned_to_day=aligned))
     findings = Findings("schedule", from_period)
     costs: dict[str, float | None] = dict.fromkeys(study.areas)
     plans, loaded, phantom_mw = {}, {}, 0.0
@@ -59,7 +60,9 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
     for area in (area for area in study.areas if area in result.plan_json):
         before = _base_plan(base, area, periods, from_period) if base else None
         starting = starting_flows(study, area, from_period, base) if base else []
-        inputs = AreaInputs.from_study(study, area, from_period, before, starting)
+        inputs = AreaInputs.from_study(
+            study, area, from_period, before, starting, aligned_to_day=aligned
+        )
         try:
             plan = Plan.from_json(area, periods, result.plan_json[area])
         except InputError as error:
@@ -87,6 +90,19 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
     )
     figures = mismatch_mw, phantom_mwh, shed_mwh, reserve_short_mwh, error_mw
     return Audit(tuple(findings.violations), costs, *figures)
+
+
+def _is_aligned_to_day(study: Study, result: Result) -> bool:
+    """Whether every plan says that the timetable began its horizon of one day after midnight."""
+    if result.start is None:
+        return False
+    try:
+        plans = (
+            Plan.from_json(a, study.grid.periods, text) for a, text in result.plan_json.items()
+        )
+        return all(plan.initial and plan.initial.aligned_to_day for plan in plans)
+    except InputError:
+        return False  # The audit reports that plan.
 
 
 def starting_flows(study: Study, area: str, from_period: int, base: Result) -> list[Flow]:

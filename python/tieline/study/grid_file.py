@@ -123,12 +123,12 @@ class GridFile(Frame):
             raise FieldError("must be a whole number of periods after midnight UTC", "start")
         return self
 
-    def at(self, start: datetime | None) -> Self:
+    def at(self, start: datetime | None, *, aligned_to_day: bool = False) -> Self:
         """The grid over a horizon. Beyond its series, their first and last numbers hold."""
-        if start is None or self.start is None:
+        if start is None or (self.start is None and not aligned_to_day):
             return self.model_copy(update={"start": start})
-        shift = (unix_ms(start) - unix_ms(self.start)) // self.period_ms
-        periods = np.clip(np.arange(self.periods) + shift, 0, self.periods - 1)
+        periods = np.arange(self.periods) + (unix_ms(start) - unix_ms(self.start)) // self.period_ms
+        periods = np.clip(periods, 0, self.periods - 1) if self.start else periods % self.periods
         ties = {
             name: tie.model_copy(
                 update={key: mw[periods] for key, mw in tie if isinstance(mw, np.ndarray)}

@@ -18,7 +18,7 @@ from tieline.external.engine import ProgramEngine
 from tieline.external.program import SOLVER, ExternalProgram
 from tieline.study.errors import FieldError
 from tieline.study.fields import Model, Time
-from tieline.study.times import MS, start_of, time_text
+from tieline.study.times import MS, periods_to_midnight, start_of, time_text
 from tieline.v1 import border_pb2
 
 # Reading a file may take this long, however quick an engine says that its calls are.
@@ -70,6 +70,9 @@ class OwnFile:
     ) -> Engine:
         """Have the solver read the file for one run, or raise what `validated` expects."""
         period, start, first = brief.period_ms * MS, start_of(brief), brief.from_period
+        if start and not self._start and (lead := periods_to_midnight(brief)):
+            dated = OwnFile(self.document | {"start": time_text(start + lead * period)})
+            return dated.open(brief, past, program)
         if start:
             start += first * period
         if start and self._start:

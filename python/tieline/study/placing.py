@@ -7,7 +7,7 @@ import numpy as np
 from tieline.common.arrays import Ints
 from tieline.study.area_file import AreaFile, Outage, RenewableGenerator
 from tieline.study.errors import InputError
-from tieline.study.times import MS, start_of, time_text
+from tieline.study.times import MS, periods_to_midnight, start_of, time_text
 from tieline.v1 import border_pb2
 
 
@@ -15,10 +15,12 @@ def place(name: str, file: AreaFile, brief: border_pb2.Brief, *, rolled: bool) -
     """Return the file with one number for each of the run's periods, and outages by period.
 
     A file must reach over all the periods that the run may change: no forecast is ever made up.
-    One without `start` is a typical profile, and is laid on every horizon as it is.
+    One without `start` is a typical profile, and is laid on every horizon as it is, unless the
+    brief aligns it to the day.
     `rolled` says that the horizon continues an earlier one.
     """
-    if file.start is None and not file.outages and not file.recorded_outages:
+    lead = 0 if file.start else periods_to_midnight(brief)
+    if file.start is None and not (file.outages or file.recorded_outages or lead):
         return file
     source = f"areas/{name}.json"
     offset = _offset(source, file, brief)
@@ -28,7 +30,7 @@ def place(name: str, file: AreaFile, brief: border_pb2.Brief, *, rolled: bool) -
     }
     periods = np.clip(np.arange(brief.periods) + offset, 0, file.time_periods - 1)
     placed = {"start": start_of(brief), "outages": outages, "recorded_outages": {}}
-    return _at(file, periods).model_copy(update=placed)
+    return _at(file, np.roll(periods, lead)).model_copy(update=placed)
 
 
 def _offset(source: str, file: AreaFile, brief: border_pb2.Brief) -> int:
@@ -71,7 +73,7 @@ def _by_period(
         else:
             # Periods with no date are laid on every horizon. But an outage with no end that began
             # in an earlier horizon must not begin anew in each.
-            return 0 if rolled and outage.until is None else moment
+            return 0 if rolled and outage.until is None else moment + periods_to_midnight(brief)
         return max(whole + (later and bool(rest)), 0)
 
     until = None if outage.until is None else period(outage.until, later=True)

@@ -13,6 +13,13 @@ def start_of(brief: border_pb2.Brief) -> datetime | None:
     return _EPOCH + brief.start_unix_ms * MS if brief.start_unix_ms else None
 
 
+def periods_to_midnight(brief: border_pb2.Brief) -> int:
+    """How many of a run's periods come before the first of a series that has no start."""
+    if not brief.aligned_to_day:
+        return 0
+    return -(brief.start_unix_ms // brief.period_ms) % brief.periods
+
+
 def unix_ms(time: datetime | None) -> int:
     return (time - _EPOCH) // MS if time else 0
 

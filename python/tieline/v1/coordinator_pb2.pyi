@@ -39,8 +39,11 @@ class Grid(_message.Message):
     OUTAGES_FIELD_NUMBER: _builtins.int
     LEAVING_AREAS_FIELD_NUMBER: _builtins.int
     FORMER_AREAS_FIELD_NUMBER: _builtins.int
+    ALIGNED_TO_DAY_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
+    aligned_to_day: _builtins.bool
+    """Only in a run's own copy of the grid: see Brief."""
     @_builtins.property
     def areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -79,10 +82,11 @@ class Grid(_message.Message):
         outages: _abc.Iterable[Global___TieOutage] | None = ...,
         leaving_areas: _abc.Iterable[_builtins.str] | None = ...,
         former_areas: _abc.Iterable[_builtins.str] | None = ...,
+        aligned_to_day: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "former_areas", b"former_areas", "leaving_areas", b"leaving_areas", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "areas", b"areas", "former_areas", b"former_areas", "leaving_areas", b"leaving_areas", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -639,7 +639,9 @@ type Brief struct {
 	// Unless 0, the version that covered the period before the horizon of the version that the run continues.
 	RolledFromVersion uint64 `protobuf:"varint,22,opt,name=rolled_from_version,json=rolledFromVersion,proto3" json:"rolled_from_version,omitempty"`
 	// A version covered the period before the run's own horizon. An area that has lost its plans cannot tell.
-	Rolled        bool `protobuf:"varint,23,opt,name=rolled,proto3" json:"rolled,omitempty"`
+	Rolled bool `protobuf:"varint,23,opt,name=rolled,proto3" json:"rolled,omitempty"`
+	// The timetable has begun a horizon of one day after midnight. Series without a start still begin at midnight.
+	AlignedToDay  bool `protobuf:"varint,24,opt,name=aligned_to_day,json=alignedToDay,proto3" json:"aligned_to_day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +770,13 @@ func (x *Brief) GetRolledFromVersion() uint64 {
 func (x *Brief) GetRolled() bool {
 	if x != nil {
 		return x.Rolled
+	}
+	return false
+}
+
+func (x *Brief) GetAlignedToDay() bool {
+	if x != nil {
+		return x.AlignedToDay
 	}
 	return false
 }
@@ -3973,7 +3982,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"_reactance\"(\n" +
 	"\x04Flow\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x0e\n" +
-	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\xcf\x03\n" +
+	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\xf5\x03\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -3989,7 +3998,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04held\x18\x14 \x03(\tR\x04held\x127\n" +
 	"\x0estarting_flows\x18\x15 \x03(\v2\x10.tieline.v1.FlowR\rstartingFlows\x12.\n" +
 	"\x13rolled_from_version\x18\x16 \x01(\x04R\x11rolledFromVersion\x12\x16\n" +
-	"\x06rolled\x18\x17 \x01(\bR\x06rolled\"\xfa\x05\n" +
+	"\x06rolled\x18\x17 \x01(\bR\x06rolled\x12$\n" +
+	"\x0ealigned_to_day\x18\x18 \x01(\bR\falignedToDay\"\xfa\x05\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +

@@ -340,8 +340,10 @@ type Grid struct {
 	// No part of grid.json: LoadGrid and scenarios leave them alone, and ChangeTieOutages sets them.
 	Outages []*TieOutage `protobuf:"bytes,10,rep,name=outages,proto3" json:"outages,omitempty"`
 	// Nor are these: the areas that may be taken out of the grid, and those that have been.
-	LeavingAreas  []string `protobuf:"bytes,50,rep,name=leaving_areas,json=leavingAreas,proto3" json:"leaving_areas,omitempty"`
-	FormerAreas   []string `protobuf:"bytes,51,rep,name=former_areas,json=formerAreas,proto3" json:"former_areas,omitempty"`
+	LeavingAreas []string `protobuf:"bytes,50,rep,name=leaving_areas,json=leavingAreas,proto3" json:"leaving_areas,omitempty"`
+	FormerAreas  []string `protobuf:"bytes,51,rep,name=former_areas,json=formerAreas,proto3" json:"former_areas,omitempty"`
+	// Only in a run's own copy of the grid: see Brief.
+	AlignedToDay  bool `protobuf:"varint,52,opt,name=aligned_to_day,json=alignedToDay,proto3" json:"aligned_to_day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +439,13 @@ func (x *Grid) GetFormerAreas() []string {
 		return x.FormerAreas
 	}
 	return nil
+}
+
+func (x *Grid) GetAlignedToDay() bool {
+	if x != nil {
+		return x.AlignedToDay
+	}
+	return false
 }
 
 // TieOutage closes a tie in every period that it touches.
@@ -3515,7 +3524,7 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xe1\x02\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\x87\x03\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
@@ -3526,7 +3535,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\aoutages\x18\n" +
 	" \x03(\v2\x15.tieline.v1.TieOutageR\aoutages\x12#\n" +
 	"\rleaving_areas\x182 \x03(\tR\fleavingAreas\x12!\n" +
-	"\fformer_areas\x183 \x03(\tR\vformerAreas\"\xc3\x01\n" +
+	"\fformer_areas\x183 \x03(\tR\vformerAreas\x12$\n" +
+	"\x0ealigned_to_day\x184 \x01(\bR\falignedToDay\"\xc3\x01\n" +
 	"\tTieOutage\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +

@@ -87,8 +87,11 @@ class AreaInputs:
         from_period: int = 0,
         base: Plan | None = None,
         starting_flows: Iterable[border_pb2.Flow] = (),
+        *,
+        aligned_to_day: bool = False,
     ) -> Self:
         brief = study.brief(name, from_period)
+        brief.aligned_to_day = aligned_to_day
         brief.starting_flows.extend(starting_flows)
         brief.rolled = from_period == 0 and bool(brief.starting_flows)
         inputs = cls.over_horizon(name, study.areas[name], brief, base)

@@ -49,6 +49,8 @@ class Initial(Model):
     thermal: dict[str, UnitState]
     # From an area's own solver: up to a horizon's length of each series, oldest first.
     series: dict[str, list[float]] = Field(default_factory=dict)
+    # As in the run's brief. Whoever checks the plan has no other way to know.
+    aligned_to_day: bool = False
 
 
 @dataclass(frozen=True)
@@ -95,7 +97,10 @@ class Plan:
         if self.series:
             document["series"] = {name: row.tolist() for name, row in self.series.items()}
         if self.start and self.initial:
-            document |= {"start": time_text(self.start), "initial": self.initial.model_dump()}
+            initial = self.initial.model_dump()
+            if not self.initial.aligned_to_day:  # Earlier builds do not know the field.
+                del initial["aligned_to_day"]
+            document |= {"start": time_text(self.start), "initial": initial}
         return to_json(document)
 
     @staticmethod

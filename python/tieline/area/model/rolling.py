@@ -116,7 +116,8 @@ def initial_of(file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Initial 
     if brief.from_period == 0:
         for flow in brief.starting_flows:
             flows[flow.tie] = _own_mw(base.flows.get(flow.tie), flow.mw[0])
-    return base.model_copy(update={"thermal": units, "flows": flows})
+    record = {"thermal": units, "flows": flows, "aligned_to_day": brief.aligned_to_day}
+    return base.model_copy(update=record)
 
 
 def _own_mw(recorded_mw: float | None, published_mw: float) -> float:
