@@ -15,7 +15,7 @@ says so in the agenda, so every area ranks alike (`coordinator/headway.go`).
 `TestARunThatMakesHeadwayKeepsItsWorker` shows that a slow run which converges is left alone.
 
 **Cost.** A hard run cannot be told from a hopeless one. If it has stalled when a later run is half over, it now loses its worker, and
-may miss a deadline that it would have met. `Agenda.giving_way` crosses the border, and names only runs that the agenda lists anyway.
+may miss a deadline that it would have met. `Agenda.giving_way` crosses the border, and points only to runs that the agenda lists anyway.
 A gateway of protocol 3 ignores it, so the rule holds once all have upgraded.
 
 **What failed.** At first a run did not give way to one that had stalled too. The later run then lost the worker again on its first plateau.

@@ -41,17 +41,12 @@ func (r *run) stalled() bool {
 	return r.phase == negotiating && r.headway.stage != 0 && r.progress.GetRound() >= r.headway.round+stalledRounds
 }
 
-// givingWay lists the publishing runs that go behind the others for now. A slot's run keeps the second half of its slot.
-func (l *Leader) givingWay() (ids []string) {
+// givesWay reports whether a publishing run goes behind the others for now. A slot's run keeps the second half of its slot.
+func (l *Leader) givesWay(r *run) bool {
 	now := l.timeOfDay()
-	for _, r := range l.runs {
-		isKeptWaiting := func(later *run) bool {
-			halfway := later.Submitted.AsTime().Add(later.Deadline.AsTime().Sub(later.Submitted.AsTime()) / 2)
-			return later != r && !isWhatIf(later) && !later.rankedDeadline().Before(r.rankedDeadline()) && now.After(halfway)
-		}
-		if !isWhatIf(r) && now.Before(r.rankedDeadline()) && r.stalled() && slices.ContainsFunc(l.runs, isKeptWaiting) {
-			ids = append(ids, r.Id)
-		}
+	isKeptWaiting := func(later *run) bool {
+		halfway := later.Submitted.AsTime().Add(later.Deadline.AsTime().Sub(later.Submitted.AsTime()) / 2)
+		return later != r && !isWhatIf(later) && !later.rankedDeadline().Before(r.rankedDeadline()) && now.After(halfway)
 	}
-	return ids
+	return !isWhatIf(r) && now.Before(r.rankedDeadline()) && r.stalled() && slices.ContainsFunc(l.runs, isKeptWaiting)
 }

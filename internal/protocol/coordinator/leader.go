@@ -165,10 +165,12 @@ func (l *Leader) announce() {
 		return // An empty agenda would make the areas drop their work.
 	}
 	var openRuns []string
-	for _, r := range slices.SortedStableFunc(slices.Values(l.runs), byTurn) {
-		openRuns = append(openRuns, r.Id)
+	var givingWay []uint32
+	for place, r := range slices.SortedStableFunc(slices.Values(l.runs), byTurn) {
+		if openRuns = append(openRuns, r.Id); l.givesWay(r) {
+			givingWay = append(givingWay, uint32(place))
+		}
 	}
-	givingWay := l.givingWay()
 	for _, area := range l.attending {
 		agenda := &pb.Agenda{LatestVersion: l.latest.Version.Number, OpenRuns: openRuns, OpenOrders: l.openOrders(area), GivingWay: givingWay}
 		l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Agenda{Agenda: agenda}})

@@ -106,9 +106,9 @@ func (r *Branch) Reached(round uint32) {
 // Rank sorts the runs, and the what-ifs into the agenda's order.
 func (p *Pool) Rank(agenda *pb.Agenda) {
 	for _, r := range p.runs {
-		if !r.whatIf {
-			r.place = last(slices.Contains(agenda.GetGivingWay(), r.id), false)
-		} else if r.place = slices.Index(agenda.GetOpenRuns(), r.id); r.place < 0 {
+		if r.place = slices.Index(agenda.GetOpenRuns(), r.id); !r.whatIf {
+			r.place = last(r.place >= 0 && slices.Contains(agenda.GetGivingWay(), uint32(r.place)), false)
+		} else if r.place < 0 {
 			r.place = unplaced
 		}
 	}

@@ -1155,8 +1155,10 @@ class Agenda(_message.Message):
         """An order with a lower sequence than the agenda's has been withdrawn unless it is listed here."""
 
     @_builtins.property
-    def giving_way(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """The publishing runs that make no headway, and go behind the others while a later one is short of time."""
+    def giving_way(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """The positions in `open_runs` of the publishing runs that make no headway, and go behind the others while a
+        later one is short of time.
+        """
 
     def __init__(
         self,
@@ -1164,7 +1166,7 @@ class Agenda(_message.Message):
         latest_version: _builtins.int = ...,
         open_runs: _abc.Iterable[_builtins.str] | None = ...,
         open_orders: _abc.Iterable[Global___Agenda.OpenOrder] | None = ...,
-        giving_way: _abc.Iterable[_builtins.str] | None = ...,
+        giving_way: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...

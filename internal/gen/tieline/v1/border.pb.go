@@ -2470,8 +2470,9 @@ type Agenda struct {
 	OpenRuns      []string               `protobuf:"bytes,2,rep,name=open_runs,json=openRuns,proto3" json:"open_runs,omitempty"`
 	// An order with a lower sequence than the agenda's has been withdrawn unless it is listed here.
 	OpenOrders []*Agenda_OpenOrder `protobuf:"bytes,3,rep,name=open_orders,json=openOrders,proto3" json:"open_orders,omitempty"`
-	// The publishing runs that make no headway, and go behind the others while a later one is short of time.
-	GivingWay     []string `protobuf:"bytes,4,rep,name=giving_way,json=givingWay,proto3" json:"giving_way,omitempty"`
+	// The positions in `open_runs` of the publishing runs that make no headway, and go behind the others while a
+	// later one is short of time.
+	GivingWay     []uint32 `protobuf:"varint,4,rep,packed,name=giving_way,json=givingWay,proto3" json:"giving_way,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2527,7 +2528,7 @@ func (x *Agenda) GetOpenOrders() []*Agenda_OpenOrder {
 	return nil
 }
 
-func (x *Agenda) GetGivingWay() []string {
+func (x *Agenda) GetGivingWay() []uint32 {
 	if x != nil {
 		return x.GivingWay
 	}
@@ -4152,7 +4153,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vopen_orders\x18\x03 \x03(\v2\x1c.tieline.v1.Agenda.OpenOrderR\n" +
 	"openOrders\x12\x1d\n" +
 	"\n" +
-	"giving_way\x18\x04 \x03(\tR\tgivingWay\x1a5\n" +
+	"giving_way\x18\x04 \x03(\rR\tgivingWay\x1a5\n" +
 	"\tOpenOrder\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06branch\x18\x02 \x01(\rR\x06branch\"\xba\x02\n" +
