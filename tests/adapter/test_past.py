@@ -140,6 +140,27 @@ def test_a_store_returns_from_a_long_trip_at_the_level_that_it_had(tmp_path: Pat
     assert days.run(file, 8, 3).series[LEVEL][3] == 750
 
 
+def test_a_version_that_lacks_a_unit_does_not_change_what_it_did_before_the_roll(
+    tmp_path: Path,
+) -> None:
+    days, file = Days(tmp_path), network(generators={"coal": COAL | {"ramp_limit_up": 0.25}})
+    for hour in (0, 4):
+        days.run(file, hour)
+    days.run(network(), 4)
+    assert days.run(file, 4).series["generators/coal/p"].tolist() == [100] * 4
+
+
+@pytest.mark.parametrize(("hour", "from_period"), [(4, 1), (5, 0)])
+def test_a_unit_was_idle_in_a_version_that_lacks_it(
+    tmp_path: Path, hour: int, from_period: int
+) -> None:
+    days, file = Days(tmp_path), network(generators={"coal": COAL})
+    days.run(file)
+    days.run(network(), 4)
+    inputs = days.inputs(file, hour, from_period)
+    assert inputs.own_past()["generators/coal/p"].tolist()[-4:] == [100, 100, 100, 0]
+
+
 def test_a_plan_without_counters_is_still_valid_and_can_be_followed(tmp_path: Path) -> None:
     """Earlier builds made such plans."""
     days = Days(tmp_path)

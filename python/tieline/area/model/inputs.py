@@ -5,13 +5,19 @@ from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from typing import Self
 
-import numpy as np
-
 from tieline.area.model.mesh import Mesh
 from tieline.area.model.overhead import overhead
 from tieline.area.model.plan import Initial, Plan
 from tieline.area.model.ramp_start import RampStart, ramp_start
-from tieline.area.model.rolling import carry_ties, carry_units, corrected, initial_of, roll
+from tieline.area.model.rolling import (
+    carry_ties,
+    carry_units,
+    corrected,
+    initial_of,
+    roll,
+    series_before,
+)
+from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Engine
 from tieline.external.program import ExternalProgram
 from tieline.study import AreaFile, InputError, OwnFile, Study, parse_area
@@ -113,16 +119,14 @@ class AreaInputs:
     def own_solver(self) -> Engine:
         """Have the area's own solver read its file for this run, or raise InputError."""
         assert isinstance(self.content, OwnFile)
-        file, initial = self.content, self.past.initial
-        earlier = initial.series if initial else {}
-        past = {
-            name: np.append(earlier.get(name, []), series[: self.brief.from_period])
-            for name, series in self.past.series.items()
-            if self.brief.from_period or name in earlier
-        }
+        file, past = self.content, self.own_past()
         return validated(
             lambda _: file.open(self.brief, past, self.program), {}, f"areas/{self.name}.json"
         )
+
+    def own_past(self) -> dict[str, Floats]:
+        """What was committed of each of the own solver's series, up to the first open period."""
+        return series_before(self.past, self.brief.from_period)
 
     @cached_property
     def mesh(self) -> Mesh | None:

@@ -45,8 +45,9 @@ def roll(base: Plan, brief: border_pb2.Brief) -> Plan | None:
         flows={name: float(mw[shift - 1]) for name, mw in base.flows_mw.items()},
         thermal={n: _state_after(before.get(n), unit, shift) for n, unit in units.items()},
         series={
-            name: [*base.initial.series.get(name, ()), *row[:shift].tolist()][-brief.periods :]
-            for name, row in base.series.items()
+            name: row[-brief.periods :].tolist()
+            for name, row in series_before(base, shift).items()
+            if name in base.series or row[-brief.periods :].any()
         },
     )
     thermal = {
@@ -63,6 +64,16 @@ def roll(base: Plan, brief: border_pb2.Brief) -> Plan | None:
         series={name: later(row) for name, row in base.series.items()},
         shortage_mw={name: later(mw) for name, mw in base.shortage_mw.items()},
     )
+
+
+def series_before(plan: Plan, period: int) -> dict[str, Floats]:
+    """An own solver's series up to a period. One that the plan lacks is zero in its horizon."""
+    earlier = plan.initial.series if plan.initial else {}
+    names = dict.fromkeys((*plan.series, *earlier) if period else earlier)
+    return {
+        name: np.append(earlier.get(name, []), plan.series.get(name, np.zeros(period))[:period])
+        for name in names
+    }
 
 
 def corrected(base: Plan, earlier: Plan, brief: border_pb2.Brief) -> Plan:
