@@ -155,7 +155,7 @@ func (l *Leader) resume(r *run, work *publish.Work) {
 // restore continues from a checkpoint, if there is one that can be used.
 func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 	base := continued(r.past, l.latest) // Only a what-if has a past yet: see baseOfCheckpoint.
-	r.past = publish.Base{}
+	r.base = r.past.Version.GetNumber() // If it must begin again after a roll, it stays with that version too.
 	if checkpoint == nil || (r.followsOn() || l.outgrown(r.submittedGrid)) && checkpoint.BaseVersion != base.Version.Number {
 		return false
 	}

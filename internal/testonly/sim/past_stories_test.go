@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -154,6 +155,23 @@ func TestAWhatIfResumesOnItsOwnVersionThoughAnotherHasCommitted(t *testing.T) {
 				t.Errorf("%v does not continue %v", run, first)
 			}
 		})
+	}
+}
+
+// An upgrade can leave a checkpoint that the new leader cannot use.
+func TestAWhatIfThatCannotResumeAfterARollBeginsAgainOnItsOwnVersion(t *testing.T) {
+	s := newPools(t, 20, 2, 10*ms)
+	s.method.Restore = func([]byte) (coordinator.Negotiation, error) { return nil, errors.New("it is of another build") }
+	s.limit(coordinator.Limits{})
+	first := s.wantCommitted(s.submit(startingAt(dawn)), 1)
+	request := s.slowScenario(time.Second, time.Hour)
+	request.FromPeriod = 1
+	submitted := s.submit(request)
+	s.runFor(5 * time.Second)
+	s.wantCommitted(s.submit(startingAt(dawn.Add(time.Hour))), 2)
+	s.until(ordersRound(15), s.usurpFor(time.Second))
+	if run := s.await(submitted); run.Outcome != pb.Run_OUTCOME_EVALUATED || run.Flows[0].Mw[0] != first.Flows[0].Mw[0] {
+		t.Errorf("%v does not continue %v", run, first)
 	}
 }
 
