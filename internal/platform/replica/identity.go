@@ -12,6 +12,7 @@ import (
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/durable"
 	"tieline/internal/platform/replica/disk"
+	"tieline/internal/platform/replica/rejoin"
 )
 
 // An identity is a party, and then what tells this group from that party's others: see rejoin.Unnamed.
@@ -41,13 +42,17 @@ func (r *Replica) naming(stored []store.Entry) []store.Entry {
 	return []store.Entry{{Key: disk.IdentityKey, Value: []byte(partyOf(r.node) + afterParty + rand.Text())}}
 }
 
-// noteIdentity takes the identity from the state that this member holds, which may be blank.
+// noteIdentity takes the identity and the landmarks from the state that this member holds, which may be blank.
 func (r *Replica) noteIdentity(image disk.Image) (err error) {
 	var identity []byte
+	var landmarks rejoin.Landmarks
 	if image.Database != "" {
-		identity, err = image.StoredIdentity()
+		if identity, err = image.StoredIdentity(); err == nil {
+			landmarks, err = image.Landmarks()
+		}
 	}
 	r.identity.Store(&identity)
+	r.landmarks.Store(&landmarks)
 	return err
 }
 
@@ -72,8 +77,9 @@ func (r *Replica) reportedIdentity(log disk.Log) string {
 	return log.Identity(r.storedIdentity())
 }
 
-// A group of one has no other disk to compare its own with. So it notes its identity outside data_dir, as
-// long as it can write there, and until it is founded or restored again.
+// A group of one has no other disk to compare its own with, and a larger one may be given another group's
+// disks all at once. So each replica notes its identity outside data_dir, as long as it can write there, and
+// until it is founded, restored or given another member's state.
 
 func identityFile(node *config.Node) string { return node.TLS.Trust + ".group" }
 
@@ -84,13 +90,11 @@ func forgetIdentity(node *config.Node) error {
 	return os.Remove(identityFile(node))
 }
 
-func (r *Replica) rememberIdentity() {
-	if _, err := os.Stat(identityFile(r.node)); len(r.peers.others()) > 0 || err == nil {
-		return
-	}
+// rememberIdentity reports false if the group has no identity yet.
+func (r *Replica) rememberIdentity() bool {
 	identity := r.storedIdentity()
-	if identity == nil {
-		return
+	if identity == nil || bytes.Equal(identity, notedIdentity(r.node)) {
+		return identity != nil
 	}
 	err := durable.Replace(identityFile(r.node), func(file *os.File) error {
 		_, err := file.Write(disk.Seal(disk.IdentityKey, identity))
@@ -99,6 +103,16 @@ func (r *Replica) rememberIdentity() {
 	if err != nil {
 		r.log.Warn("cannot note the group's identity, so another group's disk would go unnoticed", "cause", err)
 	}
+	return true
+}
+
+// notedIdentity is nil if there is no readable note.
+func notedIdentity(node *config.Node) []byte {
+	sealed, _ := os.ReadFile(identityFile(node))
+	if noted, err := disk.Unseal(disk.IdentityKey, sealed); err == nil {
+		return noted
+	}
+	return nil
 }
 
 // checkOwnDisk refuses a disk that this replica can tell by itself to be another group's.
@@ -107,12 +121,8 @@ func (r *Replica) checkOwnDisk() error {
 	if err := checkParty(r.node, identity); err != nil {
 		return fmt.Errorf("this replica's disk cannot be used: %w", err)
 	}
-	if len(r.peers.others()) > 0 || identity == nil {
-		return nil
-	}
-	sealed, _ := os.ReadFile(identityFile(r.node))
-	if noted, err := disk.Unseal(disk.IdentityKey, sealed); err == nil && !bytes.Equal(noted, identity) {
-		return fmt.Errorf("this replica's disk belongs to another group than %s names: give it its own data_dir back, or restore a backup",
+	if noted := notedIdentity(r.node); identity != nil && noted != nil && !bytes.Equal(noted, identity) {
+		return fmt.Errorf("this replica's disk belongs to another group than %s names: give it its own data_dir back, or an empty one",
 			identityFile(r.node))
 	}
 	return nil

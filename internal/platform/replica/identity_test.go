@@ -2,11 +2,14 @@ package replica_test
 
 import (
 	"bytes"
+	"io"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"tieline/internal/platform/replica"
+	"tieline/internal/platform/replica/rejoin"
 	"tieline/internal/platform/replica/replicatest"
 )
 
@@ -50,6 +53,49 @@ func TestAGroupOfOneKnowsAnotherGroupsDisk(t *testing.T) {
 	must(t, os.CopyFS(lone.DataDir, os.DirFS(trial.members[0].DataDir)))
 	g.start(lone)
 	g.awaitWaiting(lone, "belongs to another group")
+}
+
+func TestAGroupKnowsThatAllItsDisksAreAnotherGroups(t *testing.T) {
+	g, trial := startGroup(t, 3), &group{t: t}
+	trial.adopt(replicatest.Coordinator(t, g.authorities, 3))
+	trial.start(trial.members...)
+	for _, each := range []*group{g, trial} {
+		each.put("version", "1")
+		each.expect("version", "1", each.members...)
+		for _, m := range each.members {
+			eventually(t, func() error { _, err := os.Stat(m.TLS.Trust + ".group"); return err })
+		}
+		each.stop(each.members...)
+	}
+	for i, m := range g.members {
+		wipe(t, m.DataDir)
+		must(t, os.CopyFS(m.DataDir, os.DirFS(trial.members[i].DataDir)))
+	}
+	g.start(g.members...)
+	for _, m := range g.members {
+		g.awaitWaiting(m, "belongs to another group")
+	}
+}
+
+// An earlier release reports no identity, and its disks have none.
+func TestDisksDifferByTheirRecordsAlone(t *testing.T) {
+	g, trial := startGroup(t, 1), &group{t: t}
+	trial.adopt(replicatest.Coordinator(t, g.authorities, 1))
+	trial.start(trial.members...)
+	reportAfter := func(g *group, member, value string) rejoin.Report {
+		g.put(member, value)
+		g.stop(g.members...)
+		g.start(g.members...)
+		g.expect(member, value, g.members...)
+		report, err := replica.Backup(t.Context(), g.members[0].Node, io.Discard)
+		must(t, err)
+		report.Member, report.State, report.Identity = member, rejoin.Waiting, rejoin.Unnamed
+		return report
+	}
+	heard := []rejoin.Report{reportAfter(g, "a", "ours"), reportAfter(g, "b", "ours"), reportAfter(trial, "c", "theirs")}
+	if strangers, err := rejoin.Strangers(heard, 3); err != nil || !slices.Equal(strangers, []string{"c"}) {
+		t.Errorf("the strangers among %+v are %v: %v", heard, strangers, err)
+	}
 }
 
 func TestAnotherPartysBackupIsRefused(t *testing.T) {

@@ -51,8 +51,8 @@ func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*et
 		}
 	}
 	r.inspectAgain()
-	if err := r.checkOwnDisk(); err != nil {
-		return nil, r.wait(err)
+	if r.foreign != nil {
+		return nil, r.wait(r.foreign)
 	}
 	own := *r.held.Load()
 	evidence.Self, evidence.Stop = r.reportHeld(own), r.dir.RecordedStop()
@@ -116,7 +116,7 @@ func (r *Replica) inspectDisk() error {
 	if err := r.noteIdentity(image); err != nil {
 		return errors.Join(err, dir.Close())
 	}
-	r.dir, r.inspected = dir, time.Now()
+	r.dir, r.inspected, r.foreign = dir, time.Now(), r.checkOwnDisk()
 	r.held.Store(&image)
 	return nil
 }
@@ -174,6 +174,10 @@ func (r *Replica) installAndStart(ctx context.Context, source string, image disk
 	}
 	r.files.Lock()
 	defer r.files.Unlock()
+	if source != r.node.Name { // After a restore, the group may have a new identity.
+		_ = forgetIdentity(r.node) // A note that stays is replaced, or else shows at the next start.
+	}
+	landmarks, _ := image.Landmarks() // Prepare has just read these records.
 	if err := r.dir.Switch(); err != nil {
 		r.fail(err)
 	}
@@ -181,6 +185,7 @@ func (r *Replica) installAndStart(ctx context.Context, source string, image disk
 	// gives no reports until etcd is running.
 	r.held.Store(nil)
 	r.identity.Store(nil)
+	r.landmarks.Store(&landmarks)
 	e, err := r.startEtcd(database.Size())
 	if err != nil {
 		r.fail(err)

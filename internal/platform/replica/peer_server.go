@@ -155,17 +155,20 @@ func (r *Replica) serveReport(w http.ResponseWriter, request *http.Request) erro
 }
 
 func (r *Replica) reportHeld(held disk.Image) rejoin.Report {
-	if held.Database == "" {
+	if held.Database == "" || r.foreign != nil {
 		return r.report(rejoin.Blank, disk.Log{})
 	}
 	return r.report(rejoin.Waiting, held.Log)
 }
 
 func (r *Replica) report(state rejoin.State, log disk.Log) rejoin.Report {
-	return rejoin.Report{
-		Member: r.node.Name, Life: r.life, State: state, Identity: r.reportedIdentity(log),
-		Generation: log.Generation, Term: log.Term, Last: log.Last(),
+	report := rejoin.Report{
+		Member: r.node.Name, Life: r.life, State: state, Generation: log.Generation, Term: log.Term, Last: log.Last(),
 	}
+	if landmarks := r.landmarks.Load(); state != rejoin.Blank && landmarks != nil {
+		report.Identity, report.Landmarks = r.reportedIdentity(log), *landmarks
+	}
+	return report
 }
 
 // snapshot returns a running member's log, and a database that it continues. The log is read first,

@@ -45,6 +45,8 @@ type Replica struct {
 	override     atomic.Bool
 	witness      witness
 	identity     atomic.Pointer[[]byte] // see storedIdentity
+	foreign      error                  // what checkOwnDisk said, which is set before held
+	landmarks    atomic.Pointer[rejoin.Landmarks]
 	usage        atomic.Pointer[store.Usage]
 	damage       atomic.Pointer[error]
 	suspected    atomic.Bool // another member has had trouble with a copy of the database

@@ -22,6 +22,7 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 	defer ticker.Stop()
 	var flushed int64
 	var probed time.Time
+	var remembered bool
 	var scrubber disk.Scrubber
 	for tick := 1; ; tick++ {
 		select {
@@ -32,6 +33,7 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 			return
 		case <-ticker.C:
 		}
+		remembered = remembered || r.rememberIdentity()
 		var err error
 		earlier := flushed // which every member's manifest has reached by now
 		if e.server.KV().Rev() != flushed {

@@ -3,11 +3,13 @@ package disk
 import (
 	"bytes"
 	"errors"
+	"hash/crc32"
 	"slices"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
 
@@ -24,6 +26,37 @@ func (l Log) Identity(stored []byte) string {
 		return rejoin.Unnamed
 	}
 	return string(stored)
+}
+
+// landmarks is enough that two groups' oldest records have some revisions in common.
+const landmarks = 128
+
+// Landmarks reads those of an image that has passed inspection.
+func (i Image) Landmarks() (rejoin.Landmarks, error) {
+	db, err := bolt.Open(i.Database, 0, &bolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return nil, err
+	}
+	found := rejoin.Landmarks{}
+	err = db.View(func(tx *bolt.Tx) error {
+		bucket := tx.Bucket(schema.Key.Name())
+		if bucket == nil {
+			return nil
+		}
+		cursor := bucket.Cursor()
+		for key, encoded := cursor.First(); key != nil && len(found) < landmarks; key, encoded = cursor.Next() {
+			var record mvccpb.KeyValue
+			if err := proto.Unmarshal(encoded, &record); err != nil {
+				return err
+			}
+			// One change may write several records, and compaction takes any of them.
+			if revision := mvcc.BytesToRev(key); !mvcc.IsTombstone(key) && revision.Sub < 1<<8 {
+				found[revision.Main<<8|revision.Sub] = crc32.ChecksumIEEE(slices.Concat(record.Key, Contents(record.Value)))
+			}
+		}
+		return nil
+	})
+	return found, errors.Join(err, db.Close())
 }
 
 // StoredIdentity reads IdentityKey from an image that has passed inspection. It is nil if there is none.

@@ -48,6 +48,8 @@ type Report struct {
 	State  State
 	// Identity is that of the group to which its disk belongs: see Unnamed.
 	Identity string `json:",omitempty"`
+	// Landmarks tell disks apart that have no identity.
+	Landmarks Landmarks `json:",omitempty"`
 	// Generation is the term in which the group was founded or last restored.
 	// Terms leap at a restore, so a later generation has the later log.
 	Generation uint64

@@ -13,6 +13,10 @@ import (
 // or since an earlier release wrote it. A member that cannot tell, or is of such a release, reports "".
 const Unnamed = "none"
 
+// Landmarks are checksums of a database's oldest records, by their revisions. The members of one generation
+// apply the same changes in the same order, so they have the same record wherever both still have one.
+type Landmarks map[int64]uint32
+
 // ErrForeign means that a member must not join, and that its disk must be left as it is.
 var ErrForeign = errors.New("this replica's disk belongs to another group: give it its own data_dir back, or an empty one")
 
@@ -25,25 +29,68 @@ func (r Report) newborn() bool { return r.Last.Term == r.Generation }
 // majority. It returns an error if there are several groups' disks, and nothing says whose group this is.
 func Strangers(heard []Report, groupSize int) (strangers []string, err error) {
 	own := ownGroup(heard, groupSize)
+	var rest []Report
+	for _, report := range heard {
+		if report.State == Waiting && (outsideOf(own, report) || outvoted(report, heard, groupSize)) {
+			strangers = append(strangers, report.Member)
+		} else {
+			rest = append(rest, report)
+		}
+	}
+	if slices.ContainsFunc(rest, func(r Report) bool { return r.State == Leading }) {
+		return strangers, nil
+	}
+	return strangers, checkOneGroup(rest, groupSize)
+}
+
+// outsideOf reports whether a disk's identity is not that of the group, if that is known.
+func outsideOf(own []Report, report Report) bool {
 	if len(own) == 0 {
-		named := slices.DeleteFunc(slices.Clone(heard), func(r Report) bool { return !r.named() })
-		for _, report := range named {
-			if report.Identity != named[0].Identity {
-				return nil, fmt.Errorf("the disks of %s and %s belong to different groups: give one its own data_dir back, or an empty one",
-					min(report.Member, named[0].Member), max(report.Member, named[0].Member))
+		return false
+	}
+	return report.Identity != own[0].Identity && (report.named() || slices.ContainsFunc(own, report.unnamedAfter))
+}
+
+// unnamedAfter reports whether a log without an identity is later than another. In one group it would have
+// the other's identity, unless an old backup has just been restored.
+func (r Report) unnamedAfter(other Report) bool {
+	return r.Identity == Unnamed && r.Last.Compare(other.Last) > 0 && !r.newborn()
+}
+
+// outvoted reports whether a disk has other records than the leader, or than a majority.
+func outvoted(report Report, heard []Report, groupSize int) bool {
+	against := slices.DeleteFunc(slices.Clone(heard), func(other Report) bool { return !report.hasOtherRecords(other) })
+	return len(against) > groupSize/2 || slices.ContainsFunc(against, func(r Report) bool { return r.State == Leading })
+}
+
+func (r Report) hasOtherRecords(other Report) bool {
+	if r.Generation != other.Generation || r.named() && other.named() {
+		return false
+	}
+	for revision, sum := range r.Landmarks {
+		if theirs, ok := other.Landmarks[revision]; ok && theirs != sum {
+			return true
+		}
+	}
+	return false
+}
+
+// checkOneGroup keeps one of two groups' disks from replacing the other, when neither is known to be at home.
+func checkOneGroup(heard []Report, groupSize int) error {
+	justFounded := slices.DeleteFunc(slices.Clone(heard), func(r Report) bool { return r.Generation != 1 || !r.newborn() })
+	for _, a := range heard {
+		for _, b := range heard {
+			otherName := a.named() && (b.named() && a.Identity != b.Identity || b.unnamedAfter(a))
+			// Nothing was written without a majority.
+			tooOld := len(justFounded) > groupSize/2 && b.Member == justFounded[0].Member &&
+				a.State == Waiting && a.Generation == 1 && len(a.Landmarks) > 0
+			if otherName || tooOld || a.hasOtherRecords(b) {
+				return fmt.Errorf("the disks of %s and %s belong to different groups: give one its own data_dir back, or an empty one",
+					min(a.Member, b.Member), max(a.Member, b.Member))
 			}
 		}
-		return nil, nil
 	}
-	best := slices.MaxFunc(own, func(a, b Report) int { return a.Last.Compare(b.Last) })
-	for _, report := range heard {
-		// A later log of the same group would have its identity, unless an old backup has just been restored.
-		ahead := report.Last.Compare(best.Last) > 0 && !report.newborn()
-		if report.State == Waiting && report.Identity != best.Identity && (report.named() || report.Identity == Unnamed && ahead) {
-			strangers = append(strangers, report.Member)
-		}
-	}
-	return strangers, nil
+	return nil
 }
 
 // ownGroup returns the reports that show which group this is, if any do.
