@@ -90,7 +90,7 @@ func (l Ledger) compareHistory(ctx context.Context, latest uint64, areas Recolle
 	if err != nil {
 		return false, err
 	}
-	disowned, sharesPrevious := areas.disown(base), false
+	disowned, sharesPrevious, sharesAny := areas.disown(base), false, false
 	var mismatch error
 	for _, area := range areas.areas() {
 		for _, theirs := range areas[area].Earlier[:min(len(areas[area].Earlier), 2)] {
@@ -103,10 +103,13 @@ func (l Ledger) compareHistory(ctx context.Context, latest uint64, areas Recolle
 				return false, err
 			case differ(own, theirs) && (theirs.Number < latest || !disowned):
 				mismatch = fmt.Errorf("%w: its version %d is not that of %s", errOtherHistory, theirs.Number, area)
-			case own != nil && theirs.Number == latest-1 && proto.Equal(heading(own), theirs):
-				sharesPrevious = true
+			case own != nil && proto.Equal(heading(own), theirs):
+				sharesAny, sharesPrevious = true, sharesPrevious || theirs.Number == latest-1
 			}
 		}
+	}
+	if area := areas.tooFarBehind(base); mismatch == nil && !sharesAny && area != "" {
+		mismatch = fmt.Errorf("%w: it has version %d, and %s only %d", errOtherHistory, latest, area, areas[area].InstalledVersion)
 	}
 	switch {
 	case mismatch != nil || !disowned:
@@ -115,6 +118,21 @@ func (l Ledger) compareHistory(ctx context.Context, latest uint64, areas Recolle
 		return false, fmt.Errorf("%w: no area has its version %d", errOtherHistory, latest)
 	}
 	return true, l.withdraw(ctx, base)
+}
+
+// tooFarBehind returns an area that has kept its disks, and has versions, but too few to have voted for this
+// one. That shows another system's backup even if the versions that could be compared are in its archive.
+func (t Recollections) tooFarBehind(base Base) string {
+	voters := slices.DeleteFunc(t.areas(), func(area string) bool { return !slices.Contains(base.Areas(), area) })
+	if len(voters) == 0 { // Its areas have other names.
+		voters = t.areas()
+	}
+	for _, area := range voters {
+		if memory := t[area]; !memory.Restored && memory.InstalledVersion > 0 && memory.InstalledVersion < base.Version.Key.GetBaseVersion() {
+			return area
+		}
+	}
+	return ""
 }
 
 // disown reports whether the areas show that a version never committed: every member that has kept its

@@ -67,6 +67,35 @@ func TestTheBackupOfAnotherSystemIsNeverServed(t *testing.T) {
 	}
 }
 
+func TestTheBackupOfAnOlderSystemIsNeverServedWithoutItsArchive(t *testing.T) {
+	trial := newStory(t, 2)
+	trial.runFor(time.Second)
+	archivedSinceBackup(trial, trial.coordinator)
+
+	s := newStory(t, 1)
+	s.operatorsTake = 1000 * time.Hour
+	s.commit(1, 2)
+	restore := s.backUp(s.coordinator)
+	s.restoreFrom(s.coordinator, trial.coordinator)
+	s.wantOtherHistory(s.coordinator)
+
+	restore()
+	s.runFor(restoreTakes + 5*time.Second)
+	s.wantLatest(2, s.groups()...)
+}
+
+func TestAnotherSystemsBackupWithoutVersionsIsRefused(t *testing.T) {
+	trial, s := newStory(t, 2), newStory(t, 1)
+	trial.runFor(5 * time.Second)
+	s.commit(1, 1)
+	s.restoreFrom(s.coordinator, trial.coordinator)
+	var err error
+	if s.do(func() { _, err = s.schedule(s.coordinator, 1) }); err != nil {
+		t.Fatal("known issue L4 is gone: another system's backup without versions is no longer accepted: ", err)
+	}
+	t.Skip("known issue L4: another system's backup of the same party is accepted if it, or this system, has no version to compare")
+}
+
 func TestAnotherAreasBackupIsNeverServed(t *testing.T) {
 	s := newStory(t, 1)
 	s.operatorsTake = 1000 * time.Hour
