@@ -52,7 +52,7 @@ func (f Folder) check() error {
 		if err := syscall.Access(string(f)+"/.", writable); err != nil {
 			return struct{}{}, fmt.Errorf("%s: %w", f, err)
 		}
-		return struct{}{}, nil
+		return struct{}{}, f.checkMounted(mountTable)
 	})
 	return err
 }
@@ -104,6 +104,9 @@ func (f Folder) read(key string) (publish.File, error) {
 // Put returns once a value is on disk and has been read back. The folder itself must exist.
 // A file that is there already stays as it is, and the error is then fs.ErrExist.
 func (f Folder) Put(key, owner string, value []byte) error {
+	if err := f.checkMounted(mountTable); err != nil {
+		return err
+	}
 	path := f.path(key)
 	if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return err

@@ -114,3 +114,28 @@ func TestLeadersThatTakeTurnsDoNotMakeTheirOwnDisksPassForASharedFolder(t *testi
 		}
 	}
 }
+
+func TestLeadersOfTwoReleasesThatTakeTurnsLeaveEveryFileReadable(t *testing.T) {
+	a := gateway(t, "live", "north", Folder(t.TempDir()))
+	// A new leader writes version 1's files, which no replica of the earlier release can confirm.
+	unconfirmed := func(context.Context, []string, string) error { return errors.New("404") }
+	if moved, _ := a.MoveOne(t.Context(), 1, unconfirmed); moved {
+		t.Fatal("version 1 has left the store")
+	}
+	earlier := a
+	earlier.Shelf = anonymous{a.Shelf.(Folder)}
+	for _, keep := range []uint64{4, 3} {
+		if err := moveAll(t, earlier, keep); err != nil {
+			t.Fatal(err)
+		}
+		delete(a.Store.(storetest.Memory), "archive-owner")
+	}
+	if err := moveAll(t, a, 1); err != nil {
+		t.Fatal(err)
+	}
+	for n := 1; n <= 4; n++ {
+		if value, err := read(t, a, fmt.Sprintf("plan/%012d", n)); err != nil || value == nil {
+			t.Errorf("the plan of version %d cannot be read: %v", n, err)
+		}
+	}
+}

@@ -120,8 +120,8 @@ func (a Archive) shelve(ctx context.Context, version *pb.Version, entries []stor
 	if err != nil {
 		return "", err
 	}
-	if owner = cmp.Or(string(gone.owner), original.Owner, previous.Owner); owner == "" && original.Value == nil && version.Key != nil {
-		owner = a.identity(version.Key.Run)
+	if owner = cmp.Or(string(gone.owner), original.Owner, previous.Owner); owner == "" && original.Value == nil {
+		owner = a.firstIdentity(version, gone)
 	}
 	// What the shelf has beside the same version is the original, whereas the store may have what a restore
 	// rebuilt, without prices. A plan is never rebuilt.

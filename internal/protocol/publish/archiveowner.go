@@ -36,6 +36,26 @@ func (a Archive) party() string {
 // identity names the group by a run, whose id is random, and which no restore changes.
 func (a Archive) identity(run string) string { return a.party() + ", since run " + run }
 
+// firstIdentity names a group whose store knows no name, as it archives `next`. Every leader must arrive at the
+// same one, since a leader of an earlier release may finish a move that one of this release began, and
+// store no name. So it is that of the group's first run, or empty if that cannot be read.
+func (a Archive) firstIdentity(next *pb.Version, gone extent) string {
+	for number := uint64(1); number <= gone.versions; number++ {
+		var version pb.Version
+		file, err := a.get(versionKey(number), gone)
+		if err != nil || proto.Unmarshal(file.Value, &version) != nil {
+			return ""
+		}
+		if version.Key != nil {
+			return a.identity(version.Key.Run)
+		}
+	}
+	if next.Key == nil {
+		return ""
+	}
+	return a.identity(next.Key.Run)
+}
+
 func (e *extent) owns(file File) bool { return file.Owner != "" && file.Owner == string(e.owner) }
 
 // get reads a file, unless that shows itself to be another group's.
