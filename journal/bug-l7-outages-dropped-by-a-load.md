@@ -22,3 +22,5 @@ gateway has been upgraded, so the client still carries them over too.
 **A second reader** found that a scenario's patch with the field `recorded_outages` put a tripped unit back in service for
 that scenario's runs. A patch can now only add to them (`test_a_scenario_ends_no_recorded_outage`), once the workers have
 been upgraded.
+A file with `solver` also dropped them for good. The gateway now sets them aside until the next pglib-uc file
+(`TestARecordedOutageOutlastsASpellWithAnOwnSolver`). They cannot be listed or ended in between.

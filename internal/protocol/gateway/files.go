@@ -85,15 +85,15 @@ func pack(file string, document []byte) ([]byte, error) {
 func revise(ctx context.Context, s store.Store, file string, request *pb.LoadAreaRequest) (uint64, error) {
 	for {
 		var revision uint64
-		var current []byte
-		err := store.Read(ctx, s, store.Count(revisionKey, &revision), store.Bytes(areaKey, &current))
+		var current, aside []byte
+		err := store.Read(ctx, s, store.Count(revisionKey, &revision), store.Bytes(areaKey, &current), store.Bytes(setAsideKey, &aside))
 		if err == nil {
 			current, err = decompress(current)
 		}
 		if err != nil {
 			return 0, err
 		}
-		next, outageChanges, err := keepOutages(current, request)
+		next, aside, outageChanges, err := keepOutages(current, aside, request)
 		if err != nil {
 			return 0, machine.InputErrorf("%s: %w", file, err)
 		}
@@ -112,7 +112,7 @@ func revise(ctx context.Context, s store.Store, file string, request *pb.LoadAre
 		once.Answer(ctx, revision+1)
 		revised, err := audit.Write(ctx, s, store.Change{
 			If:  []store.Condition{store.CounterAt(revisionKey, revision)},
-			Put: []store.Entry{{Key: areaKey, Value: compressed}, store.Counter(revisionKey, revision+1)},
+			Put: []store.Entry{{Key: areaKey, Value: compressed}, store.Counter(revisionKey, revision+1), {Key: setAsideKey, Value: aside}},
 		}, note)
 		if err != nil || revised {
 			return revision + 1, err

@@ -66,20 +66,32 @@ func (o outage) String() string {
 	return text
 }
 
-// keepOutages returns the file to store for a request, and how its outages differ from those of the file in force.
-func keepOutages(current []byte, request *pb.LoadAreaRequest) (file []byte, changes string, err error) {
+// setAsideKey has the recorded outages of the area's last pglib-uc file. An own solver's file has no place for
+// them, so they wait here for the next file that has.
+const setAsideKey = "outages-set-aside"
+
+// keepOutages returns the file to store for a request, what to set aside, and how the outages differ from those in force.
+func keepOutages(current, aside []byte, request *pb.LoadAreaRequest) (file, setAside []byte, changes string, err error) {
 	var old, next document
 	_ = json.Unmarshal(current, &old) // There may be none.
 	if err := json.Unmarshal(request.Json, &next); err != nil || next == nil {
-		return nil, "", fmt.Errorf("is not a JSON object: %w", cmp.Or(err, errors.New("it is null")))
+		return nil, nil, "", fmt.Errorf("is not a JSON object: %w", cmp.Or(err, errors.New("it is null")))
+	}
+	from, asked := old, request
+	if _, ownSolver := old["solver"]; ownSolver { // The caller has not seen what was set aside, and cannot mean to end it.
+		from, asked = nil, &pb.LoadAreaRequest{}
+		_ = json.Unmarshal(aside, &from)
+	}
+	if _, ownSolver := next["solver"]; ownSolver {
+		setAside, _ = json.Marshal(document{"start": from["start"], recorded: from[recorded]})
 	}
 	file = request.Json
 	for _, key := range []string{stated, recorded} {
 		own, err := next.outages(key)
 		if err != nil {
-			return nil, "", err
+			return nil, nil, "", err
 		}
-		if carryOver(old, next, key, own, request) {
+		if carryOver(from, next, key, own, asked) {
 			next[key], _ = json.Marshal(own) // Both were JSON a moment ago.
 			file, _ = json.Marshal(next)
 		}
@@ -96,7 +108,7 @@ func keepOutages(current []byte, request *pb.LoadAreaRequest) (file []byte, chan
 			lines = append(lines, "added the outage of "+text)
 		}
 	}
-	return file, strings.Join(lines, "; "), nil
+	return file, setAside, strings.Join(lines, "; "), nil
 }
 
 // carryOver adds the old file's outages of one kind to the next file's own, and reports whether there were any to add.

@@ -49,3 +49,28 @@ func TestANewFileEndsAnOutageOnlyIfItIsMeantToAndTheLogSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestARecordedOutageOutlastsASpellWithAnOwnSolver(t *testing.T) {
+	const own, plain = `{"solver":"a:B"}`, `{"start":"2030-01-02T00:00Z"}`
+	s, ctx := storetest.Memory{}, t.Context()
+	load := func(request *pb.LoadAreaRequest) string {
+		if _, err := LoadArea(ctx, s, "north", request); err != nil {
+			t.Fatal(err)
+		}
+		held, _ := ReadArea(ctx, s)
+		return string(held.Json)
+	}
+	load(&pb.LoadAreaRequest{Json: []byte(`{"start":"2030-01-01T00:00Z","recorded_outages":{"coal":[{"from":1}]}}`)})
+	if got := load(&pb.LoadAreaRequest{Json: []byte(own)}); got != own {
+		t.Fatalf("the solver gets %s", got)
+	}
+	load(&pb.LoadAreaRequest{Json: []byte(own + " ")})
+	if got := load(&pb.LoadAreaRequest{Json: []byte(plain), Replaces: 3}); !strings.Contains(got, `"coal":[{"counted_from":"2030-01-01T00:00Z","from":1}]`) {
+		t.Fatalf("the file in force is %s", got)
+	}
+	load(&pb.LoadAreaRequest{Json: []byte(plain), Replaces: 4, OutageChanges: "repaired"})
+	load(&pb.LoadAreaRequest{Json: []byte(own)})
+	if got := load(&pb.LoadAreaRequest{Json: []byte(plain)}); got != plain {
+		t.Fatalf("after the repair, the file in force is %s", got)
+	}
+}

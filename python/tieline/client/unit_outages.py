@@ -56,11 +56,13 @@ def carried_over(old: Document, new: Document) -> Document:
 def warn_of_dropped(old: Document, new: Document) -> None:
     """A file or a patch may end an outage by stating others, so warn of each that it ends."""
     remaining = in_force(new)
+    waiting = listed(old, RECORDED) if "solver" in new else {}  # The gateway sets these aside.
     for unit, outages in in_force(old).items():
         ends = [(outage["from"], outage.get("until")) for outage in remaining.get(unit, [])]
         for outage in outages:
             if (outage["from"], outage.get("until")) not in ends and not is_over(outage):
-                log.warning("this revision ends the outage of %s %s", unit, describe(outage))
+                effect = "suspends" if outage in waiting.get(unit, []) else "ends"
+                log.warning("this revision %s the outage of %s %s", effect, unit, describe(outage))
 
 
 def is_over(outage: Outage, by: datetime | None = None) -> bool:
