@@ -45,3 +45,7 @@ changes was undone, and no copy of one was rejected. That run and a reading foun
   (`test_a_run_that_is_rejected_is_not_started_by_an_earlier_try`).
 - A late `ForgetEpoch` could act again if the area came to hold the same epoch once more. It now has a ticket, whose mark
   comes from a gateway's `ListAudit`, and a case in the test of every call.
+
+The same run then refused no honest request in 3,328. Late copies were also tried after a restore of each kind of group, on a
+full store, and 9,900 answers after their mark. The planted bug `deleted-scenario-runs`, which was rewritten for this fix,
+plants the same fault as before, and the harness caught it.
